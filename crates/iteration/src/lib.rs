@@ -1,0 +1,11 @@
+//! The asynchronous methods, as *units* that exchange their newest values.
+//!
+//! A unit is a block, a middle block or a top. This crate says which units a [`Method`] needs and what each computes.
+//! Where they run and how their updates travel is the protocol's business, and nothing here is trusted: only the
+//! certificate decides whether an answer is good.
+
+mod method;
+mod unit;
+
+pub use method::{Method, Role};
+pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

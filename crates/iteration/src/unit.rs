@@ -1,0 +1,125 @@
+//! What the protocol and a unit may expect of each other.
+
+use std::fmt;
+
+use bytes::Bytes;
+use freewheel_model::{BlockId, Slab};
+use serde::{Deserialize, Serialize};
+
+/// Tier 0 holds the blocks, each under its own id. Higher tiers hold middle blocks and tops.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnitId {
+    pub tier: u8,
+    pub index: u32,
+}
+
+impl UnitId {
+    pub fn block(self) -> Option<BlockId> {
+        (self.tier == 0).then_some(BlockId(self.index))
+    }
+}
+
+impl From<BlockId> for UnitId {
+    fn from(block: BlockId) -> Self {
+        Self { tier: 0, index: block.0 }
+    }
+}
+
+impl fmt::Display for UnitId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.tier {
+            0 => write!(f, "block {}", self.index),
+            tier => write!(f, "unit {} of tier {tier}", self.index),
+        }
+    }
+}
+
+/// Between two units, each channel carries one value, and a newer one replaces it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Channel {
+    /// One step of set-up. It depends on A alone, bit for bit, and is kept from job to job for the sake of successors.
+    Setup(u16),
+    /// Said once or twice in a run, such as the starting guess on the overlap. Delivered exactly.
+    Start(u8),
+    /// The three *live* channels are published again and again for as long as the run lasts.
+    Ring,
+    Share,
+    Coarse,
+}
+
+impl Channel {
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Ring | Self::Share | Self::Coarse)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Payload {
+    /// On a live channel between sites, these may arrive off by a small fraction of their latest change.
+    Values(Slab<f64>),
+    Bytes(Bytes),
+}
+
+/// A value on its way to or from `peer`.
+#[derive(Clone, Debug)]
+pub struct Update {
+    pub peer: UnitId,
+    pub channel: Channel,
+    pub payload: Payload,
+}
+
+/// What a run begins with. Units above the blocks get neither vector.
+#[derive(Clone, Debug, Default)]
+pub struct Start {
+    /// A value for each stored row of the patch.
+    pub rhs: Option<Slab<f64>>,
+    /// A value for each own row. Neighbours may have a guess when this block has none, or one of another age.
+    pub guess: Option<Slab<f64>>,
+    /// The run is under way and this unit succeeds a lost one. So may some of its neighbours, or all of them.
+    pub late: bool,
+}
+
+/// How much good a step would do now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Readiness {
+    /// None until an update arrives. A block that has begun is never blocked: at worst it relaxes plainly.
+    Blocked,
+    /// Little. It is stepped now and then, when its worker has nothing better to do.
+    Stale,
+    /// It takes turns with its worker's other units.
+    Fresh,
+    /// Others wait for it, so it goes first.
+    Urgent,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Step {
+    /// Set-up, or the plain relaxation that fills a wait for it, or a successor catching up.
+    Preparing,
+    /// One sweep of the method proper.
+    Swept {
+        /// The unit's estimate of `‖b − A x‖₂²` on its own rows. A hint for timing snapshots, never a report.
+        residual_squared: f64,
+    },
+}
+
+/// One part of an asynchronous method: a deterministic state machine with no clock.
+///
+/// The newest value on each channel arrives sooner or later, perhaps more than once. Older ones may be skipped but never
+/// follow a newer one. A successor is sent the newest value of every channel into it, except from units that were lost
+/// with it. A malformed payload must be ignored.
+pub trait Unit: Send {
+    /// Starts a run, keeping set-up and forgetting all else. Precedes the first step. Only notes what to do.
+    fn begin(&mut self, start: Start);
+
+    /// Only notes the value: the work is left to [`Unit::step`].
+    fn receive(&mut self, update: Update);
+
+    fn readiness(&self) -> Readiness;
+
+    /// Does one piece of work, as short as it can be, since snapshots and other units wait for it.
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step;
+
+    /// A block's best values for its own rows, at any time after `begin`. Empty for other units.
+    fn values(&mut self) -> Vec<f64>;
+}

@@ -1,0 +1,57 @@
+//! The stored rows of one block: its own, and those that overlap from its neighbours.
+
+use crate::{BlockId, Slab};
+
+/// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
+///
+/// Points are ordered by their distance from the block, and then by row number. Distance 0 is the block's own rows.
+/// Distances 1 to `overlap` have their rows stored too. Distance `overlap + 1` appears only as columns.
+///
+/// Distance counts steps in the graph of A + Aᵀ. On a grid it is the larger of the distances in rows and in columns,
+/// so that the points within any distance form a tile.
+///
+/// A block's right-hand side has a value for each stored row. Its guess and its result have one for each own row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Patch {
+    pub block: BlockId,
+    /// `within[k]` points lie at distance `k` or less. Has `overlap + 2` entries.
+    pub within: Vec<u32>,
+    /// Each point's row number in the whole system.
+    pub ids: Slab<u64>,
+    /// Compressed sparse rows. A row's entries come in order of row number, with no repeats and a nonzero diagonal.
+    pub starts: Slab<u32>,
+    pub columns: Slab<u32>,
+    pub values: Slab<f64>,
+    /// Every block that owns one of the points, in order of id. The relation is mutual.
+    pub neighbours: Vec<Neighbour>,
+}
+
+/// What two nearby blocks hold of each other. One's `exports` are the other's `imports`, in the same order.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Neighbour {
+    pub block: BlockId,
+    /// `imports[k - 1]`: the neighbour's own points at distance `k` from this block, for `k` in `1..=overlap + 1`.
+    pub imports: Vec<Slab<u32>>,
+    /// `exports[k - 1]`: this block's own points at distance `k` from the neighbour.
+    pub exports: Vec<Slab<u32>>,
+}
+
+impl Patch {
+    pub fn overlap(&self) -> usize {
+        self.within.len() - 2
+    }
+
+    pub fn own_rows(&self) -> usize {
+        self.within[0] as usize
+    }
+
+    pub fn stored_rows(&self) -> usize {
+        self.starts.len() - 1
+    }
+
+    /// The columns and values of one stored row.
+    pub fn row(&self, point: usize) -> (&[u32], &[f64]) {
+        let entries = self.starts[point] as usize..self.starts[point + 1] as usize;
+        (&self.columns[entries.clone()], &self.values[entries])
+    }
+}

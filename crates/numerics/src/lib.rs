@@ -1,0 +1,1 @@
+//! Sparse kernels and multigrid. Nothing here knows of blocks, messages or time.
