@@ -4,6 +4,7 @@
 //! Where they run and how their updates travel is the protocol's business, and nothing here is trusted: only the
 //! certificate decides whether an answer is good.
 
+pub mod hierarchy;
 mod method;
 mod unit;
 

@@ -1,0 +1,77 @@
+//! The numerics of one block of the tiers, with no knowledge of who says what to whom.
+//!
+//! Write `x = d + P u`. `P` interpolates from *coarse points*: it is one matrix for the whole system, each block holds
+//! the rows that its patch and ring need, bit for bit the same as its neighbours', and it is 1 at the coarse points.
+//! `u` holds the values there, and belongs to the tier above. The *detail* `d` is the rest. It is 0 at the coarse
+//! points, and belongs to the blocks.
+//!
+//! A [`SetUp`] builds a block's part of `P`, tells the tier above its [`CoarsePart`], and leaves a [`Hierarchy`].
+
+use bytes::Bytes;
+use freewheel_model::{BlockId, Slab};
+use serde::{Deserialize, Serialize};
+
+/// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
+/// the very same `P` from messages that the neighbours have kept.
+pub trait SetUp: Send {
+    /// Does the next piece of work. After a [`Progress::Exchange`], `heard` is what each of the patch's neighbours said
+    /// in the same exchange, in their order. Otherwise it is empty.
+    fn advance(&mut self, heard: &[Bytes]) -> Progress;
+}
+
+pub enum Progress {
+    /// There is more to do, and this is a good moment to let other units run.
+    Working,
+    /// A message for each of the patch's neighbours, in their order. All blocks make the same number of exchanges, and
+    /// each one costs a crossing of the slow link.
+    Exchange(Vec<Bytes>),
+    /// Said once, and as early as possible: the tier above sets itself up while the block finishes.
+    Coarse(CoarsePart),
+    Done(Box<dyn Hierarchy>),
+    /// The matrix does not suit this hierarchy, or a message was malformed. The block relaxes plainly instead.
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CoarsePoint {
+    /// The number, in the whole system, of the row where this column of `P` is 1.
+    pub id: u64,
+    /// The block that owns that row.
+    pub owner: BlockId,
+}
+
+/// What the tier above needs to know of a block.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct CoarsePart {
+    /// The block's numbering of coarse points, in any order: all that it owns, that its patch and ring interpolate
+    /// from, or that its share or its entries touch. Shares and coarse values have one number for each.
+    pub points: Vec<CoarsePoint>,
+    /// `(row, column, value)` in that numbering. Summed over all blocks they are `PᵀA P`, in double precision, for the
+    /// very `P` that the blocks apply. Any split will do, such as whole rows or `P[own]ᵀ A[own] P`.
+    pub entries: Vec<(u32, u32, f64)>,
+}
+
+/// A block's detail on its patch, and the multigrid cycle that improves it.
+pub trait Hierarchy: Send {
+    /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
+    fn begin(&mut self, rhs: Slab<f64>);
+
+    /// Sets `d = x − P u` on the patch, and to exactly 0 at coarse points. `x` has a value for each stored row.
+    fn start_from(&mut self, x: &[f64], u: &[f64]);
+
+    /// Runs one cycle on the residual of `d + P u` over the patch, and adds the correction `z` to the detail, less its
+    /// coarse part: `d += z − P z[coarse points]`, where `z` is 0 off the patch.
+    ///
+    /// `ring` is the neighbours' detail at the points of distance `overlap + 1`, in the patch's order. Returns the
+    /// squared norm, on the own rows, of the residual that the cycle started from.
+    fn relax(&mut self, ring: &[f64], u: &[f64]) -> f64;
+
+    /// The detail on the ring of the patch's `neighbour`-th neighbour: at its `exports[overlap]`, in that order.
+    fn export(&self, neighbour: usize) -> Vec<f64>;
+
+    /// `Pᵀ(b_own − A[:, own] d_own)`. Asked for after `begin`, after `start_from`, and after nearly every `relax`.
+    fn share(&mut self) -> Vec<f64>;
+
+    /// `d + P u` on the own rows.
+    fn values(&mut self, u: &[f64]) -> Vec<f64>;
+}
