@@ -6,6 +6,7 @@
 
 pub mod hierarchy;
 mod method;
+mod plain;
 mod unit;
 
 pub use method::{Method, Role};

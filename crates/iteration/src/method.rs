@@ -1,17 +1,22 @@
 //! The methods, from the boldest to the safest, and the units that each needs.
 
-use std::sync::Arc;
+use std::{fmt, str::FromStr, sync::Arc};
 
 use freewheel_model::{Layout, Patch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Unit, UnitId};
+use crate::{
+    Unit, UnitId,
+    plain::{PlainBlock, Sweep},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
     Plain,
+    /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix.
+    GaussSeidel,
 }
 
 /// A unit that a method needs, and where.
@@ -25,9 +30,18 @@ pub struct Role {
 }
 
 impl Method {
+    pub const ALL: [Method; 2] = [Method::Plain, Method::GaussSeidel];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Method::Plain => "plain",
+            Method::GaussSeidel => "gauss-seidel",
+        }
+    }
+
     /// The methods to try on a system, in order.
     pub fn ladder(_layout: &Layout) -> Vec<Method> {
-        vec![Method::Plain]
+        vec![Method::Plain, Method::GaussSeidel]
     }
 
     /// Every unit of the method, in order of id.
@@ -38,7 +52,27 @@ impl Method {
     }
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
-    pub fn unit(self, _layout: Arc<Layout>, _id: UnitId, _patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        todo!()
+    pub fn unit(self, _layout: Arc<Layout>, _id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        let patch = patch.expect("a block comes with a patch");
+        match self {
+            Method::Plain => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
+            Method::GaussSeidel => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
+        }
+    }
+}
+
+impl fmt::Display for Method {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.name())
+    }
+}
+
+impl FromStr for Method {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        let known = || Method::ALL.map(Method::name).join(", ");
+        let method = Method::ALL.into_iter().find(|method| method.name() == name);
+        method.ok_or_else(|| format!("there is no method called {name:?}; choose one of {}", known()))
     }
 }

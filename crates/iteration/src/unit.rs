@@ -41,15 +41,17 @@ pub enum Channel {
     Setup(u16),
     /// Said once or twice in a run, such as the starting guess on the overlap. Delivered exactly.
     Start(u8),
-    /// The three *live* channels are published again and again for as long as the run lasts.
+    /// The *live* channels, from here on, are published again and again for as long as the run lasts.
     Ring,
     Share,
     Coarse,
+    /// The rings of the plain relaxation that fills a wait for set-up. Nothing is less urgent.
+    Interim,
 }
 
 impl Channel {
     pub fn is_live(self) -> bool {
-        matches!(self, Self::Ring | Self::Share | Self::Coarse)
+        matches!(self, Self::Ring | Self::Share | Self::Coarse | Self::Interim)
     }
 }
 
@@ -66,6 +68,12 @@ pub struct Update {
     pub peer: UnitId,
     pub channel: Channel,
     pub payload: Payload,
+}
+
+impl Update {
+    pub(crate) fn values(peer: UnitId, channel: Channel, values: impl Into<Slab<f64>>) -> Self {
+        Self { peer, channel, payload: Payload::Values(values.into()) }
+    }
 }
 
 /// What a run begins with. Units above the blocks get neither vector.
@@ -101,6 +109,8 @@ pub enum Step {
         /// The unit's estimate of `‖b − A x‖₂²` on its own rows. A hint for timing snapshots, never a report.
         residual_squared: f64,
     },
+    /// The method cannot be set up on this system, so the job should step down at once.
+    Unsuited,
 }
 
 /// One part of an asynchronous method: a deterministic state machine with no clock.

@@ -1,0 +1,217 @@
+//! Chaotic relaxation (Chazan and Miranker, 1969) on overlapping blocks: each block improves its patch against its
+//! neighbours' latest values on the ring around it.
+//!
+//! With [`Sweep::GaussSeidel`] this converges for every H-matrix, whatever the delays. The blocks' copies of their
+//! patches form one larger vector, and each update contracts it in the weighted maximum norm that the comparison matrix
+//! provides (Frommer, Schwandt and Szyld, 1997). A multigrid cycle is far quicker, and has no such proof.
+
+use std::sync::Arc;
+
+use freewheel_model::{Patch, Slab};
+use freewheel_numerics::CsrView;
+
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};
+
+/// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
+pub(crate) const GUESS: Channel = Channel::Start(0);
+/// A successor asks for its neighbours' present values, which serve it better than their first guesses.
+const QUESTION: Channel = Channel::Start(1);
+const ANSWER: Channel = Channel::Start(2);
+
+/// How many sweeps are worth making on the same ring.
+const SWEEPS_ON_ONE_RING: u32 = 2;
+/// How many sweeps a successor makes before its neighbours hear from it.
+const SWEEPS_TO_SETTLE: u32 = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Sweep {
+    Multigrid,
+    GaussSeidel,
+}
+
+pub(crate) struct PlainBlock {
+    patch: Arc<Patch>,
+    run: Run,
+}
+
+#[derive(Default)]
+struct Run {
+    start: Start,
+    /// A value for each point of the patch, from the first step on.
+    x: Vec<f64>,
+    peers: Vec<Peer>,
+    sweeps_on_this_ring: u32,
+    sweeps_to_settle: u32,
+}
+
+/// What a neighbour has said.
+#[derive(Clone, Default)]
+struct Peer {
+    guess: Option<Slab<f64>>,
+    ring: Option<Slab<f64>>,
+    has_guessed: bool,
+    has_asked: bool,
+}
+
+impl PlainBlock {
+    pub(crate) fn new(patch: Arc<Patch>, _sweep: Sweep) -> Self {
+        Self { patch, run: Run::default() }
+    }
+
+    fn open(&mut self, publish: &mut Vec<Update>) {
+        let Self { patch, run, .. } = self;
+        run.x = vec![0.0; patch.ids.len()];
+        if let Some(guess) = &run.start.guess {
+            run.x[..guess.len()].copy_from_slice(guess);
+        }
+        for (i, neighbour) in patch.neighbours.iter().enumerate() {
+            publish.push(Update::values(
+                neighbour.block.into(),
+                GUESS,
+                guess_for(patch, i, run.start.guess.as_deref()),
+            ));
+            if run.start.late {
+                publish.push(Update::values(neighbour.block.into(), QUESTION, vec![]));
+            }
+        }
+    }
+
+    fn listen(&mut self, publish: &mut Vec<Update>) {
+        let Self { patch, run, .. } = self;
+        for (i, (neighbour, peer)) in patch.neighbours.iter().zip(&mut run.peers).enumerate() {
+            if let Some(guess) = peer.guess.take() {
+                take_guess(patch, i, &guess, &mut run.x);
+            }
+            if let Some(ring) = peer.ring.take() {
+                let points = neighbour.imports[patch.overlap()].iter();
+                points.zip(ring.iter()).for_each(|(&point, &value)| run.x[point as usize] = value);
+            }
+            if std::mem::take(&mut peer.has_asked) {
+                publish.push(Update::values(neighbour.block.into(), ANSWER, guess_for(patch, i, Some(&run.x))));
+            }
+        }
+    }
+
+    /// Whether a neighbour's values are missing, where zeros in their place would spoil what is already known.
+    fn lacks_a_guess(&self) -> bool {
+        let Run { start, peers, .. } = &self.run;
+        (start.guess.is_some() || start.late) && peers.iter().any(|peer| !peer.has_guessed)
+    }
+
+    /// Returns the squared norm of the residual that it met on the own rows.
+    fn relax(&mut self) -> f64 {
+        let (a, own) = (rows_of(&self.patch), self.patch.own_rows());
+        let b = self.run.start.rhs.clone().expect("a block begins with a right-hand side");
+        if self.lacks_a_guess() {
+            let interior = (0..own).filter(|&i| a.row(i).0.iter().all(|&j| (j as usize) < own));
+            return gauss_seidel(a, &b, &mut self.run.x, interior);
+        }
+        let x = &mut self.run.x;
+        gauss_seidel(a, &b, x, (0..a.height()).rev());
+        let residual_squared = gauss_seidel(a, &b, x, 0..own);
+        gauss_seidel(a, &b, x, own..a.height());
+        residual_squared
+    }
+}
+
+impl Unit for PlainBlock {
+    fn begin(&mut self, start: Start) {
+        let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE } else { 0 };
+        let peers = vec![Peer::default(); self.patch.neighbours.len()];
+        self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
+    }
+
+    fn receive(&mut self, update: Update) {
+        let Self { patch, run, .. } = self;
+        let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload) else { return };
+        let Some(peer) = run.peers.get_mut(i) else { return };
+        let guess_channel = if run.start.late { ANSWER } else { GUESS };
+        match update.channel {
+            Channel::Ring if values.len() == patch.neighbours[i].imports[patch.overlap()].len() => {
+                peer.ring = Some(values);
+            }
+            QUESTION => peer.has_asked = true,
+            channel if channel == guess_channel && !peer.has_guessed && is_guess(patch, i, &values) => {
+                (peer.guess, peer.has_guessed) = (Some(values), true);
+            }
+            _ => return,
+        }
+        run.sweeps_on_this_ring = 0;
+    }
+
+    fn readiness(&self) -> Readiness {
+        let run = &self.run;
+        let settling = run.sweeps_to_settle > 0 && !self.lacks_a_guess();
+        if run.start.rhs.is_none() {
+            Readiness::Blocked
+        } else if run.sweeps_on_this_ring < SWEEPS_ON_ONE_RING || run.peers.is_empty() || settling {
+            Readiness::Fresh
+        } else {
+            Readiness::Stale
+        }
+    }
+
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step {
+        if self.run.x.is_empty() {
+            self.open(publish);
+        }
+        self.listen(publish);
+        let residual_squared = self.relax();
+        self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
+        if self.run.sweeps_to_settle > 0 {
+            self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
+            return Step::Preparing;
+        }
+        for neighbour in &self.patch.neighbours {
+            let points = &neighbour.exports[self.patch.overlap()];
+            let ring: Slab<f64> = points.iter().map(|&point| self.run.x[point as usize]).collect();
+            publish.push(Update::values(neighbour.block.into(), Channel::Ring, ring));
+        }
+        Step::Swept { residual_squared }
+    }
+
+    fn values(&mut self) -> Vec<f64> {
+        let own = self.patch.own_rows();
+        let known = self.run.x.get(..own).or(self.run.start.guess.as_deref());
+        known.map_or_else(|| vec![0.0; own], <[f64]>::to_vec)
+    }
+}
+
+/// Relaxes some rows in turn, and returns the sum of the squared residuals that it met.
+fn gauss_seidel(a: CsrView, b: &[f64], x: &mut [f64], rows: impl Iterator<Item = usize>) -> f64 {
+    let mut residual_squared = 0.0;
+    for i in rows {
+        let (mut residual, mut diagonal) = (b[i], 0.0);
+        for (j, value) in a.entries(i) {
+            residual -= value * x[j];
+            diagonal = if j == i { value } else { diagonal };
+        }
+        x[i] += residual / diagonal;
+        residual_squared += residual * residual;
+    }
+    residual_squared
+}
+
+pub(crate) fn rows_of(patch: &Patch) -> CsrView<'_> {
+    CsrView { width: patch.ids.len(), starts: &patch.starts, columns: &patch.columns, values: &patch.values }
+}
+
+pub(crate) fn neighbour_index(patch: &Patch, unit: UnitId) -> Option<usize> {
+    patch.neighbours.binary_search_by_key(&unit.block()?, |neighbour| neighbour.block).ok()
+}
+
+/// The own values that lie on a neighbour's overlap and ring.
+pub(crate) fn guess_for(patch: &Patch, neighbour: usize, own: Option<&[f64]>) -> Vec<f64> {
+    let points = patch.neighbours[neighbour].exports.iter().flat_map(|points| points.iter());
+    own.map_or_else(Vec::new, |own| points.map(|&point| own[point as usize]).collect())
+}
+
+pub(crate) fn is_guess(patch: &Patch, neighbour: usize, values: &[f64]) -> bool {
+    values.is_empty() || values.len() == patch.neighbours[neighbour].imports.iter().map(|points| points.len()).sum()
+}
+
+/// Writes what [`guess_for`] gave a neighbour into `x`, which has a value for each point.
+pub(crate) fn take_guess(patch: &Patch, neighbour: usize, guess: &[f64], x: &mut [f64]) {
+    let points = patch.neighbours[neighbour].imports.iter().flat_map(|points| points.iter());
+    points.zip(guess).for_each(|(&point, &value)| x[point as usize] = value);
+}
