@@ -1,8 +1,13 @@
 //! How a system is cut into blocks and shared among sites: small enough for every worker to hold.
 
-use std::{fmt, ops::Range};
+use std::{collections::BTreeMap, fmt, ops::Range};
 
 use serde::{Deserialize, Serialize};
+
+use crate::{
+    Grid, Result, Tile,
+    error::{ensure, invalid},
+};
 
 /// A block of unknowns. It keeps its id when it moves to another machine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -46,23 +51,13 @@ pub struct BlockInfo {
     pub tile: Option<Tile>,
 }
 
-/// Cell (row, column, layer) is unknown `(row * columns + column) * layers + layer`, and is coupled only to the six
-/// cells that share a face with it. An inactive cell has a row with nothing but a diagonal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Grid {
-    pub rows: u32,
-    pub columns: u32,
-    pub layers: u32,
-}
-
-/// A rectangle of a grid, through all its layers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tile {
-    pub rows: Range<u32>,
-    pub columns: Range<u32>,
-}
-
 impl Layout {
+    pub const MAX_OVERLAP: u32 = 64;
+    pub const MAX_BLOCKS: u32 = 1 << 20;
+    pub const MAX_UNKNOWNS: u64 = 1 << 48;
+    /// The most points in a patch. Few enough that a grid's entries can be counted in 32 bits.
+    pub const MAX_POINTS: u64 = 1 << 29;
+
     pub fn block(&self, id: BlockId) -> &BlockInfo {
         &self.blocks[id.index()]
     }
@@ -77,5 +72,61 @@ impl Layout {
 
     pub fn blocks_at<'a>(&'a self, site: &'a str) -> impl Iterator<Item = BlockId> + 'a {
         self.block_ids().filter(move |&id| self.site_of(id) == site)
+    }
+
+    /// Checks a layout that came from elsewhere. One that passes cannot make its users panic.
+    pub fn validate(&self) -> Result<()> {
+        let Self { unknowns, overlap, .. } = *self;
+        ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a system cannot have {unknowns} unknowns");
+        ensure!(overlap <= Self::MAX_OVERLAP, "an overlap of {overlap} is too wide; use {} or less", Self::MAX_OVERLAP);
+        ensure!(self.blocks.len() <= Self::MAX_BLOCKS as usize, "use at most {} blocks", Self::MAX_BLOCKS);
+        let mut names: Vec<_> = self.sites.iter().collect();
+        names.sort();
+        ensure!(names.is_sorted_by(|a, b| a < b), "the layout names a site twice");
+        ensure!(self.blocks.is_sorted_by_key(|block| block.site), "a site's blocks must be consecutive");
+        for (id, block) in self.blocks.iter().enumerate() {
+            let (rows, span) = (u64::from(block.rows), &block.span);
+            ensure!(usize::from(block.site) < self.sites.len(), "block {id} is at a site that the layout lacks");
+            ensure!(rows > 0, "block {id} has no rows");
+            ensure!(rows <= Self::MAX_POINTS, "block {id} has {rows} rows, which is too many; use more blocks");
+            ensure!(
+                span.end <= unknowns && span.end.saturating_sub(span.start) >= rows,
+                "block {id} cannot have {rows} of {unknowns} rows within {span:?}"
+            );
+            ensure!(block.tile.is_none() || self.grid.is_some(), "block {id} is a tile, but there is no grid");
+        }
+        let rows: u64 = self.blocks.iter().map(|block| u64::from(block.rows)).sum();
+        ensure!(rows == unknowns, "the blocks have {rows} rows in all, but the system has {unknowns}");
+        self.grid.map_or(Ok(()), |grid| self.validate_tiles(grid))
+    }
+
+    fn validate_tiles(&self, grid: Grid) -> Result<()> {
+        ensure!(grid.cells() == self.unknowns, "{grid:?} does not have {} cells", self.unknowns);
+        // Rectangles cover another exactly once if, and only if, their signed corners add up to its own.
+        let mut corners = BTreeMap::<_, i64>::new();
+        let mut count_corners = |Tile { rows, columns }: &Tile, sign: i64| {
+            for (row, sign) in [(rows.start, sign), (rows.end, -sign)] {
+                *corners.entry((row, columns.start)).or_default() += sign;
+                *corners.entry((row, columns.end)).or_default() -= sign;
+            }
+        };
+        count_corners(&grid.whole(), -1);
+        for (id, block) in self.blocks.iter().enumerate() {
+            let tile = block.tile.as_ref().ok_or_else(|| invalid!("block {id} of a grid has no tile"))?;
+            let layers = u64::from(grid.layers);
+            ensure!(
+                tile.intersection(&grid.whole()) == *tile
+                    && tile.area() * layers == u64::from(block.rows)
+                    && grid.span(tile) == block.span,
+                "block {id}'s tile does not match its rows"
+            );
+            ensure!(
+                grid.around(tile, self.overlap + 1).area() * layers <= Self::MAX_POINTS,
+                "block {id} is too large with its overlap; use more blocks"
+            );
+            count_corners(tile, 1);
+        }
+        ensure!(corners.values().all(|&sum| sum == 0), "the tiles do not cover the grid exactly once");
+        Ok(())
     }
 }

@@ -3,12 +3,20 @@
 //! A [`Layout`] says how a system is cut. Each block is then stored as a [`Patch`] of rows and some vectors, all of
 //! them immutable and known by their [`Hash`]. Nothing here knows how a system is solved.
 
+mod error;
+mod gallery;
+mod grid;
 mod hash;
 mod layout;
+mod partition;
 mod patch;
 mod slab;
 
+pub use error::{Error, Result};
+pub use gallery::{Climate, Gallery};
+pub use grid::{Grid, Tile};
 pub use hash::Hash;
-pub use layout::{BlockId, BlockInfo, Grid, Layout, Tile};
+pub use layout::{BlockId, BlockInfo, Layout};
+pub use partition::{DEFAULT_OVERLAP, SiteShare, default_blocks};
 pub use patch::{Neighbour, Patch};
 pub use slab::Slab;

@@ -1,5 +1,11 @@
 //! The stored rows of one block: its own, and those that overlap from its neighbours.
 
+mod check;
+mod format;
+mod tiled;
+
+pub(crate) use tiled::TilePoints;
+
 use crate::{BlockId, Slab};
 
 /// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
@@ -47,6 +53,11 @@ impl Patch {
 
     pub fn stored_rows(&self) -> usize {
         self.starts.len() - 1
+    }
+
+    /// The points at exactly this distance from the block.
+    pub fn shell(&self, distance: usize) -> std::ops::Range<u32> {
+        distance.checked_sub(1).map_or(0, |nearer| self.within[nearer])..self.within[distance]
     }
 
     /// The columns and values of one stored row.

@@ -1,0 +1,78 @@
+//! A gallery model written as text.
+
+use std::{collections::BTreeMap, fmt, str::FromStr};
+
+use super::{Climate, Gallery};
+use crate::{
+    Error, Result,
+    error::{ensure, invalid},
+};
+
+impl fmt::Display for Gallery {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Basin { side, seed, climate, night } => {
+                write!(f, "basin:side={side},seed={seed},climate={climate},night={night}")
+            }
+        }
+    }
+}
+
+impl FromStr for Gallery {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (name, options) = text.split_once(':').unwrap_or((text, ""));
+        let mut options = Options::parse(options)?;
+        let (side, seed, night) = (options.take("side")?, options.take("seed")?, options.take("night")?);
+        let side = side.ok_or_else(|| invalid!("give the model a size, as in {name}:side=200"));
+        let (seed, night) = (seed.unwrap_or(1), night.unwrap_or(0));
+        let model = match name {
+            "basin" => Self::Basin { side: side?, seed, climate: options.take("climate")?.unwrap_or_default(), night },
+            _ => return Err(invalid!("the gallery has no model `{name}`; it has basin")),
+        };
+        if let Some(unknown) = options.0.keys().next() {
+            return Err(invalid!("{name} has no option `{unknown}`; in full it is written {model}"));
+        }
+        model.validate().map(|()| model)
+    }
+}
+
+impl fmt::Display for Climate {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Arid => "arid",
+            Self::Wet => "wet",
+        })
+    }
+}
+
+impl FromStr for Climate {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        match text {
+            "arid" => Ok(Self::Arid),
+            "wet" => Ok(Self::Wet),
+            _ => Err(invalid!("a climate is arid or wet")),
+        }
+    }
+}
+
+struct Options<'a>(BTreeMap<&'a str, &'a str>);
+
+impl<'a> Options<'a> {
+    fn parse(text: &'a str) -> Result<Self> {
+        let mut options = BTreeMap::new();
+        for option in text.split_terminator(',') {
+            let (key, value) = option.split_once('=').ok_or_else(|| invalid!("write `{option}` as name=value"))?;
+            ensure!(options.insert(key.trim(), value.trim()).is_none(), "`{key}` is given twice");
+        }
+        Ok(Self(options))
+    }
+
+    fn take<T: FromStr<Err: fmt::Display>>(&mut self, key: &str) -> Result<Option<T>> {
+        let parse = |value: &str| value.parse().map_err(|why| invalid!("{key} cannot be `{value}`: {why}"));
+        self.0.remove(key).map(parse).transpose()
+    }
+}

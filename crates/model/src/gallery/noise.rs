@@ -1,0 +1,54 @@
+//! Random fields that are pure functions of place, so that any window can be made by itself.
+
+use crate::Tile;
+
+/// The same on every machine, unlike the system's own: a block made again elsewhere must have the same hash.
+pub(super) use libm::exp;
+
+#[derive(Clone, Copy)]
+pub(super) struct Noise {
+    pub seed: u64,
+}
+
+impl Noise {
+    /// 64 random bits for each lattice point: the SplitMix64 finaliser (Steele, Lea and Flood 2014) of its coordinates.
+    pub fn bits(self, stream: u64, row: u64, column: u64) -> u64 {
+        let stream = self.seed.wrapping_mul(1_000_003).wrapping_add(stream).wrapping_mul(0xD6E8_FEB8_6659_FD93);
+        let z = row.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(column.wrapping_mul(0xC2B2_AE3D_27D4_EB4F));
+        let z = z.wrapping_add(stream);
+        let z = (z ^ (z >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+        let z = (z ^ (z >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+        z ^ (z >> 31)
+    }
+
+    /// A number in [0, 1) for each lattice point.
+    pub fn uniform(self, stream: u64, row: u32, column: u32) -> f64 {
+        (self.bits(stream, row.into(), column.into()) >> 11) as f64 / (1u64 << 53) as f64
+    }
+
+    /// Bilinear value noise at each place of a window, one octave a wavelength, with mean 0 and variance near 1.
+    pub fn field(self, stream: u64, window: &Tile, wavelengths: &[u32]) -> Vec<f64> {
+        let mut total = vec![0.0; window.area() as usize];
+        for (octave, &length) in (0..).zip(wavelengths) {
+            let fraction = |at: u32| f64::from(at % length) / f64::from(length);
+            let lattice_row = |row: u32| -> Vec<f64> {
+                let corner = |column| self.uniform(stream * 16 + octave, row, column) - 0.5;
+                let between = |at| (1.0 - fraction(at)) * corner(at / length) + fraction(at) * corner(at / length + 1);
+                window.columns.clone().map(between).collect()
+            };
+            let (mut north, mut south) = (Vec::new(), lattice_row(window.rows.start / length));
+            for (row, total) in window.rows.clone().zip(total.chunks_exact_mut(window.columns.len())) {
+                if row == window.rows.start || row % length == 0 {
+                    north = std::mem::replace(&mut south, lattice_row(row / length + 1));
+                }
+                let s = fraction(row);
+                for ((total, north), south) in total.iter_mut().zip(&north).zip(&south) {
+                    *total += (1.0 - s) * north + s * south;
+                }
+            }
+        }
+        let scale = (27.0 / wavelengths.len() as f64).sqrt();
+        total.iter_mut().for_each(|total| *total *= scale);
+        total
+    }
+}

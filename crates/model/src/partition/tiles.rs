@@ -1,0 +1,108 @@
+//! Cutting a grid into tiles of whole columns, in time proportional to the number of tiles.
+//!
+//! Each site gets a band of grid rows, so it borders at most two others along one straight line each. A band is cut
+//! into strips and a strip into tiles. A strip with one tile more is that much taller, so any number of tiles come
+//! out equal in area. They are numbered along a Hilbert curve, so any run of ids is a compact region.
+
+use std::ops::Range;
+
+use super::shares::{Part, SiteShare, blocks_by_site, divide};
+use crate::{BlockInfo, Grid, Layout, Result, Tile, error::ensure};
+
+impl Layout {
+    /// Cuts a grid into `blocks` near-square tiles, or into as many as it has room for.
+    ///
+    /// The matrix is taken to be symmetric with every face open. Correct those two fields if it is not.
+    pub fn tiled(grid: Grid, sites: &[SiteShare], blocks: u32, overlap: u32) -> Result<Self> {
+        let unknowns = grid.cells();
+        ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a grid cannot have {unknowns} cells");
+        let (sites, tiles) = tiles(grid, sites, blocks)?;
+        let block = |(site, tile): (u16, Tile)| {
+            let rows = u32::try_from(tile.area() * u64::from(grid.layers)).unwrap_or(u32::MAX);
+            BlockInfo { site, rows, span: grid.span(&tile), tile: Some(tile) }
+        };
+        let blocks = tiles.into_iter().map(block).collect();
+        let nonzeros = grid.full_nonzeros();
+        let layout = Self { unknowns, nonzeros, symmetric: true, grid: Some(grid), overlap, sites, blocks };
+        layout.validate().map(|()| layout)
+    }
+}
+
+type SitedTile = (u16, Tile);
+
+/// The sites that get a tile, and the tiles in order of id.
+pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec<String>, Vec<SitedTile>)> {
+    if grid.columns > grid.rows {
+        // Bands run the short way, to keep the cuts between sites small.
+        let (names, tiles) = tiles(Grid { rows: grid.columns, columns: grid.rows, ..grid }, sites, blocks)?;
+        let turn = |(site, Tile { rows, columns })| (site, Tile { rows: columns, columns: rows });
+        return Ok((names, tiles.into_iter().map(turn).collect()));
+    }
+    let sites = &sites[..sites.len().min(grid.rows as usize)];
+    let mut blocks = u64::from(blocks).min(grid.whole().area()) as u32;
+    let (names, counts, bands) = loop {
+        let (names, counts) = blocks_by_site(sites, blocks)?;
+        let band = |&count: &u32| Part { weight: count.into(), least: count.div_ceil(grid.columns) };
+        let bands: Vec<_> = counts.iter().map(band).collect();
+        if bands.iter().map(|band| band.least).sum::<u32>() <= grid.rows {
+            break (names, counts, bands);
+        }
+        blocks -= 1;
+    };
+
+    let step = alignment((grid.whole().area() / u64::from(blocks)).isqrt());
+    let mut tiles = Vec::new();
+    for (site, (rows, &count)) in divide(grid.rows, &bands, step).zip(&counts).enumerate() {
+        let band = Tile { rows, columns: 0..grid.columns };
+        let mut own = cut_band(&band, count, step);
+        own.sort_by_cached_key(|tile| position_along_curve(&band, tile));
+        tiles.extend(own.into_iter().map(|tile| (site as u16, tile)));
+    }
+    Ok((names, tiles))
+}
+
+/// Edges at multiples of a power of two stay edges on a multigrid's coarser levels. This moves them by at most 2.5% of
+/// a tile's side.
+fn alignment(side: u64) -> u32 {
+    1 << (side / 20).clamp(1, 16).ilog2()
+}
+
+fn cut_band(band: &Tile, count: u32, step: u32) -> Vec<Tile> {
+    let (height, width) = (band.rows.len() as u32, band.columns.len() as u32);
+    let square = (f64::from(count) * f64::from(height) / f64::from(width)).sqrt().round() as u32;
+    let strips = square.clamp(count.div_ceil(width), count.min(height));
+    let counts = divide(count, &vec![Part { weight: 1.0, least: 1 }; strips as usize], 1)
+        .map(|tiles| Part { weight: tiles.len() as f64, least: 1 })
+        .collect::<Vec<_>>();
+    let mut tiles = Vec::new();
+    for (rows, count) in divide(height, &counts, step).zip(&counts) {
+        let rows = band.rows.start + rows.start..band.rows.start + rows.end;
+        let equal = vec![Part { weight: 1.0, least: 1 }; count.weight as usize];
+        tiles.extend(divide(width, &equal, step).map(|columns| Tile { rows: rows.clone(), columns }));
+    }
+    tiles
+}
+
+/// The band is seen as a row of squares, each filled by a Hilbert curve that ends where the next begins.
+fn position_along_curve(band: &Tile, tile: &Tile) -> u64 {
+    const SIDE: u64 = 1 << 12;
+    let axis = |band: &Range<u32>, tile: &Range<u32>| {
+        let length = band.len() as f64;
+        (length, (f64::from(tile.start - band.start) + tile.len() as f64 / 2.0) / length)
+    };
+    let (down, across) = (axis(&band.rows, &tile.rows), axis(&band.columns, &tile.columns));
+    let (long, short) = if down.0 > across.0 { (down, across) } else { (across, down) };
+    let along = (long.1 * (long.0 / short.0).round() * SIDE as f64) as u64;
+    let (mut x, mut y, mut position) = (along % SIDE, (short.1 * SIDE as f64) as u64, along / SIDE);
+    for half in (0..SIDE.ilog2()).rev().map(|level| 1 << level) {
+        let quadrant;
+        (quadrant, x, y) = match (x >= half, y >= half) {
+            (false, false) => (0, y, x),
+            (false, true) => (1, x, y - half),
+            (true, true) => (2, x - half, y - half),
+            (true, false) => (3, half - 1 - y, 2 * half - 1 - x),
+        };
+        position = 4 * position + quadrant;
+    }
+    position
+}

@@ -1,0 +1,124 @@
+//! Everything that a patch promises, checked, so that its users may index without looking.
+
+use super::TilePoints;
+use crate::{Layout, Patch, Result, error::ensure};
+
+impl Patch {
+    /// Checks that a decoded patch is one of this valid layout's.
+    pub fn fits(&self, layout: &Layout) -> Result<()> {
+        let block = self.block;
+        let known = |block: crate::BlockId| block.index() < layout.blocks.len();
+        ensure!(known(block), "there is no block {block} among the layout's {}", layout.blocks.len());
+        let (info, own) = (layout.block(block), &self.ids[..self.own_rows()]);
+        ensure!(
+            self.overlap() == layout.overlap as usize
+                && own.len() == info.rows as usize
+                && info.span.contains(&own[0])
+                && info.span.contains(&own[own.len() - 1])
+                && self.neighbours.iter().all(|neighbour| known(neighbour.block))
+                && self.ids.iter().all(|&id| id < layout.unknowns)
+                && (layout.grid.is_none() || self.is_tile_of(layout)),
+            "block {block} was cut for another layout; load the model again"
+        );
+        Ok(())
+    }
+
+    fn is_tile_of(&self, layout: &Layout) -> bool {
+        // Compared first, so that a layout cannot make us build more than the patch itself holds.
+        let tile = layout.grid.zip(layout.block(self.block).tile.as_ref());
+        let points = tile.map(|(grid, tile)| grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers));
+        if points != Some(self.ids.len() as u64) {
+            return false;
+        }
+        let points = TilePoints::new(layout, self.block);
+        if self.within != points.within() || *self.ids != points.ids() || self.neighbours != points.neighbours() {
+            return false;
+        }
+        let (ids, columns) = (&*self.ids, &*self.columns);
+        let mut rows = self.starts.windows(2);
+        points.stored_places().iter().all(|&(row, column)| {
+            (0..points.grid.layers).zip(&mut rows).all(|(layer, ends)| {
+                let mut faces = points.grid.faces(row, column, layer).into_iter();
+                columns[ends[0] as usize..ends[1] as usize].iter().all(|&at| faces.any(|face| face == ids[at as usize]))
+            })
+        })
+    }
+
+    pub(super) fn check(&self) -> Result<()> {
+        self.check_points()?;
+        self.check_rows()?;
+        self.check_neighbours()
+    }
+
+    fn check_points(&self) -> Result<()> {
+        let (within, points) = (&self.within, self.ids.len());
+        ensure!(
+            within[0] > 0 && within.is_sorted() && within[within.len() - 1] as usize == points,
+            "its points are miscounted"
+        );
+        for distance in 0..within.len() {
+            let shell = self.shell(distance);
+            ensure!(ascends(&self.ids[shell.start as usize..shell.end as usize]), "its points are out of order");
+        }
+        Ok(())
+    }
+
+    fn check_rows(&self) -> Result<()> {
+        let (ids, starts, columns, values) = (&*self.ids, &*self.starts, &*self.columns, &*self.values);
+        ensure!(
+            starts.len() == self.within[self.overlap()] as usize + 1
+                && starts[0] == 0
+                && ascends(starts)
+                && starts[starts.len() - 1] as usize == columns.len()
+                && values.len() == columns.len(),
+            "its entries are miscounted"
+        );
+        ensure!(values.iter().fold(true, |all, value| all & value.is_finite()), "an entry is not finite");
+        for distance in 0..=self.overlap() {
+            let reachable = &ids[..self.within[distance + 1] as usize];
+            for point in self.shell(distance) {
+                let entries = starts[point as usize] as usize..starts[point as usize + 1] as usize;
+                let (mut previous, mut in_order, mut diagonal) = (None, true, 0);
+                for (entry, &column) in columns[entries.clone()].iter().enumerate() {
+                    // Out of reach is `None`, which follows nothing.
+                    let id = reachable.get(column as usize).copied();
+                    in_order &= id > previous;
+                    diagonal = if column == point { entries.start + entry + 1 } else { diagonal };
+                    previous = id;
+                }
+                let row = || ids[point as usize];
+                ensure!(in_order, "row {}'s columns are out of order or out of reach", row());
+                ensure!(diagonal > 0 && values[diagonal - 1] != 0.0, "row {} has no diagonal", row());
+            }
+        }
+        Ok(())
+    }
+
+    fn check_neighbours(&self) -> Result<()> {
+        ensure!(self.neighbours.is_sorted_by(|a, b| a.block < b.block), "its neighbours are out of order");
+        let lie_in = |points: &[u32], distance| {
+            let shell = self.shell(distance);
+            ascends(points) && [points.first(), points.last()].into_iter().flatten().all(|end| shell.contains(end))
+        };
+        let mut imported = vec![false; self.ids.len() - self.own_rows()];
+        for neighbour in &self.neighbours {
+            let block = neighbour.block;
+            ensure!(block != self.block, "it is its own neighbour");
+            ensure!(neighbour.exports.iter().all(|points| lie_in(points, 0)), "its exports to {block} are not its own");
+            for (nearer, points) in neighbour.imports.iter().enumerate() {
+                ensure!(lie_in(points, nearer + 1), "its imports from {block} are misplaced");
+                for &point in points.iter() {
+                    let again = std::mem::replace(&mut imported[point as usize - self.own_rows()], true);
+                    ensure!(!again, "a point has two owners");
+                }
+            }
+        }
+        ensure!(!imported.contains(&false), "a point has no owner");
+        Ok(())
+    }
+}
+
+/// Never stops early, so that it vectorises.
+fn ascends<T: Ord>(numbers: &[T]) -> bool {
+    numbers.iter().zip(numbers.iter().skip(1)).fold(true, |all, (a, b)| all & (a < b))
+}

@@ -1,0 +1,81 @@
+//! A patch's stored form: its arrays one after another, so that decoding copies nothing.
+//!
+//! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
+//! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `starts`, `columns`, `values`,
+//! and then each neighbour's imports and exports. Equal patches have equal bytes.
+
+use bytemuck::Pod;
+use bytes::Bytes;
+
+use crate::{
+    BlockId, Layout, Neighbour, Patch, Result, Slab,
+    error::{ensure, invalid},
+};
+
+const MAGIC: &[u8; 7] = b"FWPATCH";
+const VERSION: u8 = 1;
+
+impl Patch {
+    pub fn encode(&self) -> Bytes {
+        fn array<T: Pod>(elements: &[T]) -> (usize, &[u8]) {
+            (elements.len(), bytemuck::cast_slice(elements))
+        }
+        let others = self.neighbours.iter().map(|neighbour| neighbour.block);
+        let blocks: Vec<u32> = [self.block].into_iter().chain(others).map(|block| block.0).collect();
+        let mut arrays = vec![array(&blocks), array(&self.within), array(&self.ids), array(&self.starts)];
+        arrays.extend([array(&self.columns), array(&self.values)]);
+        for neighbour in &self.neighbours {
+            arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
+        }
+
+        let mut bytes = Vec::with_capacity(8 + arrays.iter().map(|(_, bytes)| 16 + bytes.len()).sum::<usize>());
+        bytes.extend(MAGIC);
+        bytes.push(VERSION);
+        for (count, elements) in arrays {
+            bytes.extend((count as u64).to_le_bytes());
+            bytes.extend_from_slice(elements);
+            bytes.resize(bytes.len().next_multiple_of(8), 0);
+        }
+        bytes.into()
+    }
+
+    /// Views stored bytes as a patch, and checks all that it promises by itself. See also [`fits`](Self::fits).
+    ///
+    /// Nothing is copied if the bytes begin at a multiple of 8, as those of a whole buffer or file do.
+    pub fn decode(bytes: Bytes) -> Result<Self> {
+        ensure!(bytes.len() >= 8 && bytes.starts_with(MAGIC), "this is not a stored patch; load the model again");
+        let version = bytes[7];
+        ensure!(version == VERSION, "the patch has format {version}, but this build reads {VERSION}; load it again");
+        let patch = Arrays(bytes.slice(8..)).patch();
+        let patch = patch.ok_or_else(|| invalid!("a stored patch is cut short or damaged; load the model again"))?;
+        patch.check().map_err(|flaw| invalid!("block {} is damaged ({flaw}); load the model again", patch.block))?;
+        Ok(patch)
+    }
+}
+
+/// The bytes still to be read.
+struct Arrays(Bytes);
+
+impl Arrays {
+    fn patch(mut self) -> Option<Patch> {
+        let (blocks, within) = (self.next::<u32>()?, self.next::<u32>()?);
+        let (&block, others) = blocks.split_first()?;
+        let overlap = within.len().checked_sub(2).filter(|&overlap| overlap <= Layout::MAX_OVERLAP as usize)?;
+        let (ids, starts, columns, values) = (self.next()?, self.next()?, self.next()?, self.next()?);
+        let mut shells = || (0..=overlap).map(|_| self.next()).collect::<Option<Vec<_>>>();
+        let neighbour = |&block| Some(Neighbour { block: BlockId(block), imports: shells()?, exports: shells()? });
+        let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
+        let patch = Patch { block: BlockId(block), within: within.to_vec(), ids, starts, columns, values, neighbours };
+        self.0.is_empty().then_some(patch)
+    }
+
+    fn next<T: Pod + Send>(&mut self) -> Option<Slab<T>> {
+        let (count, rest) = self.0.split_first_chunk()?;
+        let length = usize::try_from(u64::from_le_bytes(*count)).ok()?.checked_mul(size_of::<T>())?;
+        let padded = length.checked_next_multiple_of(8)?;
+        if rest.get(length..padded)?.iter().any(|&padding| padding != 0) {
+            return None;
+        }
+        Slab::from_bytes(self.0.split_to(8 + padded).slice(8..8 + length))
+    }
+}
