@@ -1,0 +1,108 @@
+"""Three sites of machines on one computer. The lab knows nothing of what runs on them, nor they of it."""
+
+import os
+import resource
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .fleet import SITES, Fleet
+from .janitor import Janitor
+from .links import Traffic
+from .machine import Machine
+from .network import Loopback, Sites, Unavailable, why_no_namespaces
+from .processor import Cgroup, cgroup_root, deal_cores
+
+
+class Lab:
+    """Use it in a `with`. If `keep` names a folder, the machines' logs are copied there at the end."""
+
+    def __init__(self, fleet=Fleet(), keep=None):
+        self.fleet, self.keep = fleet, keep
+        self.machines, self.workers = [], []
+        self.shortcomings = []
+        """How this lab falls short of its fleet, for lack of privileges."""
+        # Not /tmp, which is often memory: a sync must cost what it costs.
+        self.folder = Path(tempfile.mkdtemp(prefix="freewheel-lab-", dir=os.environ.get("FREEWHEEL_LAB", "/var/tmp")))
+        self._cgroup_root, self._network = cgroup_root(), Loopback()
+        self._janitor = Janitor((self._cgroup_root or self.folder) / self.folder.name, self.folder)
+        try:
+            self._build()
+        except BaseException:
+            self.close()
+            raise
+
+    def _build(self):
+        resource.setrlimit(resource.RLIMIT_NOFILE, resource.getrlimit(resource.RLIMIT_NOFILE)[1:] * 2)
+        for part in ("data", "logs"):
+            (self.folder / part).mkdir()
+        core_of, self.spare_cores = deal_cores(self.fleet)
+        if reason := why_no_namespaces():
+            self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
+        else:
+            self._network = Sites(self._janitor, self.fleet.link, self.spare_cores)
+        if not self._cgroup_root:
+            self._fall_short("no worker is slowed (the cpu controller of cgroups is not ours to use)")
+        for number in range(self.fleet.workers):
+            name = f"worker{number}"
+            cgroup = self._cgroup_root and Cgroup(self._cgroup_root / f"{self.folder.name}-{name}")
+            self.workers.append(self.add_machine(name, self.fleet.site_of(number), [core_of[number]], cgroup))
+            if cgroup and self.fleet.is_slow(number):
+                self.workers[-1].throttle()
+
+    def _fall_short(self, how):
+        self.shortcomings.append(how)
+        print(f"lab: {how}", file=sys.stderr)
+
+    def add_machine(self, name, site, cores=None, cgroup=None):
+        """One more machine, by default on the cores that no worker has."""
+        host = self._network.add_host(site)
+        machine = Machine(name, host, cores or self.spare_cores, cgroup, self.folder, self._network, self._janitor)
+        self.machines.append(machine)
+        return machine
+
+    @property
+    def can_partition(self):
+        return self._network.links is not None
+
+    @property
+    def can_throttle(self):
+        return self._cgroup_root is not None
+
+    @property
+    def links(self):
+        if not self._network.links:
+            raise Unavailable("this lab has no slow links: it needs root, and a fleet with a link")
+        return self._network.links
+
+    def partition(self, site, outgoing=True, incoming=True):
+        """Cuts a site off from the others, in one direction or both. `links.cut` cuts any pairs."""
+        others = [other for other in range(SITES) if other != site]
+        self.links.cut(
+            [(site, other) for other in others if outgoing] + [(other, site) for other in others if incoming]
+        )
+
+    def heal(self):
+        """Ends every partition, of sites and of single machines."""
+        self._network.unblock()
+        if self._network.links:
+            self.links.mend()
+
+    def traffic(self):
+        return self.links.traffic() if self._network.links else Traffic(time.monotonic(), {})
+
+    def close(self):
+        try:
+            if self.keep:
+                shutil.copytree(self.folder / "logs", self.keep, dirs_exist_ok=True)
+        finally:
+            self._janitor.sweep()
+            self._network.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.close()

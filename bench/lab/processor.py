@@ -1,0 +1,65 @@
+"""Which core each worker gets, and how much of it.
+
+A slow worker gets 1 ms in every 5, as the lockstep rivals' slow ranks do. That alone would not slow a worker that
+shares its core with five others, so it also gets a fifth of their weight.
+"""
+
+import os
+import time
+from pathlib import Path
+
+QUOTA_MICROSECONDS = 1000
+V1, V2 = Path("/sys/fs/cgroup/cpu"), Path("/sys/fs/cgroup")
+
+
+def cgroup_root():
+    """Where we may make control groups with the cpu controller, or None."""
+    if (V1 / "cpu.cfs_quota_us").exists():
+        return V1 if os.access(V1, os.W_OK) else None
+    controllers = V2 / "cgroup.subtree_control"
+    return V2 if os.access(controllers, os.W_OK) and "cpu" in controllers.read_text().split() else None
+
+
+class Cgroup:
+    def __init__(self, path):
+        self.path = path
+        path.mkdir()
+
+    def slow_down(self, factor):
+        period, limited = round(QUOTA_MICROSECONDS * factor), factor > 1
+        if self.path.parent == V1:
+            quota = QUOTA_MICROSECONDS if limited else -1
+            settings = {"cpu.cfs_period_us": period, "cpu.cfs_quota_us": quota, "cpu.shares": round(1024 / factor)}
+        else:
+            quota = QUOTA_MICROSECONDS if limited else "max"
+            settings = {"cpu.max": f"{quota} {period}", "cpu.weight": max(1, round(100 / factor))}
+        for name, value in settings.items():
+            (self.path / name).write_text(str(value))
+
+    def joining(self, command):
+        """The command, run in this group from its first instruction."""
+        return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.path / "cgroup.procs", *command]
+
+
+def deal_cores(fleet):
+    """A core for each worker, and the cores left for the emulator, etcd and clients."""
+    cores = _idlest_first(os.sched_getaffinity(0))
+    crowded = fleet.workers > len(cores)
+    taken = cores[: len(cores) - len(cores) // 16] if crowded else cores[: fleet.workers]
+    # Dealing the fast workers first and then the slow ones gives every shared core the same mix.
+    order = sorted(range(fleet.workers), key=fleet.is_slow) if crowded else range(fleet.workers)
+    core_of = {worker: taken[turn % len(taken)] for turn, worker in enumerate(order)}
+    return core_of, cores[len(taken) :] or cores
+
+
+def _idlest_first(cores):
+    """So that labs that run at once keep out of each other's way."""
+
+    def idle_ticks():
+        rows = (line.split() for line in Path("/proc/stat").read_text().splitlines()[1:])
+        return {int(row[0][3:]): int(row[4]) + int(row[5]) for row in rows if row[0].startswith("cpu")}
+
+    before = idle_ticks()
+    time.sleep(0.05)
+    after = idle_ticks()
+    return sorted(cores, key=lambda core: (-min(after.get(core, 0) - before.get(core, 0), 4), core))

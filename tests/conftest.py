@@ -1,0 +1,15 @@
+import os
+from pathlib import Path
+
+import pytest
+
+from lab.build import ROOT
+
+
+@pytest.fixture(scope="session")
+def shared():
+    """Third-party data that lies beside the repository, if at all."""
+    folder = Path(os.environ.get("FREEWHEEL_SHARED", ROOT.parent / "shared"))
+    if not folder.is_dir():
+        pytest.skip(f"{folder} is absent; set FREEWHEEL_SHARED to test against it")
+    return folder
