@@ -1,1 +1,23 @@
-//! The certificate.
+//! The residual of one frozen vector, with a bound on rounding. This is the only code that a result relies on.
+//!
+//! Markers carry the data (Savari and Bertsekas 1996; Magoulès and Gbikpi-Benissan 2018):
+//!
+//! 1. Each block freezes any values it likes as a [`Frozen`], and sends their borders to its neighbours.
+//! 2. From the stored rows and its neighbours' borders, each block computes a [`Tally`].
+//! 3. Tallies are merged in any order and any grouping. A block cannot be counted twice.
+//! 4. A tally of every block becomes a [`Residual`], if it used the pinned input and every border used is one that
+//!    was sent. Otherwise it is [`Void`].
+//! 5. A residual that is under a [`Tolerance`], rounding included, becomes a [`Certificate`].
+//!
+//! Step 4 rests on hashes alone. It does not matter how the values were found, how many processes believed that they
+//! held a block, or what was lost on the way.
+
+mod checksum;
+mod frozen;
+mod norm;
+mod residual;
+mod tally;
+
+pub use frozen::{BadBorder, Equations, Frozen};
+pub use residual::{Certificate, Residual, Tolerance};
+pub use tally::{CountedTwice, Tally, Void};

@@ -1,0 +1,100 @@
+//! One block's part in a snapshot: its frozen values, and the residual of its rows.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
+
+use crate::{Tally, checksum::Checksum};
+
+/// A block's equations as they were stored, and the hashes that they were read under.
+#[derive(Clone, Debug)]
+pub struct Equations {
+    pub patch: Arc<Patch>,
+    pub patch_hash: Hash,
+    pub rhs: Slab<f64>,
+    pub rhs_hash: Hash,
+}
+
+/// Values for a block's own rows that can no longer change.
+#[derive(Clone, Debug)]
+pub struct Frozen {
+    equations: Equations,
+    values: Slab<f64>,
+    hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the border from block {0} is missing or has the wrong length")]
+pub struct BadBorder(pub BlockId);
+
+impl Frozen {
+    pub fn new(equations: Equations, values: Slab<f64>) -> Self {
+        assert_eq!(values.len(), equations.patch.own_rows());
+        assert_eq!(equations.rhs.len(), equations.patch.stored_rows());
+        Self { hash: Hash::of(values.bytes()), equations, values }
+    }
+
+    pub fn values(&self) -> &Slab<f64> {
+        &self.values
+    }
+
+    pub fn hash(&self) -> Hash {
+        self.hash
+    }
+
+    /// The blocks that this one sends a border to, which are also those that it needs one from.
+    pub fn adjacent(&self) -> impl Iterator<Item = BlockId> {
+        self.neighbours().map(|neighbour| neighbour.block)
+    }
+
+    /// What each adjacent block needs of these values.
+    pub fn borders(&self) -> impl Iterator<Item = (BlockId, Slab<f64>)> {
+        let border = |points: &[u32]| points.iter().map(|&point| self.values[point as usize]).collect();
+        self.neighbours().map(move |neighbour| (neighbour.block, border(&neighbour.exports[0])))
+    }
+
+    /// This block's terms of the residual `b − A x`, where `x` is these values and the `borders` around them.
+    pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
+        let Equations { patch, patch_hash, rhs, rhs_hash } = &self.equations;
+        let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
+        let mut tally =
+            Tally::of_block(patch.block, self.hash, Checksum::of_input(patch.block, *patch_hash, *rhs_hash));
+
+        // A point that no border fills stays NaN, and so can never be part of a certificate.
+        let mut outside = vec![f64::NAN; patch.within[1] as usize - patch.own_rows()];
+        for (neighbour, (_, sent)) in self.neighbours().zip(self.borders()) {
+            let (imports, exports) = (&neighbour.imports[0], &neighbour.exports[0]);
+            let used = borders.get(&neighbour.block).filter(|border| border.len() == imports.len());
+            let used = used.ok_or(BadBorder(neighbour.block))?;
+            for (&point, &value) in imports.iter().zip(used.iter()) {
+                outside[point as usize - patch.own_rows()] = value;
+            }
+            tally.borders_used += Checksum::of_border(neighbour.block, patch.block, &ids(imports), used);
+            tally.borders_sent += Checksum::of_border(patch.block, neighbour.block, &ids(exports), &sent);
+        }
+
+        let (own, rhs, ids, starts) = (&*self.values, &**rhs, &*patch.ids, &*patch.starts);
+        let (columns, entries) = (&*patch.columns, &*patch.values);
+        let x = |point: usize| own.get(point).copied().unwrap_or_else(|| outside[point - own.len()]);
+        // Products of zeros are exact, which lets x = 0 be certified for b = 0.
+        let underflow = if own.iter().chain(&outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
+        for row in 0..own.len() {
+            let span = starts[row] as usize..starts[row + 1] as usize;
+            let (mut residual, mut magnitude) = (rhs[row], rhs[row].abs());
+            for (&column, &entry) in columns[span.clone()].iter().zip(&entries[span.clone()]) {
+                let term = entry * x(column as usize);
+                residual -= term;
+                magnitude += term.abs();
+            }
+            // In any order, a sum of k terms is off by at most k·u times their magnitudes (Higham 2002, §3.1), with
+            // u = ε/2. That counts once for us and once for whoever checks. One more term covers the higher orders.
+            let rounding = (span.len() + 2) as f64 * (f64::EPSILON * magnitude + underflow);
+            tally.sums.include(ids[row], rhs[row], residual, rounding);
+        }
+        Ok(tally)
+    }
+
+    fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {
+        self.equations.patch.neighbours.iter().filter(|neighbour| !neighbour.imports[0].is_empty())
+    }
+}

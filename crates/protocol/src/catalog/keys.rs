@@ -1,0 +1,39 @@
+//! Where things are in the store. Numbers have a fixed width, so that no key is a prefix of another.
+
+use crate::{DatasetId, JobId, ModelId, WorkerId};
+
+pub const CATALOG: &str = "catalog/";
+pub const JOBS: &str = "catalog/job/";
+pub const MODELS: &str = "catalog/model/";
+pub const LAYOUTS: &str = "catalog/layout/";
+pub const MANIFESTS: &str = "catalog/manifest/";
+
+pub(crate) const SEATS: &str = "seat/";
+pub(crate) const COORDINATOR_SEAT: &str = "seat/coordinator";
+pub(crate) const LEAD_SEATS: &str = "seat/lead/";
+/// Written only to raise the revision, and so to reserve more numbers.
+pub(crate) const RESERVATION: &str = "reservation";
+
+pub fn job(id: JobId) -> String {
+    format!("{JOBS}{:020}", id.0)
+}
+
+pub fn model(id: ModelId) -> String {
+    format!("{MODELS}{:020}", id.0)
+}
+
+pub fn layout(id: ModelId) -> String {
+    format!("{LAYOUTS}{:020}", id.0)
+}
+
+pub fn manifest(id: DatasetId) -> String {
+    format!("{MANIFESTS}{:020}", id.0)
+}
+
+pub(crate) fn lead_seat(site: &str) -> String {
+    format!("{LEAD_SEATS}{site}")
+}
+
+pub(crate) fn worker(id: WorkerId) -> String {
+    format!("worker/{id}")
+}

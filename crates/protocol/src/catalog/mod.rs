@@ -1,0 +1,81 @@
+//! The catalog: every model and job that the cluster has agreed on, and how it is written in the store.
+//!
+//! Records are JSON, for an operator to read. Layouts and manifests are large, and are binary.
+
+pub mod keys;
+mod records;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use freewheel_model::Layout;
+pub use records::{Checkpoint, Dataset, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Report};
+use serde::Serialize;
+
+use crate::{DatasetId, Entry, JobId, ModelId};
+
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub models: BTreeMap<ModelId, Arc<ModelRecord>>,
+    pub layouts: BTreeMap<ModelId, Arc<Layout>>,
+    pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
+    pub manifests: BTreeMap<DatasetId, Manifest>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("the store's entry {0} cannot be read; was it written by another version of Freewheel?")]
+pub struct UnreadableEntry(pub String);
+
+impl Catalog {
+    /// The part of the catalog that these entries hold. Entries from outside the catalog are passed over.
+    pub fn decode(entries: &[Entry]) -> Result<Self, UnreadableEntry> {
+        let mut catalog = Self::default();
+        for entry in entries.iter().filter(|entry| entry.key.starts_with(keys::CATALOG)) {
+            catalog.include(entry).ok_or_else(|| UnreadableEntry(entry.key.clone()))?;
+        }
+        Ok(catalog)
+    }
+
+    fn include(&mut self, Entry { key, value, .. }: &Entry) -> Option<()> {
+        let (kind, number) = key.split_at(key.rfind('/')? + 1);
+        let number = number.parse().ok()?;
+        match kind {
+            keys::MODELS => drop(self.models.insert(ModelId(number), serde_json::from_slice(value).ok()?)),
+            keys::JOBS => drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?)),
+            keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
+            keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// Every dataset that some record needs, and the model that it belongs to.
+    pub fn datasets(&self) -> impl Iterator<Item = (DatasetId, ModelId)> {
+        let of_models = self.models.values().flat_map(|model| [(model.rows.id, model.id), (model.rhs.id, model.id)]);
+        of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
+    }
+
+    /// The writes that turn `before` into this.
+    pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
+        fn json(record: &impl Serialize) -> Bytes {
+            serde_json::to_vec(record).expect("records have a JSON form").into()
+        }
+        let mut writes = changes(&before.models, &self.models, keys::model, json);
+        writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
+        writes.extend(changes(&before.layouts, &self.layouts, keys::layout, crate::post::encode));
+        writes.extend(changes(&before.manifests, &self.manifests, keys::manifest, crate::post::encode));
+        writes
+    }
+}
+
+/// An unchanged entry is the very same allocation, so nothing needs comparing.
+fn changes<K: Ord + Copy, V: ?Sized>(
+    before: &BTreeMap<K, Arc<V>>,
+    after: &BTreeMap<K, Arc<V>>,
+    key: fn(K) -> String,
+    encode: fn(&Arc<V>) -> Bytes,
+) -> Vec<(String, Option<Bytes>)> {
+    let written = after.iter().filter(|(id, new)| !before.get(id).is_some_and(|old| Arc::ptr_eq(old, new)));
+    let deleted = before.keys().filter(|id| !after.contains_key(id));
+    written.map(|(&id, value)| (key(id), Some(encode(value)))).chain(deleted.map(|&id| (key(id), None))).collect()
+}

@@ -1,0 +1,131 @@
+//! What is agreed about models and jobs.
+
+use std::sync::Arc;
+
+use freewheel_certificate::{Certificate, Residual};
+use freewheel_iteration::Method;
+use freewheel_model::{BlockId, Gallery, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, JobId, JobOptions, ModelId, SnapshotNumber};
+
+/// The hash of each block of a dataset. It *pins* the dataset: no other bytes count as a copy.
+pub type Manifest = Arc<[Hash]>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dataset {
+    pub id: DatasetId,
+    /// The hash of its manifest.
+    pub hash: Hash,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ModelRecord {
+    pub id: ModelId,
+    pub name: String,
+    pub unknowns: u64,
+    pub nonzeros: u64,
+    pub blocks: u32,
+    pub rows: Dataset,
+    pub rhs: Dataset,
+    /// Only so that other right-hand sides can be generated. The solver never sees it.
+    pub gallery: Option<Gallery>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobRecord {
+    pub id: JobId,
+    /// Rises with every committed change.
+    pub version: u64,
+    pub key: String,
+    pub model: ModelId,
+    pub rhs: Dataset,
+    /// If the right-hand side was generated, and so can be again.
+    pub rhs_gallery: Option<Gallery>,
+    pub guess: Option<Dataset>,
+    pub options: JobOptions,
+
+    pub state: JobState,
+    /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
+    pub message: Option<String>,
+    /// While paused, the blocks of which no copy can be reached.
+    pub missing_blocks: Vec<BlockId>,
+    pub method: Method,
+    /// Seconds spent running, as of this version.
+    pub elapsed_s: f64,
+    /// The latest report. Once the job has converged, that of the certified snapshot.
+    pub report: Option<Report>,
+    /// The report with the smallest residual.
+    pub best: Option<Report>,
+    /// Earlier reports, thinned as they grow many.
+    pub history: Vec<Milestone>,
+    /// Takeovers, changes of method and the like: the latest few.
+    pub events: Vec<Event>,
+    /// The best snapshot that is stored. Not certified.
+    pub checkpoint: Option<Checkpoint>,
+    /// Under audit, the frozen vector of every report.
+    pub audited: Vec<Dataset>,
+    /// These two are present exactly when the job has converged.
+    pub certificate: Option<Certificate>,
+    pub result: Option<Dataset>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum JobState {
+    Queued,
+    Running,
+    Paused,
+    Converged,
+    NotCertified,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Converged | Self::NotCertified | Self::Cancelled)
+    }
+}
+
+/// What one consistent snapshot showed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub snapshot: SnapshotNumber,
+    pub residual: Residual,
+    /// Seconds into the job at which the snapshot was called, its residual was known, and it was stored if it was kept.
+    pub called_s: f64,
+    pub tallied_s: f64,
+    pub stored_s: Option<f64>,
+    /// The mean over blocks.
+    pub sweeps: f64,
+    /// The share of the workers' computing that has gone to snapshots.
+    pub detection_share: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Milestone {
+    pub snapshot: SnapshotNumber,
+    pub elapsed_s: f64,
+    pub relative_residual: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub elapsed_s: f64,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub vector: Dataset,
+    pub residual_norm: f64,
+}
+
+impl JobRecord {
+    /// The datasets that must be kept for this job's sake.
+    pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
+        let guess = self.guess.filter(|_| !self.state.has_ended());
+        let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.vector);
+        [Some(self.rhs), guess, checkpoint, self.result].into_iter().flatten().chain(self.audited.iter().copied())
+    }
+}

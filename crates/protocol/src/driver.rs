@@ -1,0 +1,112 @@
+//! All that passes between a [`Worker`](crate::Worker) and whoever drives it: the runtime, or the simulator.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::{BlobName, Computed, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub id: WorkerId,
+    pub site: String,
+    /// Workers that can fail together share this name. Copies go to different machines.
+    pub machine: String,
+    /// Where clients reach this worker.
+    pub api: String,
+    /// How fast it computes, in any unit that the whole cluster shares.
+    pub speed: f64,
+    /// On how many machines data must be before it counts as stored: 2 in a cluster, 1 in a single process.
+    pub copies: usize,
+    /// The least time between checkpoints of the jobs that this worker coordinates.
+    pub checkpoint_interval: Duration,
+}
+
+pub enum Input {
+    /// Frames may be lost, repeated and reordered, and may hold anything at all.
+    Frame {
+        from: WorkerId,
+        frame: Bytes,
+    },
+    /// The connection to a peer broke or was refused. Only a hint, which saves waiting for a timeout.
+    Disconnected(WorkerId),
+    Computed(Computed),
+    /// A blob is synced on this worker's disk: one that it saved, or that a peer or a client sent.
+    Saved(BlobName),
+    /// A blob could not be written, whoever sent it.
+    SaveFailed {
+        reason: String,
+    },
+    /// A blob was read, and matches its hash.
+    Loaded(BlobName, Bytes),
+    /// A blob turned out to be missing or corrupt, whoever tried to read it. It is no longer on the disk.
+    Lost(BlobName),
+    /// Every transaction gets one outcome. `None` means unknown: it may have taken effect, or may yet.
+    Transacted(TransactionId, Option<Outcome>),
+    /// Gets exactly one [`Output::Reply`], after `patience` at the latest.
+    Request {
+        id: RequestId,
+        request: Request,
+        patience: Duration,
+    },
+    /// A new measurement of [`Config::speed`].
+    Speed(f64),
+    /// Hand over all work and data, and then say [`Output::Drained`].
+    Drain,
+}
+
+pub enum Output {
+    /// Best effort. A frame is at most [`MAX_FRAME_BYTES`](crate::MAX_FRAME_BYTES) long.
+    Send {
+        to: WorkerId,
+        frame: Bytes,
+    },
+    /// Run this off the protocol's thread, and answer [`Input::Computed`]. One is outstanding at a time.
+    Compute(Task),
+    /// Write and sync, and at the same time offer the bytes to `mirror`. Harmless if either has them already.
+    Save {
+        name: BlobName,
+        bytes: Bytes,
+        mirror: Option<WorkerId>,
+    },
+    /// Answer [`Input::Loaded`] or [`Input::Lost`].
+    Load(BlobName),
+    /// Offer a blob from the disk to a peer. Best effort, and may be repeated while it is under way.
+    Copy {
+        name: BlobName,
+        to: WorkerId,
+    },
+    Delete(BlobName),
+    Transact(TransactionId, Transaction),
+    Reply(RequestId, Result<Reply, Refusal>),
+    Drained,
+}
+
+/// An atomic, linearizable step of the store that holds what must be agreed.
+#[derive(Clone, Debug, Default)]
+pub struct Transaction {
+    /// A key, and the revision at which it must last have been written. 0 means that it must be absent.
+    pub guard: Option<(String, u64)>,
+    /// Made only if the guard holds. `None` deletes. No key appears twice.
+    pub writes: Vec<(String, Option<Bytes>)>,
+    /// Key prefixes, read after the writes if the guard holds.
+    pub reads: Vec<String>,
+    /// Key prefixes, read if it does not.
+    pub otherwise: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub held: bool,
+    /// The store's revision afterwards. Each transaction that changes anything raises it.
+    pub revision: u64,
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Entry {
+    pub key: String,
+    pub value: Bytes,
+    /// When it was last written.
+    pub revision: u64,
+}

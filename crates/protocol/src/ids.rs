@@ -1,0 +1,75 @@
+//! Names and numbers that must not be mixed up.
+
+use std::{fmt, net::SocketAddr, time::Duration};
+
+use freewheel_model::{BlockId, Hash};
+use serde::{Deserialize, Serialize};
+
+/// Time since the worker started, on a clock that never goes back. Never compared between workers.
+pub type Time = Duration;
+
+/// A worker is known by the address at which the others reach it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub SocketAddr);
+
+impl fmt::Display for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl fmt::Debug for WorkerId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident,)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub u64);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    )*};
+}
+
+numbers! {
+    /// Orders the starts of a worker: the revision at which it registered in the store.
+    Incarnation,
+    /// Orders the holders of a seat: the revision at which one claimed it.
+    Term,
+    /// This number and the five below it come from one sequence that only rises, whoever the coordinator is.
+    ModelId,
+    JobId,
+    /// Something stored with a blob for each block of a model: its rows, or a vector.
+    DatasetId,
+    /// A snapshot that is kept is stored as the dataset of the same number.
+    SnapshotNumber,
+    /// One attempt at a job, by one method from one starting guess.
+    RunId,
+    /// The units of one method on one model, which keep their set-up from run to run.
+    SetupId,
+    /// Chosen by the driver, to match a reply with its request.
+    RequestId,
+    /// Chosen by the worker, to match an outcome with its transaction.
+    TransactionId,
+}
+
+impl From<SnapshotNumber> for DatasetId {
+    fn from(snapshot: SnapshotNumber) -> Self {
+        Self(snapshot.0)
+    }
+}
+
+/// One block of one dataset. The name includes the hash of the bytes, so a copy is either right or no copy at all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BlobName {
+    pub dataset: DatasetId,
+    pub block: BlockId,
+    pub hash: Hash,
+}

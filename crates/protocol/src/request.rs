@@ -1,0 +1,194 @@
+//! What a client can ask of any worker. Every request is safe to repeat.
+//!
+//! Plain reads are not among them: they are linearizable reads of the store, decoded by [`Catalog`](crate::Catalog).
+
+use std::sync::Arc;
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::{Method, UnitId};
+use freewheel_model::{BlockId, Gallery, Hash, Layout};
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
+
+/// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
+pub const MAX_BLOCKS: usize = 12_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// Opens a model for loading: [`Reply::Loading`]. The workers generate a gallery model; for any other, the client
+    /// sends each block to its [`Location::home`]. Loading the same data under the same name restores lost blocks.
+    BeginLoad {
+        name: String,
+        layout: Arc<Layout>,
+        gallery: Option<Gallery>,
+    },
+    /// Waits until every block is stored and the model is recorded: [`Reply::Model`]. `uploaded` has the hashes of the
+    /// rows and of the right-hand side that the client sent.
+    FinishLoad {
+        model: ModelId,
+        uploaded: Option<(Manifest, Manifest)>,
+    },
+    DeleteModel(ModelId),
+    /// Reserves datasets for the vectors of the job with this key: [`Reply::Uploads`].
+    BeginUpload {
+        key: String,
+        model: ModelId,
+    },
+    /// Waits until the job is acknowledged: [`Reply::Job`].
+    Submit(JobSpec),
+    /// Waits for a committed record of a later version, or one that has ended: [`Reply::Job`].
+    Watch {
+        job: JobId,
+        after_version: u64,
+    },
+    /// Waits until the job has ended, one way or another: [`Reply::Job`].
+    Cancel(JobId),
+    DeleteJob(JobId),
+    /// [`Reply::Cluster`].
+    Cluster,
+    /// [`Reply::Workers`].
+    Workers {
+        site: String,
+    },
+    /// Where a site's blocks of a dataset are, or should go: [`Reply::Locations`].
+    Locate {
+        site: String,
+        dataset: DatasetId,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobSpec {
+    /// Submitting again with the same key gives the same job.
+    pub key: String,
+    pub model: ModelId,
+    pub rhs: Rhs,
+    pub guess: Guess,
+    pub options: JobOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobOptions {
+    pub tolerance: Tolerance,
+    pub time_limit_s: Option<f64>,
+    /// Use this method and no other.
+    pub method: Option<Method>,
+    /// Store every reported snapshot, so that the reports can be checked too.
+    pub audit: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Rhs {
+    /// The one that was loaded with the model.
+    Model,
+    /// That of another gallery model with the same matrix, such as another night's.
+    Gallery(Gallery),
+    Uploaded(Upload),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Guess {
+    Zero,
+    /// The result of an earlier job on the same model.
+    Result(JobId),
+    Uploaded(Upload),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    pub dataset: DatasetId,
+    pub manifest: Manifest,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Loading { model: ModelId, rows: DatasetId, rhs: DatasetId },
+    Model(ModelRecord),
+    Uploads { rhs: DatasetId, guess: DatasetId },
+    Job(Box<JobRecord>),
+    Cluster(ClusterView),
+    Workers(Vec<WorkerView>),
+    Locations(Vec<Location>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Conflict(String),
+    /// Data cannot be stored, or has no copy left.
+    #[error("{0}")]
+    Storage(String),
+    #[error("the upload was forgotten, because it took too long or the coordinator changed; begin it again")]
+    UploadExpired,
+    /// The request may have taken effect, or may yet.
+    #[error("the cluster did not answer in time; it is safe to ask again")]
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterView {
+    pub coordinator: WorkerId,
+    pub sites: Vec<SiteView>,
+    pub activity: Option<Activity>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteView {
+    pub name: String,
+    pub lead: WorkerId,
+    pub reachable: bool,
+    pub workers: u32,
+    pub machines: u32,
+    /// The sum of its workers' speeds.
+    pub speed: f64,
+    /// Blobs that are on fewer machines than they should be.
+    pub short_of_copies: u32,
+}
+
+/// What the running job is doing right now. Estimates from live values: never a report, and never certified.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Activity {
+    pub job: JobId,
+    /// The mean over blocks.
+    pub sweeps: f64,
+    /// Known once every block has swept.
+    pub estimated_relative_residual: Option<f64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerView {
+    pub id: WorkerId,
+    pub site: String,
+    pub machine: String,
+    pub api: String,
+    pub alive: bool,
+    pub draining: bool,
+    pub speed: f64,
+    pub units: Vec<UnitId>,
+    /// Steps of its blocks since it started.
+    pub sweeps: u64,
+    pub blobs: u32,
+    pub trouble: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Location {
+    pub block: BlockId,
+    /// Where an upload should go, and who should get its second copy.
+    pub home: Option<Contact>,
+    pub mirror: Option<WorkerId>,
+    pub copies: Vec<(Hash, Contact)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    pub worker: WorkerId,
+    pub machine: String,
+    pub api: String,
+}
