@@ -1,5 +1,6 @@
 //! Sparse kernels and multigrid. Nothing here knows of blocks, messages or time.
 
+pub mod algebraic;
 mod csr;
 
 pub use csr::{Csr, CsrView, Real};

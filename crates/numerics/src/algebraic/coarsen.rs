@@ -1,0 +1,115 @@
+//! The choice of coarse points: the first pass of Ruge and Stüben, which is what HMIS does inside a block (De Sterck,
+//! Yang and Heys, 2006).
+//!
+//! The point on which most others depend becomes coarse, those that depend on it become fine, and whatever they depend
+//! on becomes more wanted. So the choice spreads as a front, and comes out nearly as regular as the mesh.
+
+use super::Strength;
+
+/// Demand is counted up to here. Any point in such demand is as good as another.
+const MOST_DEMAND: u8 = 63;
+const FINE: u8 = u8::MAX - 1;
+const COARSE: u8 = u8::MAX;
+
+/// Says which of the first `own` points are coarse. Others choose for the rest.
+///
+/// A point is fine from the start if it depends on a foreign point that `outranks` it. If that relation has no cycles,
+/// every chain of such points ends at a coarse one, and a cluster that straddles a border shrinks to a single point.
+pub fn coarsen(strength: &Strength, own: usize, outranks: impl Fn(usize) -> bool) -> Vec<bool> {
+    let dependents = Dependents::of(strength);
+    let mut states: Vec<u8> = (0..own).map(|i| dependents.on(i).len().min(MOST_DEMAND.into()) as u8).collect();
+    states.resize(strength.points(), FINE);
+    let is_fine_at_once = |i: usize| {
+        let sources = strength.sources(i);
+        let defers = || sources.iter().any(|&j| j as usize >= own && outranks(j as usize));
+        sources.is_empty() || dependents.on(i).is_empty() || defers()
+    };
+    let mut queue = Queue::default();
+    let fine: Vec<usize> = (0..own).filter(|&i| is_fine_at_once(i)).collect();
+    fine.iter().for_each(|&i| states[i] = FINE);
+    for &j in fine.iter().flat_map(|&i| strength.sources(i)) {
+        states[j as usize] += u8::from(states[j as usize] < MOST_DEMAND);
+    }
+    (0..own).filter(|&i| states[i] < FINE).for_each(|i| queue.push(i as u32, states[i]));
+
+    while let Some(point) = queue.pop(&states) {
+        states[point] = COARSE;
+        for &dependent in dependents.on(point) {
+            if states[dependent as usize] >= FINE {
+                continue;
+            }
+            states[dependent as usize] = FINE;
+            for &source in strength.sources(dependent as usize) {
+                let demand = &mut states[source as usize];
+                if *demand < MOST_DEMAND {
+                    *demand += 1;
+                    queue.push(source, *demand);
+                }
+            }
+        }
+        for &source in strength.sources(point) {
+            let demand = &mut states[source as usize];
+            if (1..FINE).contains(demand) {
+                *demand -= 1;
+                queue.push(source, *demand);
+            }
+        }
+    }
+    states[..own].iter().map(|&state| state == COARSE).collect()
+}
+
+/// For each point, those that strongly depend on it.
+struct Dependents {
+    starts: Vec<u32>,
+    points: Vec<u32>,
+}
+
+impl Dependents {
+    fn of(strength: &Strength) -> Self {
+        let mut starts = vec![0; strength.points() + 2];
+        strength.pulls.columns.iter().for_each(|&j| starts[j as usize + 2] += 1);
+        (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
+        let mut points = vec![0; strength.pulls.columns.len()];
+        for i in 0..strength.points() {
+            for &j in strength.sources(i) {
+                points[starts[j as usize + 1] as usize] = i as u32;
+                starts[j as usize + 1] += 1;
+            }
+        }
+        Self { starts, points }
+    }
+
+    fn on(&self, point: usize) -> &[u32] {
+        &self.points[self.starts[point] as usize..self.starts[point + 1] as usize]
+    }
+}
+
+/// Points by demand, first come first served. A point whose demand changes is queued again, and its old place lapses.
+struct Queue {
+    lines: Vec<std::collections::VecDeque<u32>>,
+    highest: u8,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self { lines: vec![Default::default(); usize::from(MOST_DEMAND) + 1], highest: 0 }
+    }
+}
+
+impl Queue {
+    #[inline]
+    fn push(&mut self, point: u32, demand: u8) {
+        self.lines[usize::from(demand)].push_back(point);
+        self.highest = self.highest.max(demand);
+    }
+
+    fn pop(&mut self, demands: &[u8]) -> Option<usize> {
+        loop {
+            match self.lines[usize::from(self.highest)].pop_front() {
+                Some(point) if demands[point as usize] == self.highest => return Some(point as usize),
+                Some(_) => {}
+                None => self.highest = self.highest.checked_sub(1)?,
+            }
+        }
+    }
+}

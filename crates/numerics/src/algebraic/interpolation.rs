@@ -1,0 +1,129 @@
+//! One level's interpolation, in sixteen bytes a row.
+//!
+//! A row has four words. A word holds a column in its low bits and a fixed-point weight in the rest. The rounded weights
+//! *are* the interpolation, so nothing built on it is inexact, and they are rounded so as to keep the row's sum.
+
+use crate::Csr;
+
+/// The most coarse points that a fine one interpolates from.
+pub(super) const SOURCES: usize = 4;
+/// Unused words have weight 0 and point past the last column, in turn, so that sums into them never queue up.
+const SPARE_COLUMNS: usize = 16;
+
+pub struct Interpolation {
+    rows: Vec<[u32; SOURCES]>,
+    /// The fine point that each coarse point stands on, in order.
+    points: Vec<u32>,
+    column_bits: u32,
+}
+
+impl Interpolation {
+    /// With every fine row empty.
+    pub(super) fn injection(is_coarse: &[bool]) -> Self {
+        let points: Vec<u32> = (0..is_coarse.len() as u32).filter(|&i| is_coarse[i as usize]).collect();
+        let column_bits = (points.len() + SPARE_COLUMNS).next_power_of_two().ilog2().max(16);
+        assert!(column_bits <= 28, "a level of {} points leaves no room for weights", points.len());
+        let spare = |word: usize| (points.len() + word % SPARE_COLUMNS) as u32;
+        let mut rows: Vec<_> = (0..is_coarse.len()).map(|i| std::array::from_fn(|k| spare(SOURCES * i + k))).collect();
+        for (column, &point) in points.iter().enumerate() {
+            rows[point as usize][0] = 1 << 31 | column as u32;
+        }
+        Self { rows, points, column_bits }
+    }
+
+    /// Fills an empty row with (column, weight) pairs, largest first. Weights must be positive, and sum to under 2.
+    #[inline]
+    pub(super) fn set_row(&mut self, i: usize, entries: impl Iterator<Item = (u32, f32)>) {
+        let one = (1u32 << (31 - self.column_bits)) as f32;
+        let (mut sum, mut given, mut length) = (0.0, 0, 0);
+        for (column, weight) in entries {
+            sum += weight;
+            let steps = (sum * one + 0.5) as u32 - given;
+            if steps > 0 {
+                self.rows[i][length] = steps << self.column_bits | column;
+                (given, length) = (given + steps, length + 1);
+            }
+        }
+    }
+
+    pub fn height(&self) -> usize {
+        self.rows.len()
+    }
+
+    pub fn width(&self) -> usize {
+        self.points.len()
+    }
+
+    /// The fine point that each coarse point stands on, in order.
+    pub fn points(&self) -> &[u32] {
+        &self.points
+    }
+
+    /// How long a vector on a coarse level of `width` points must be. Its tail must be finite, and is never used.
+    pub fn padded(width: usize) -> usize {
+        width + SPARE_COLUMNS
+    }
+
+    pub(super) fn padded_width(&self) -> usize {
+        Self::padded(self.width())
+    }
+
+    /// A row's four (column, weight) pairs, unused ones included.
+    #[inline(always)]
+    pub(super) fn words(&self, i: usize) -> [(usize, f64); SOURCES] {
+        let mask = (1 << self.column_bits) - 1;
+        self.rows[i].map(|word| ((word & mask) as usize, f64::from(word & !mask) * WEIGHT_UNIT))
+    }
+
+    #[inline]
+    pub fn entries(&self, i: usize) -> impl Iterator<Item = (usize, f64)> + use<> {
+        self.words(i).into_iter().take_while(|&(_, weight)| weight != 0.0)
+    }
+
+    /// `coarse += Pᵀ fine`, over some (row, value) pairs.
+    #[inline]
+    pub fn restrict(&self, fine: impl Iterator<Item = (usize, f64)>, coarse: &mut [f64]) {
+        fine.for_each(|(i, value)| self.words(i).into_iter().for_each(|(j, weight)| coarse[j] += weight * value));
+    }
+
+    /// `(P coarse)[i]`.
+    #[inline]
+    pub fn value(&self, i: usize, coarse: &[f64]) -> f64 {
+        self.words(i).into_iter().map(|(j, weight)| weight * coarse[j]).sum()
+    }
+
+    /// `fine = P coarse`, in single precision.
+    pub(super) fn prolong(&self, coarse: &[f32], fine: &mut [f32]) {
+        let mask = (1 << self.column_bits) - 1;
+        let coarse = &coarse[..self.padded_width()];
+        for (row, fine) in self.rows.iter().zip(fine) {
+            let [a, b, c, d] = row.map(|word| ((word & !mask) >> 1) as i32 as f32 * coarse[(word & mask) as usize]);
+            *fine = ((a + b) + (c + d)) * (2.0 * WEIGHT_UNIT) as f32;
+        }
+    }
+
+    /// The transpose of some rows, which must come in order.
+    pub(super) fn transposed(&self, rows: impl Iterator<Item = usize> + Clone) -> Csr<f32> {
+        let mut starts = vec![0; self.padded_width() + 2];
+        rows.clone().for_each(|i| self.words(i).into_iter().for_each(|(j, _)| starts[j + 2] += 1));
+        starts[self.width() + 2..].fill(0);
+        (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
+        let entries = starts[self.width() + 1] as usize;
+        // Unused words all land on one entry past the last.
+        let (mut columns, mut values) = (vec![0; entries + 1], vec![0.0; entries + 1]);
+        for i in rows {
+            for (j, weight) in self.words(i) {
+                let at = starts[j + 1] as usize;
+                (columns[at], values[at]) = (i as u32, weight as f32);
+                starts[j + 1] += u32::from(j < self.width());
+            }
+        }
+        starts.truncate(self.width() + 1);
+        columns.truncate(entries);
+        values.truncate(entries);
+        Csr { width: self.height(), starts, columns, values }
+    }
+}
+
+/// A word's top bit is worth 1.
+const WEIGHT_UNIT: f64 = 1.0 / (1u64 << 31) as f64;

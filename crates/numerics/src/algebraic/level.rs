@@ -1,0 +1,61 @@
+//! One level of a cycle: take the correction from the level below, and smooth it.
+//!
+//! All the smoothing comes after the coarse correction. That converges as well as smoothing on both sides, and the
+//! level's matrix is then never used to form a residual, so it can be stored roughly.
+
+use super::{Interpolation, Smoother};
+
+pub struct Level {
+    pub interpolation: Interpolation,
+    smoother: Smoother,
+    sweeps: u32,
+    /// The residual, padded as the interpolation of the level above needs.
+    pub residual: Vec<f64>,
+    steps: Vec<f32>,
+    /// The correction, in the units that [`Level::correct`] was given.
+    correction: Vec<f32>,
+}
+
+impl Level {
+    pub fn new(smoother: Smoother, interpolation: Interpolation, sweeps: u32) -> Self {
+        let residual = vec![0.0; Interpolation::padded(smoother.height())];
+        let (steps, mut correction) = (smoother.vector(), smoother.vector());
+        correction.resize(correction.len().max(residual.len()), 0.0);
+        Self { interpolation, smoother, sweeps, residual, steps, correction }
+    }
+
+    pub fn height(&self) -> usize {
+        self.smoother.height()
+    }
+
+    /// Smooths the correction `coarse` up through `levels`, which hold their residuals, and adds the result to `x`.
+    pub fn correct(levels: &mut [Level], coarse: &[f64], x: &mut [f64]) {
+        let Some(finest) = levels.first() else {
+            return x.iter_mut().zip(coarse).for_each(|(x, z)| *x += z);
+        };
+        // In units of the largest change in sight, single precision neither overflows nor underflows.
+        let unit = coarse.iter().fold(finest.smoother.largest_step(&finest.residual), |unit, z| unit.max(z.abs()));
+        let unit = unit.max(f64::MIN_POSITIVE);
+        let mut coarse: Vec<f32> = coarse.iter().map(|z| (z / unit) as f32).collect();
+        coarse.resize(Interpolation::padded(coarse.len()), 0.0);
+        let mut below = &coarse[..];
+        for level in levels.iter_mut().rev() {
+            level.interpolation.prolong(below, &mut level.correction);
+            level.smoother.divide(&level.residual, 1.0 / unit, &mut level.steps);
+            (0..level.sweeps).for_each(|_| level.smoother.sweep(&level.steps, &mut level.correction));
+            below = &level.correction;
+        }
+        x.iter_mut().zip(below).for_each(|(x, &z)| *x += unit * f64::from(z));
+    }
+
+    /// Restricts the finest level's residual to all the others, and returns what reaches the level below the last.
+    pub fn restrict(levels: &mut [Level], coarse: &mut [f64]) {
+        let mut levels = levels;
+        while let Some((level, rest)) = levels.split_first_mut() {
+            let below = rest.first_mut().map_or(&mut *coarse, |below| &mut below.residual);
+            below.fill(0.0);
+            level.interpolation.restrict(level.residual[..level.height()].iter().copied().enumerate(), below);
+            levels = rest;
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Classical algebraic multigrid, for any matrix in any numbering.
+//!
+//! [`Multigrid`] is the whole method on one matrix. Its parts are public too, for hierarchies whose coarse points are
+//! agreed between blocks. Everything here is deterministic, bit for bit, on every processor.
+
+mod accumulator;
+mod coarsen;
+mod dense;
+mod galerkin;
+mod interpolation;
+mod level;
+mod multigrid;
+mod smoother;
+mod strength;
+mod weights;
+
+pub use coarsen::coarsen;
+pub use interpolation::Interpolation;
+pub use level::Level;
+pub use multigrid::Multigrid;
+pub use smoother::Smoother;
+pub use strength::Strength;

@@ -1,0 +1,68 @@
+//! A whole hierarchy for one matrix, and its V-cycle.
+
+use super::{Interpolation, Level, Smoother, Strength, coarsen, dense::Dense};
+use crate::{Csr, CsrView};
+
+/// A level this small is solved exactly.
+const DENSE_ROWS: usize = 100;
+/// A level that keeps more than this part of its points is not worth having.
+const SLOWEST_COARSENING: f64 = 0.9;
+const SWEEPS: u32 = 2;
+
+pub struct Multigrid {
+    /// The sign of each row's diagonal. The hierarchy is that of the matrix with every diagonal made positive.
+    signs: Vec<f32>,
+    levels: Vec<Level>,
+    bottom: Dense,
+    bottom_residual: Vec<f64>,
+}
+
+impl Multigrid {
+    /// Columns past the last row are ignored: the correction is 0 there.
+    pub fn new(a: CsrView) -> Self {
+        let sign = |i| if a.entries(i).any(|(j, value)| j == i && value < 0.0) { -1.0 } else { 1.0 };
+        let signs: Vec<f32> = (0..a.height()).map(sign).collect();
+        let mut matrix = Csr::with_capacity(a.height(), a.height(), a.nonzeros());
+        for (i, &sign) in signs.iter().enumerate() {
+            let inside = a.entries(i).filter(|&(j, _)| j < a.height());
+            inside.for_each(|(j, value)| matrix.push(j as u32, f64::from(sign) * value));
+            matrix.end_row();
+        }
+
+        let mut levels = Vec::new();
+        while matrix.height() > DENSE_ROWS {
+            let (a, height) = (matrix.view(), matrix.height());
+            let strength = Strength::of(a);
+            let mut is_coarse = coarsen(&strength, height, |_| false);
+            if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
+                is_coarse.fill(false);
+            }
+            let interpolation = Interpolation::new(&strength, &is_coarse);
+            drop(strength);
+            let smoother = Smoother::new(a, &vec![0.0; height]);
+            matrix = interpolation.galerkin(a);
+            levels.push(Level::new(smoother, interpolation, SWEEPS));
+        }
+        let bottom_residual = vec![0.0; Interpolation::padded(matrix.height())];
+        Self { signs, levels, bottom: Dense::new(matrix.view()), bottom_residual }
+    }
+
+    /// One cycle on `A z = r`, from zero: adds `z` to `x`. It is linear in `r` to single precision, but not symmetric.
+    pub fn correct(&mut self, r: &[f64], x: &mut [f64]) {
+        let finest = self.levels.first_mut().map_or(&mut self.bottom_residual, |level| &mut level.residual);
+        finest.iter_mut().zip(r).zip(&self.signs).for_each(|((signed, r), &sign)| *signed = f64::from(sign) * r);
+        Level::restrict(&mut self.levels, &mut self.bottom_residual);
+        Level::correct(&mut self.levels, &self.bottom.solve(&self.bottom_residual), &mut x[..self.signs.len()]);
+    }
+
+    /// One cycle on `A z = r`, from zero.
+    pub fn cycle(&mut self, r: &[f64], z: &mut [f64]) {
+        z[..self.signs.len()].fill(0.0);
+        self.correct(r, z);
+    }
+
+    /// How many points each level has, but for the last.
+    pub fn sizes(&self) -> Vec<usize> {
+        self.levels.iter().map(Level::height).collect()
+    }
+}

@@ -1,0 +1,175 @@
+//! Gauss-Seidel by colours, sixteen rows at a time, in four bytes an entry.
+//!
+//! A sweep is bound by memory and by mispredicted ends of rows, so rows of one colour and like length are stored side by
+//! side in *slices* (Kreutzer et al., 2014). A word holds a column in its low bits and a weight in the rest. What
+//! rounding and the dropping of small entries take from a row is put on its diagonal, so the row keeps its sum. That
+//! changes how well the smoother smooths, a little, and nothing else: residuals never come from here.
+
+use crate::CsrView;
+
+const LANES: usize = 16;
+/// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
+const WINDOW: usize = 4096;
+/// Entries under this part of their row's largest are dropped.
+const NEGLIGIBLE: f64 = 0.03;
+const COLOURS: usize = 32;
+/// Longer rows are not told apart when sorting.
+const LENGTHS: usize = 64;
+
+pub struct Smoother {
+    slices: Vec<Slice>,
+    words: Vec<[i32; LANES]>,
+    inverse_diagonal: Vec<f64>,
+    column_mask: i32,
+}
+
+/// `z[row] = r[row] / diagonal + scale · Σ word · z[column]`, for each lane.
+struct Slice {
+    rows: [u32; LANES],
+    scales: [f32; LANES],
+    length: u32,
+}
+
+/// A row on its way into a slice.
+#[derive(Clone, Copy)]
+struct PackedRow {
+    row: u32,
+    scale: f32,
+    start: u32,
+    length: u32,
+    key: u16,
+}
+
+impl Smoother {
+    /// For `a + diag(shift)`, with the columns past the last row folded onto the diagonal.
+    pub fn new(a: CsrView, shift: &[f64]) -> Self {
+        let height = a.height();
+        let column_bits = (height + 1).next_power_of_two().ilog2();
+        assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
+        let mut smoother = Self {
+            slices: Vec::with_capacity(height.div_ceil(LANES)),
+            words: Vec::with_capacity(a.nonzeros() / LANES),
+            inverse_diagonal: Vec::with_capacity(height),
+            column_mask: (1 << column_bits) - 1,
+        };
+        // Each point's colour as a bit, or 0 if it has none yet.
+        let mut colours = vec![0u32; height];
+        let (mut rows, mut sorted, mut words) = (Vec::new(), Vec::new(), Vec::new());
+        for first in (0..height).step_by(WINDOW) {
+            let window = first..height.min(first + WINDOW);
+            words.resize(words.len().max((a.starts[window.end] - a.starts[first]) as usize + 1), 0);
+            rows.clear();
+            let mut end = 0;
+            for i in window {
+                let (scale, length) = smoother.pack(a, i, shift[i], &mut words[end..]);
+                let column = |word: &i32| (word & smoother.column_mask) as usize;
+                let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
+                let colour = taken.trailing_ones() as usize % COLOURS;
+                colours[i] = 1 << colour;
+                // Lengths rise in one colour and fall in the next, so that a slice of two colours wastes little.
+                let rank = length.min(LENGTHS - 1) ^ (colour % 2 * (LENGTHS - 1));
+                let key = (colour * LENGTHS + rank) as u16;
+                rows.push(PackedRow { row: i as u32, scale, start: end as u32, length: length as u32, key });
+                end += length;
+            }
+            counting_sort(&rows, &mut sorted);
+            sorted.chunks(LANES).for_each(|rows| smoother.push_slice(rows, &words, height));
+        }
+        smoother.words.shrink_to_fit();
+        smoother
+    }
+
+    /// Writes a row's words, and notes its diagonal. Returns its scale and length.
+    #[inline]
+    fn pack(&mut self, a: CsrView, i: usize, shift: f64, words: &mut [i32]) -> (f32, usize) {
+        let is_coupling = |j: usize| (j != i) & (j < a.height());
+        let (mut sum, mut diagonal, mut largest) = (shift, shift, f64::MIN_POSITIVE.sqrt());
+        for (j, value) in a.entries(i) {
+            sum += value;
+            diagonal += if is_coupling(j) { 0.0 } else { value };
+            largest = if is_coupling(j) & (value.abs() > largest) { value.abs() } else { largest };
+        }
+        let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
+        let (mut length, mut kept) = (0, 0);
+        for (j, value) in a.entries(i) {
+            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
+            // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
+            let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
+            words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);
+            kept += i64::from(words[length]) * i64::from(is_kept);
+            length += usize::from(is_kept);
+        }
+        let lumped = sum - kept as f64 / to_word;
+        // A hub has many small entries that matter together: it must not lose its diagonal with them.
+        let diagonal = if lumped > 0.5 * diagonal { lumped } else { diagonal };
+        let inverse = if diagonal.is_normal() { 1.0 / diagonal } else { 0.0 };
+        self.inverse_diagonal.push(inverse);
+        ((-inverse / to_word) as f32, length)
+    }
+
+    /// Spare lanes and words point at `z[spare]`, which is always 0.
+    fn push_slice(&mut self, rows: &[PackedRow], words: &[i32], spare: usize) {
+        let length = rows.iter().map(|row| row.length).max().unwrap_or(0);
+        let mut slice = Slice { rows: [spare as u32; LANES], scales: [0.0; LANES], length };
+        let first = self.words.len();
+        self.words.resize(first + length as usize, [spare as i32; LANES]);
+        for (lane, row) in rows.iter().enumerate() {
+            (slice.rows[lane], slice.scales[lane]) = (row.row, row.scale);
+            let words = &words[row.start as usize..][..row.length as usize];
+            self.words[first..].iter_mut().zip(words).for_each(|(step, &word)| step[lane] = word);
+        }
+        self.slices.push(slice);
+    }
+
+    pub fn height(&self) -> usize {
+        self.inverse_diagonal.len()
+    }
+
+    /// A vector of zeros, long enough for any column that a word could name. Its tail is never touched.
+    pub(super) fn vector(&self) -> Vec<f32> {
+        vec![0.0; self.column_mask as usize + 1]
+    }
+
+    /// The largest change that one relaxation would make from zero.
+    pub(super) fn largest_step(&self, r: &[f64]) -> f64 {
+        let steps = r.iter().zip(&self.inverse_diagonal).map(|(r, inverse)| (r * inverse).abs().to_bits());
+        f64::from_bits(steps.max().unwrap_or(0))
+    }
+
+    /// `steps = scale · r / diagonal`.
+    pub(super) fn divide(&self, r: &[f64], scale: f64, steps: &mut [f32]) {
+        for ((step, r), inverse) in steps.iter_mut().zip(r).zip(&self.inverse_diagonal) {
+            *step = (r * inverse * scale) as f32;
+        }
+    }
+
+    /// One sweep on `A z = r`, given [`Smoother::divide`]'s steps.
+    pub(super) fn sweep(&self, steps: &[f32], z: &mut [f32]) {
+        let mask = self.column_mask as u32 as usize;
+        let (steps, z) = (&steps[..=mask], &mut z[..=mask]);
+        let mut words = &self.words[..];
+        for slice in &self.slices {
+            let mut sums = [0.0f32; LANES];
+            for step in words.split_off(..slice.length as usize).expect("a slice has its words") {
+                for lane in 0..LANES {
+                    sums[lane] += step[lane] as f32 * z[step[lane] as usize & mask];
+                }
+            }
+            for ((&row, scale), sum) in slice.rows.iter().zip(slice.scales).zip(sums) {
+                z[row as usize & mask] = steps[row as usize & mask] + scale * sum;
+            }
+        }
+    }
+}
+
+fn counting_sort(rows: &[PackedRow], sorted: &mut Vec<PackedRow>) {
+    let mut starts = [0u16; COLOURS * LENGTHS + 1];
+    rows.iter().for_each(|row| starts[usize::from(row.key) + 1] += 1);
+    (1..starts.len()).for_each(|key| starts[key] += starts[key - 1]);
+    rows.clone_into(sorted);
+    for row in rows {
+        let start = &mut starts[usize::from(row.key)];
+        sorted[usize::from(*start)] = *row;
+        *start += 1;
+    }
+}
