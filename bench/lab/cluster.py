@@ -1,0 +1,64 @@
+"""Freewheel, started on a lab's machines with the commands that an operator would use."""
+
+import subprocess
+
+from .build import program
+from .client import API_PORT, Client, CommandFailed
+from .etcd import Etcd
+from .fleet import SITES
+from .waiting import wait_until
+
+WORKER_PORT = 7700
+
+
+class Cluster:
+    """Returns once every worker has joined. It ends with the lab."""
+
+    def __init__(self, lab, worker_options=()):
+        self.lab, self.workers, self._worker_options = lab, lab.workers, worker_options
+        self.credentials = lab.folder / "credentials"
+        self.etcd = Etcd([lab.add_machine(f"etcd{site}", site) for site in range(SITES)], self.credentials)
+        seats = [lab.add_machine(f"client{site}", site) for site in range(SITES)]
+        self.clients = [Client(seat, self.workers, self.credentials) for seat in seats]
+        self.client = self.clients[0]
+
+        hosts = [f"--host={member.address}" for member in self.etcd.members]
+        subprocess.run([program("freewheel"), "authority", self.credentials, *hosts], check=True, capture_output=True)
+        self.etcd.start()
+        for worker in self.workers:
+            self.start_worker(worker)
+        self.wait_for_workers(seconds=60 + len(self.workers) // 5)
+
+    def start_worker(self, machine):
+        """Also for a machine that is added later, with `lab.add_machine`."""
+        command = [program("freewheel"), "worker", "--site", f"site{machine.site}", "--machine", machine.name]
+        command += ["--listen", f"{machine.address}:{WORKER_PORT}", "--api-listen", f"{machine.address}:{API_PORT}"]
+        command += ["--data", machine.data, "--etcd", self.etcd.urls(machine.site), "--credentials", self.credentials]
+        machine.start([*command, *self._worker_options])
+
+    def wait_for_workers(self, seconds=60):
+        """Until the cluster lists every running worker as alive."""
+
+        def all_listed():
+            self.check_for_crashes()
+            try:
+                listed = self.client("workers", "--patience", 2)["workers"]
+            except CommandFailed:
+                return False
+            running = {worker.name for worker in self.workers if worker.alive and not worker.paused}
+            return running <= {worker["machine"] for worker in listed if worker["alive"]}
+
+        wait_until(all_listed, "the workers to join", seconds)
+
+    def machine(self, name):
+        return next(machine for machine in self.lab.machines if machine.name == name)
+
+    def coordinator(self):
+        return self.machine(self.client("workers")["coordinator_machine"])
+
+    def check_for_crashes(self):
+        """Raises if a service has ended that nobody killed."""
+        for machine in self.lab.machines:
+            if machine.crashed:
+                ending = machine.log.read_text(errors="replace")[-2000:]
+                raise RuntimeError(f"{machine} ended by itself with status {machine.process.returncode}:\n{ending}")
