@@ -4,19 +4,28 @@
 //! them immutable and known by their [`Hash`]. Nothing here knows how a system is solved.
 
 mod error;
+mod formats;
 mod gallery;
 mod grid;
 mod hash;
+mod input;
 mod layout;
+mod matrix;
+mod parallel;
 mod partition;
 mod patch;
 mod slab;
+mod storage;
+mod system;
 
 pub use error::{Error, Result};
+pub use formats::{Vector, VectorWriter};
 pub use gallery::{Climate, Gallery};
 pub use grid::{Grid, Tile};
 pub use hash::Hash;
+pub use input::{Input, Parts};
 pub use layout::{BlockId, BlockInfo, Layout};
-pub use partition::{DEFAULT_OVERLAP, SiteShare, default_blocks};
+pub use partition::{Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
 pub use patch::{Neighbour, Patch};
 pub use slab::Slab;
+pub use system::System;

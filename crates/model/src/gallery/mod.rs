@@ -10,7 +10,10 @@ pub use basin::Climate;
 use serde::{Deserialize, Serialize};
 
 use self::{aquifer::Aquifer, basin::Basin, noise::Noise};
-use crate::{BlockId, DEFAULT_OVERLAP, Layout, Patch, Result, SiteShare, Slab, default_blocks, error::ensure};
+use crate::{
+    BlockId, DEFAULT_OVERLAP, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure,
+    partition::overlap,
+};
 
 /// A model problem, written like `basin:side=1732,seed=1,climate=arid,night=0`. Only the side must be given.
 ///
@@ -54,7 +57,8 @@ impl Gallery {
     pub fn layout(&self, sites: &[SiteShare], blocks: Option<u32>) -> Result<Layout> {
         self.validate()?;
         let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len()));
-        Layout::tiled(self.aquifer().grid(), sites, blocks, DEFAULT_OVERLAP)
+        let layout = Layout::tiled(self.aquifer().grid(), sites, blocks, DEFAULT_OVERLAP)?;
+        Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
     }
 
     /// Checks that a valid layout is one that [`patch`](Self::patch) and [`rhs`](Self::rhs) can follow.
@@ -72,6 +76,16 @@ impl Gallery {
     /// One block's right-hand side: a value for each stored row.
     pub fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
         aquifer::rhs(&*self.aquifer(), layout, block)
+    }
+
+    /// Every block at once, for a model that fits in memory.
+    pub fn parts(&self, layout: &Layout) -> Parts {
+        let patches = layout.block_ids().map(|block| self.patch(layout, block)).collect();
+        Parts {
+            layout: layout.clone(),
+            patches,
+            rhs: layout.block_ids().map(|block| self.rhs(layout, block)).collect(),
+        }
     }
 
     fn aquifer(&self) -> Box<dyn Aquifer> {

@@ -1,6 +1,6 @@
 //! Random fields that are pure functions of place, so that any window can be made by itself.
 
-use crate::Tile;
+use crate::{Tile, hash::mix};
 
 /// The same on every machine, unlike the system's own: a block made again elsewhere must have the same hash.
 pub(super) use libm::exp;
@@ -11,14 +11,11 @@ pub(super) struct Noise {
 }
 
 impl Noise {
-    /// 64 random bits for each lattice point: the SplitMix64 finaliser (Steele, Lea and Flood 2014) of its coordinates.
+    /// 64 random bits for each lattice point.
     pub fn bits(self, stream: u64, row: u64, column: u64) -> u64 {
         let stream = self.seed.wrapping_mul(1_000_003).wrapping_add(stream).wrapping_mul(0xD6E8_FEB8_6659_FD93);
         let z = row.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(column.wrapping_mul(0xC2B2_AE3D_27D4_EB4F));
-        let z = z.wrapping_add(stream);
-        let z = (z ^ (z >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
-        let z = (z ^ (z >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
-        z ^ (z >> 31)
+        mix(z.wrapping_add(stream))
     }
 
     /// A number in [0, 1) for each lattice point.

@@ -2,8 +2,10 @@
 
 mod check;
 mod format;
+mod grown;
 mod tiled;
 
+pub(crate) use grown::{GrownPoints, Partitioned};
 pub(crate) use tiled::TilePoints;
 
 use crate::{BlockId, Slab};

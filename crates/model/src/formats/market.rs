@@ -1,0 +1,182 @@
+//! Matrix Market text (Boisvert, Pozo and Remington 1996), parsed by many threads at once.
+
+use super::numbers::Numbers;
+use crate::{
+    Result,
+    error::{ensure, invalid},
+    matrix::{Entry, Matrix},
+    parallel,
+    storage::Scratch,
+};
+
+pub(super) const MAGIC: &[u8] = b"%%MatrixMarket";
+
+pub(super) fn read_matrix(text: &[u8], threads: usize) -> Result<Matrix> {
+    let table = Table::parse(text, threads)?;
+    let rows = Matrix::check_shape(table.header.rows, table.header.columns, table.values.len())?;
+    Matrix::from_entries(rows, table.entries(), threads)
+}
+
+/// A sparse vector's length is not bounded by its file's, so it is refused above `longest`.
+pub(super) fn read_vector(text: &[u8], longest: usize, threads: usize) -> Result<Numbers> {
+    let table = Table::parse(text, threads)?;
+    let Header { rows, columns, .. } = table.header;
+    ensure!(rows == 1 || columns == 1, "a vector has one column, but this has {rows} rows and {columns} columns");
+    let length = (rows * columns) as usize;
+    ensure!(
+        length <= longest.max(table.values.len()),
+        "the vector has {length} values, but {longest} at most can be used"
+    );
+    let mut vector = Scratch::<f64>::new(length)?;
+    table.entries().for_each(|(row, column, value)| vector[(row + column) as usize] += value);
+    Ok(vector.freeze().into())
+}
+
+#[derive(Clone, Copy)]
+struct Header {
+    rows: u64,
+    columns: u64,
+    entries: u64,
+    dense: bool,
+    /// Whether entries have no value, and are all 1.
+    pattern: bool,
+    /// Whether only one triangle is stored.
+    symmetric: bool,
+}
+
+struct Table {
+    header: Header,
+    /// Counting from 0.
+    places: Scratch<[u32; 2]>,
+    values: Scratch<f64>,
+}
+
+impl Header {
+    /// The header, and how many bytes it takes.
+    fn parse(text: &[u8]) -> Result<(Self, usize)> {
+        let (_, banner) = lines(text).next().unwrap_or_default();
+        let banner = String::from_utf8_lossy(&banner[..banner.len().min(200)]).to_lowercase();
+        let [_, "matrix", format, field, symmetry] = banner.split_whitespace().collect::<Vec<_>>()[..] else {
+            return Err(invalid!("line 1 should read like `%%MatrixMarket matrix coordinate real general`"));
+        };
+        let dense = format == "array";
+        ensure!(dense || format == "coordinate", "line 1: the format is coordinate or array, not {format:?}");
+        ensure!(
+            matches!((field, dense), ("real" | "double" | "integer" | "unsigned-integer", _) | ("pattern", false)),
+            "line 1: the entries are {field:?}, and only real systems can be solved"
+        );
+        let symmetric = match symmetry {
+            "general" => false,
+            "symmetric" | "hermitian" => true,
+            "skew-symmetric" => {
+                return Err(invalid!("a skew-symmetric matrix has a zero diagonal, and cannot be relaxed"));
+            }
+            _ => return Err(invalid!("line 1: the symmetry is general or symmetric, not {symmetry:?}")),
+        };
+
+        let (start, line) = data_lines(text).next().ok_or_else(|| invalid!("the file ends before it gives a size"))?;
+        let sizes: Option<Vec<u64>> = words(line).take(4).map(integer).collect();
+        let (rows, columns, entries) = match (sizes.as_deref(), dense) {
+            (Some(&[rows, columns, entries]), false) => (rows, columns, entries),
+            (Some(&[rows, columns]), true) if symmetric => (rows, columns, rows.saturating_mul(rows + 1) / 2),
+            (Some(&[rows, columns]), true) => (rows, columns, rows.saturating_mul(columns)),
+            _ => {
+                return Err(invalid!(
+                    "line {}: expected the numbers of rows, columns and entries",
+                    line_number(text, start)
+                ));
+            }
+        };
+        ensure!(rows.max(columns) <= Matrix::MAX_ROWS, "{rows} rows by {columns} columns are too many for one file");
+        ensure!(!symmetric || rows == columns, "a symmetric matrix cannot have {rows} rows and {columns} columns");
+        Ok((Self { rows, columns, entries, dense, pattern: field == "pattern", symmetric }, start + line.len()))
+    }
+
+    fn parse_entry(&self, line: &[u8]) -> Result<([u32; 2], f64)> {
+        let mut words = words(line);
+        let mut index = |name: &str, most: u64| {
+            let index = words.next().and_then(integer).filter(|index| (1..=most).contains(index));
+            index.map(|index| index as u32 - 1).ok_or_else(|| invalid!("expected a {name} index from 1 to {most}"))
+        };
+        let place = if self.dense { [0; 2] } else { [index("row", self.rows)?, index("column", self.columns)?] };
+        let value = if self.pattern { Some(1.0) } else { words.next().and_then(real) };
+        let value = value.ok_or_else(|| invalid!("expected a number"))?;
+        ensure!(value.is_finite(), "the value is {value}; every entry must be finite");
+        ensure!(words.next().is_none(), "there is more on the line than one entry");
+        Ok((place, value))
+    }
+}
+
+impl Table {
+    fn parse(text: &[u8], threads: usize) -> Result<Self> {
+        let (header, body) = Header::parse(text)?;
+        let line_start = |at: usize| memchr::memchr(b'\n', &text[at..]).map_or(text.len(), |newline| at + newline + 1);
+        let pieces = parallel::pieces(text.len() - body, 1 << 20);
+        let pieces: Vec<_> = pieces.map(|piece| line_start(body + piece.start)..line_start(body + piece.end)).collect();
+        let counts = parallel::map(threads, pieces.clone(), |piece| data_lines(&text[piece]).count());
+        let (found, declared) = (counts.iter().sum::<usize>(), header.entries);
+        ensure!(
+            found as u64 >= declared,
+            "the file is cut short: it has {found} of {declared} entries; write or copy it again"
+        );
+        ensure!(found as u64 == declared, "the file has {found} entries, but its header says {declared}");
+
+        let (mut places, mut values) = (Scratch::new(found)?, Scratch::new(found)?);
+        let outputs =
+            parallel::split(&mut places, counts.clone()).into_iter().zip(parallel::split(&mut values, counts));
+        parallel::try_map(threads, pieces.into_iter().zip(outputs), |(piece, (places, values))| {
+            for (at, (start, line)) in data_lines(&text[piece.clone()]).enumerate() {
+                let located =
+                    |error: crate::Error| error.within(format_args!("line {}", line_number(text, piece.start + start)));
+                (places[at], values[at]) = header.parse_entry(line).map_err(located)?;
+            }
+            Ok(())
+        })?;
+        if header.dense && found > 0 {
+            let top = |column| if header.symmetric { column } else { 0 };
+            let by_columns = (0..header.columns as u32)
+                .flat_map(|column| (top(column)..header.rows as u32).map(move |row| [row, column]));
+            places.iter_mut().zip(by_columns).for_each(|(place, next)| *place = next);
+        }
+        Ok(Self { header, places, values })
+    }
+
+    fn entries(&self) -> impl Iterator<Item = Entry> + Clone {
+        let stored = self.places.iter().zip(self.values.iter()).map(|(&[row, column], &value)| (row, column, value));
+        let mirrored = stored.clone().take(if self.header.symmetric { usize::MAX } else { 0 });
+        stored.chain(mirrored.filter(|(row, column, _)| row != column).map(|(row, column, value)| (column, row, value)))
+    }
+}
+
+/// Each line, after the position where it starts.
+fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    let ends = memchr::memchr_iter(b'\n', text).chain([text.len()]);
+    ends.scan(0, |next, end| {
+        let start = std::mem::replace(next, end + 1);
+        Some((start, &text[start..end]))
+    })
+}
+
+fn data_lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
+    lines(text).filter(|(_, line)| line.trim_ascii_start().first().is_some_and(|&first| first != b'%'))
+}
+
+fn line_number(text: &[u8], position: usize) -> usize {
+    memchr::memchr_iter(b'\n', &text[..position]).count() + 1
+}
+
+fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
+    line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
+}
+
+fn integer(word: &[u8]) -> Option<u64> {
+    let digit = |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| 10 * sum + u64::from(digit - b'0'));
+    (word.len() <= 18).then(|| word.iter().try_fold(0, digit))?
+}
+
+fn real(word: &[u8]) -> Option<f64> {
+    // Fortran writes 1.5D+03.
+    let with_e =
+        || word.iter().map(|&byte| if byte.eq_ignore_ascii_case(&b'd') { b'e' } else { byte }).collect::<Vec<_>>();
+    fast_float2::parse(word).or_else(|_| fast_float2::parse(with_e())).ok()
+}

@@ -1,0 +1,66 @@
+//! The files that systems come in. A format is known by its first bytes, never by its name.
+
+mod market;
+mod npy;
+mod npz;
+mod numbers;
+mod petsc;
+mod vector;
+mod writer;
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+pub(crate) use npz::write as write_npz;
+pub use vector::Vector;
+pub use writer::VectorWriter;
+
+use crate::{
+    Error, Result,
+    error::{ensure, invalid},
+    matrix::Matrix,
+    storage,
+};
+
+/// The matrix, and the vector that follows it in the same file if there is one.
+pub(crate) fn read_matrix(bytes: Bytes, threads: usize) -> Result<(Matrix, Option<Vector>)> {
+    let bytes = unpacked(bytes)?;
+    if bytes.starts_with(npz::MAGIC) {
+        Ok((npz::read(bytes, threads)?, None))
+    } else if bytes.starts_with(market::MAGIC) {
+        Ok((market::read_matrix(&bytes, threads)?, None))
+    } else if let Some(mut objects) = petsc::Objects::recognise(&bytes) {
+        Ok((objects.matrix(threads)?, objects.vector()?.map(|numbers| Vector::new(numbers, threads)).transpose()?))
+    } else {
+        Err(invalid!("this is not a matrix from scipy.sparse.save_npz, a Matrix Market file or a PETSc binary file"))
+    }
+}
+
+fn read_vector(bytes: Bytes, longest: usize, threads: usize) -> Result<numbers::Numbers> {
+    let bytes = unpacked(bytes)?;
+    if bytes.starts_with(npy::MAGIC) {
+        npy::Npy::parse(bytes)?.flattened()
+    } else if bytes.starts_with(market::MAGIC) {
+        market::read_vector(&bytes, longest, threads)
+    } else if let Some(mut objects) = petsc::Objects::recognise(&bytes) {
+        objects.vector()?.ok_or_else(|| invalid!("the file begins with a matrix, where a vector was expected"))
+    } else {
+        Err(invalid!("this is not a vector from numpy.save, a Matrix Market file or a PETSc binary file"))
+    }
+}
+
+/// Inflates a gzip file into a temporary one, and passes any other through.
+fn unpacked(bytes: Bytes) -> Result<Bytes> {
+    ensure!(!bytes.is_empty(), "the file is empty; write or copy it again");
+    if !bytes.starts_with(b"\x1f\x8b") {
+        return Ok(bytes);
+    }
+    let damaged =
+        |cause: io::Error| invalid!("the gzip file is cut short or damaged ({cause}); write or copy it again");
+    let mut spool = tempfile::tempfile().map_err(Error::no_scratch_space)?;
+    let (mut decoder, mut buffer) = (flate2::bufread::MultiGzDecoder::new(&bytes[..]), vec![0; 1 << 16]);
+    while let length @ 1.. = decoder.read(&mut buffer).map_err(damaged)? {
+        spool.write_all(&buffer[..length]).map_err(Error::no_scratch_space)?;
+    }
+    storage::map(&spool).map_err(Error::no_scratch_space)
+}

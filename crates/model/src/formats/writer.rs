@@ -1,0 +1,82 @@
+//! Writing a `.npy` vector in any order, from many threads, without ever holding it.
+
+use std::{
+    fs::{File, Permissions},
+    io::{self, Write},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+};
+
+use memmap2::MmapRaw;
+use tempfile::NamedTempFile;
+
+use crate::{Error, Result, error::ensure, storage};
+
+/// The file appears under its name, whole, only on [`finish`](Self::finish). Dropped before that, it leaves nothing.
+pub struct VectorWriter {
+    path: PathBuf,
+    file: NamedTempFile,
+    map: MmapRaw,
+    length: usize,
+}
+
+impl VectorWriter {
+    /// Takes the disk space at once, so that a full disk or a wrong path shows before any work is done.
+    pub fn create(path: impl AsRef<Path>, length: u64) -> Result<Self> {
+        let path = path.as_ref();
+        // Renaming over a device such as /dev/null would replace it.
+        let replaceable = path.metadata().map_or(true, |existing| existing.is_file());
+        ensure!(replaceable, "{} is not an ordinary file; name one, such as x.npy", path.display());
+        let create = || -> io::Result<_> {
+            let mut builder = tempfile::Builder::new();
+            let mut file =
+                builder.suffix(".partial").permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))?;
+            let header = super::npy::header("<f8", &[length]);
+            file.write_all(&header)?;
+            storage::reserve(file.as_file(), length.saturating_mul(8).saturating_add(header.len() as u64))?;
+            Ok(Self { path: path.into(), map: MmapRaw::map_raw(file.as_file())?, file, length: length as usize })
+        };
+        create().map_err(Error::io(path))
+    }
+
+    /// Writes values at their row numbers.
+    pub fn write(&self, ids: &[u64], values: &[f64]) -> Result<()> {
+        ensure!(ids.len() == values.len(), "{} values came for {} rows", values.len(), ids.len());
+        self.store(ids.iter().copied(), values)
+    }
+
+    /// Writes consecutive values.
+    pub fn write_at(&self, start: u64, values: &[f64]) -> Result<()> {
+        self.store(start..u64::MAX, values)
+    }
+
+    /// Syncs the file and gives it its name.
+    pub fn finish(self) -> Result<()> {
+        let Self { path, file, map, .. } = self;
+        let finish = || {
+            map.flush()?;
+            file.as_file().sync_all()?;
+            file.persist(&path)?;
+            File::open(folder_of(&path))?.sync_all()
+        };
+        finish().map_err(Error::io(&path))
+    }
+
+    fn store(&self, ids: impl Iterator<Item = u64>, values: &[f64]) -> Result<()> {
+        // SAFETY: the values are the last `length` words of a mapping that lives as long as `self`. They are aligned,
+        // because a header's length is a multiple of 64, and are reached only through these atomics.
+        let slots: &[AtomicU64] = unsafe {
+            std::slice::from_raw_parts(self.map.as_mut_ptr().add(self.map.len() - 8 * self.length).cast(), self.length)
+        };
+        for (id, value) in ids.zip(values) {
+            ensure!(id < slots.len() as u64, "row {id} is outside a vector of {} values", slots.len());
+            slots[id as usize].store(value.to_bits(), Relaxed);
+        }
+        Ok(())
+    }
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,191 @@
+//! A system that has been cut: a layout, and any of its blocks on demand.
+
+use std::sync::OnceLock;
+
+use crate::{
+    BlockId, BlockInfo, Cutting, Layout, Patch, Result, SiteShare, Slab, System, Vector, default_blocks,
+    error::ensure,
+    matrix::Matrix,
+    parallel,
+    partition::{GridCut, Groups, Owners, overlap},
+    patch::{GrownPoints, Partitioned, TilePoints},
+};
+
+/// Makes blocks for any number of threads at once. The same system and [`Cutting`] always give the same bytes.
+pub struct Input {
+    system: System,
+    layout: Layout,
+    /// Absent if the blocks are tiles, whose points follow from the layout.
+    irregular: Option<Irregular>,
+}
+
+struct Irregular {
+    graph: Matrix,
+    blocks: Groups,
+    /// Kept, because a block's patch and each of its vectors need the same search.
+    points: Vec<OnceLock<GrownPoints>>,
+}
+
+/// Every block of a system at once, in order of id.
+#[derive(Clone, Debug)]
+pub struct Parts {
+    pub layout: Layout,
+    pub patches: Vec<Patch>,
+    pub rhs: Vec<Slab<f64>>,
+}
+
+impl System {
+    /// Cuts the system into tiles if it is a grid, and by its graph if not.
+    pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
+        let &Cutting { ref sites, blocks, overlap, workers, threads } = cutting;
+        let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), workers)).min(self.unknowns() as u32);
+        match self.survey.grid.map(|grid| (grid, GridCut::choose(grid, blocks))) {
+            Some((grid, GridCut::Tiles)) => {
+                let tiled = Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?;
+                let overlap = overlap.unwrap_or_else(|| overlap::for_tiles(&tiled));
+                let layout =
+                    Layout { nonzeros: self.survey.nonzeros, symmetric: self.survey.symmetric, overlap, ..tiled };
+                Ok(Input { system: self.clone(), layout, irregular: None })
+            }
+            Some((grid, GridCut::Turned)) => self.cut_among(
+                Owners::of_turned_grid(grid, sites, blocks, threads)?,
+                self.graph(threads)?,
+                overlap,
+                threads,
+            ),
+            Some((_, GridCut::Graph)) | None => {
+                let graph = self.graph(threads)?;
+                self.cut_among(Owners::of_graph(&graph, sites, blocks, threads)?, graph, overlap, threads)
+            }
+        }
+    }
+
+    /// Cuts the system as told, given each row's block, all at one site.
+    pub fn cut_by(&self, owners: &[u32], overlap: u32) -> Result<Input> {
+        self.cut_by_at(owners, overlap, &Cutting::default().sites)
+    }
+
+    /// Cuts the system as told, given each row's block. The sites take consecutive blocks, by their shares.
+    pub fn cut_by_at(&self, owners: &[u32], overlap: u32, sites: &[SiteShare]) -> Result<Input> {
+        ensure!(
+            owners.len() as u64 == self.unknowns(),
+            "{} owners were given for {} rows",
+            owners.len(),
+            self.unknowns()
+        );
+        let threads = parallel::all_cores();
+        self.cut_among(Owners::given(owners.to_vec(), sites)?, self.graph(threads)?, Some(overlap), threads)
+    }
+
+    fn graph(&self, threads: usize) -> Result<Matrix> {
+        if self.survey.symmetric_pattern { Ok(self.matrix.clone()) } else { self.matrix.symmetrised(threads) }
+    }
+
+    fn cut_among(&self, owners: Owners, graph: Matrix, overlap: Option<u32>, threads: usize) -> Result<Input> {
+        let blocks = Groups::new(owners.block_of_row, owners.site_of_block.len(), threads);
+        let info = |(block, &site)| {
+            let rows = blocks.rows(block);
+            let span = rows.first().zip(rows.last()).map_or(0..0, |(&first, &last)| first.into()..u64::from(last) + 1);
+            BlockInfo { site, rows: rows.len() as u32, span, tile: None }
+        };
+        let layout = Layout {
+            unknowns: self.unknowns(),
+            nonzeros: self.survey.nonzeros,
+            symmetric: self.survey.symmetric,
+            grid: None,
+            overlap: overlap
+                .unwrap_or_else(|| overlap::for_graph(Partitioned { graph: &graph, blocks: &blocks }, threads)),
+            sites: owners.sites,
+            blocks: owners.site_of_block.iter().enumerate().map(info).collect(),
+        };
+        layout.validate()?;
+        let points = layout.block_ids().map(|_| OnceLock::new()).collect();
+        Ok(Input { system: self.clone(), layout, irregular: Some(Irregular { graph, blocks, points }) })
+    }
+}
+
+impl Input {
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn system(&self) -> &System {
+        &self.system
+    }
+
+    pub fn patch(&self, block: BlockId) -> Result<Patch> {
+        let matrix = &self.system.matrix;
+        if let Some(irregular) = &self.irregular {
+            return irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap));
+        }
+        let points = TilePoints::new(&self.layout, block);
+        Ok(points.patch(|row, column, layer| {
+            let (faces, mut stencil) = (points.grid.faces(row, column, layer), [0.0; 7]);
+            let mut slots = faces.iter().zip(&mut stencil);
+            for (column, value) in matrix.row(faces[3] as u32) {
+                *slots.find(|(face, _)| **face == u64::from(column)).expect("the matrix is a grid").1 = value;
+            }
+            stencil
+        }))
+    }
+
+    /// A value for each stored row.
+    pub fn rhs(&self, block: BlockId) -> Slab<f64> {
+        self.gather(&self.system.rhs, block)
+    }
+
+    /// A vector's value for each stored row. The block's own rows come first.
+    ///
+    /// # Panics
+    /// If the vector is too short, which [`Vector::open_for`] rules out.
+    pub fn gather(&self, vector: &Vector, block: BlockId) -> Slab<f64> {
+        vector.gather(&self.stored_ids(block))
+    }
+
+    /// The row numbers of a block's own rows.
+    pub fn own_ids(&self, block: BlockId) -> Vec<u64> {
+        let mut ids = self.stored_ids(block);
+        ids.truncate(self.layout.block(block).rows as usize);
+        ids
+    }
+
+    /// Every block at once, for a system that fits in memory.
+    pub fn parts(&self) -> Result<Parts> {
+        let cut = |block| Ok((self.patch(block)?, self.rhs(block)));
+        let threads = parallel::all_cores().min(self.system.matrix.rows() / parallel::CHUNK);
+        let (patches, rhs) = parallel::try_map(threads, self.layout.block_ids(), cut)?.into_iter().unzip();
+        Ok(Parts { layout: self.layout.clone(), patches, rhs })
+    }
+
+    fn stored_ids(&self, block: BlockId) -> Vec<u64> {
+        if let Some(irregular) = &self.irregular {
+            return irregular.points(block, self.layout.overlap).stored().iter().map(|&row| row.into()).collect();
+        }
+        let points = TilePoints::new(&self.layout, block);
+        let mut ids = points.ids();
+        ids.truncate(points.within()[self.layout.overlap as usize] as usize);
+        ids
+    }
+}
+
+impl Irregular {
+    fn partitioned(&self) -> Partitioned<'_> {
+        Partitioned { graph: &self.graph, blocks: &self.blocks }
+    }
+
+    fn points(&self, block: BlockId, overlap: u32) -> &GrownPoints {
+        self.points[block.index()].get_or_init(|| self.partitioned().points(block, overlap))
+    }
+}
+
+impl Parts {
+    /// Puts a whole vector together from each block's values on its own rows. Any that follow those are ignored.
+    pub fn assemble<V: std::ops::Deref<Target = [f64]>>(&self, by_block: &[V]) -> Vec<f64> {
+        assert_eq!(by_block.len(), self.patches.len(), "every block gives its values");
+        let mut whole = vec![0.0; self.layout.unknowns as usize];
+        for (patch, values) in self.patches.iter().zip(by_block) {
+            patch.ids.iter().zip(&values[..patch.own_rows()]).for_each(|(&id, &value)| whole[id as usize] = value);
+        }
+        whole
+    }
+}

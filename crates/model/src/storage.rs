@@ -1,0 +1,122 @@
+//! Arrays that may be larger than memory: input files used in place, and temporary files for whatever must be rewritten.
+
+use std::{
+    fs::File,
+    io,
+    marker::PhantomData,
+    ops::{Deref, DerefMut, Range},
+    path::Path,
+};
+
+use bytemuck::Pod;
+use bytes::Bytes;
+use memmap2::{Mmap, MmapMut};
+
+use crate::{Error, Result};
+
+pub(crate) fn map_file(path: &Path) -> Result<Bytes> {
+    File::open(path).and_then(|file| map(&file)).map_err(Error::io(path))
+}
+
+pub(crate) fn map(file: &File) -> io::Result<Bytes> {
+    let metadata = file.metadata()?;
+    if !metadata.is_file() {
+        return Err(io::Error::other("this is not an ordinary file"));
+    }
+    // SAFETY: we never write to the file, and ask that nobody else does while it is being loaded.
+    Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?))
+}
+
+/// Gives a file its disk space at once. A mapped file that met a full disk later would end the process.
+pub(crate) fn reserve(file: &File, bytes: u64) -> io::Result<()> {
+    match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
+        Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(bytes),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Numbers at any alignment, as they lie inside an archive.
+#[derive(Clone)]
+pub(crate) struct Array<T> {
+    bytes: Bytes,
+    element: PhantomData<T>,
+}
+
+impl<T: Pod> Array<T> {
+    pub fn new(bytes: Bytes) -> Self {
+        Self { bytes, element: PhantomData }
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub fn len(&self) -> usize {
+        self.bytes.len() / size_of::<T>()
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> T {
+        bytemuck::pod_read_unaligned(&self.bytes[index * size_of::<T>()..][..size_of::<T>()])
+    }
+
+    #[inline]
+    pub fn range(&self, range: Range<usize>) -> impl Iterator<Item = T> + Clone {
+        let bytes = &self.bytes[range.start * size_of::<T>()..range.end * size_of::<T>()];
+        bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned)
+    }
+}
+
+/// A new array of zeros: in memory if it is small, and otherwise in a temporary file.
+pub(crate) struct Scratch<T> {
+    map: MmapMut,
+    element: PhantomData<T>,
+}
+
+impl<T: Pod> Scratch<T> {
+    const LARGEST_IN_MEMORY_BYTES: usize = 256 << 20;
+
+    pub fn new(length: usize) -> Result<Self> {
+        let bytes = length.saturating_mul(size_of::<T>());
+        let spool = || {
+            let file = tempfile::tempfile()?;
+            reserve(&file, bytes as u64)?;
+            // SAFETY: the file has no name, so nobody else can reach it.
+            unsafe { MmapMut::map_mut(&file) }
+        };
+        let map = if bytes <= Self::LARGEST_IN_MEMORY_BYTES { MmapMut::map_anon(bytes) } else { spool() };
+        Ok(Self { map: map.map_err(Error::no_scratch_space)?, element: PhantomData })
+    }
+
+    pub fn freeze(self) -> Array<T> {
+        Array::new(Bytes::from_owner(self.map))
+    }
+}
+
+impl<T: Pod> Deref for Scratch<T> {
+    type Target = [T];
+
+    fn deref(&self) -> &[T] {
+        bytemuck::cast_slice(&self.map)
+    }
+}
+
+impl<T: Pod> DerefMut for Scratch<T> {
+    fn deref_mut(&mut self) -> &mut [T] {
+        bytemuck::cast_slice_mut(&mut self.map)
+    }
+}
+
+/// The array of `number(0)`, `number(1)` and so on.
+pub(crate) fn tabulate<T: Pod + Send>(
+    length: usize,
+    threads: usize,
+    number: impl Fn(usize) -> T + Sync,
+) -> Result<Array<T>> {
+    const PIECE: usize = 8 * crate::parallel::CHUNK;
+    let mut array = Scratch::new(length)?;
+    crate::parallel::map(threads, array.chunks_mut(PIECE).enumerate(), |(piece, elements)| {
+        (piece * PIECE..).zip(elements).for_each(|(index, element)| *element = number(index));
+    });
+    Ok(array.freeze())
+}

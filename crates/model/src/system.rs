@@ -1,0 +1,136 @@
+//! A whole system A x = b, checked and ready to be cut.
+
+use std::{
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+
+use crate::{
+    Error, Result, Vector, VectorWriter,
+    error::{ensure, invalid},
+    formats,
+    matrix::{Matrix, Survey},
+    parallel::{self, CHUNK},
+    storage::{map_file, tabulate},
+};
+
+/// A square matrix of finite entries with a nonzero diagonal, and a right-hand side to match.
+///
+/// Files are mapped, not read, so they must not change while this or an [`Input`](crate::Input) cut from it lives.
+/// What has to be inflated, parsed or sorted goes to temporary files if it is large. Cloning is cheap.
+#[derive(Clone)]
+pub struct System {
+    pub(crate) matrix: Matrix,
+    pub(crate) survey: Survey,
+    pub(crate) rhs: Vector,
+}
+
+impl System {
+    /// Opens a folder with `A.npz` and `b.npy`, or one matrix file: SciPy, Matrix Market or PETSc binary.
+    ///
+    /// `rhs` takes the place of a folder's `b.npy`, or of the vector that follows a PETSc matrix.
+    pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+        let path = path.as_ref();
+        let (matrix_path, rhs_path) = if path.is_dir() {
+            let rhs = rhs.map_or_else(|| find(path, ["b.npy", "b.mtx"]), |rhs| Ok(rhs.into()));
+            (find(path, ["A.npz", "A.mtx"])?, Some(rhs?))
+        } else {
+            (path.into(), rhs.map(PathBuf::from))
+        };
+        let (matrix, rhs) = (map_file(&matrix_path)?, rhs_path.as_deref().map(map_file).transpose()?);
+        let rhs_name = rhs_path.as_ref().unwrap_or(&matrix_path).display();
+        Self::read((matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
+    }
+
+    /// Reads the contents of the files that [`open`](Self::open) takes.
+    pub fn from_bytes(matrix: Bytes, rhs: Option<Bytes>, threads: usize) -> Result<Self> {
+        Self::read((matrix, &"A"), (rhs, &"b"), threads)
+    }
+
+    /// Copies compressed sparse rows. A row's entries may come in any order, and repeated ones are summed.
+    pub fn from_csr<S, C>(starts: &[S], columns: &[C], values: &[f64], rhs: Vec<f64>) -> Result<Self>
+    where
+        S: Copy + Sync + TryInto<u64>,
+        C: Copy + Sync + TryInto<u32>,
+    {
+        let threads = parallel::all_cores();
+        let matrix = Matrix::compressed(
+            tabulate(starts.len(), threads, |row| starts[row].try_into().unwrap_or(u64::MAX))?,
+            tabulate(columns.len(), threads, |entry| columns[entry].try_into().unwrap_or(u32::MAX))?,
+            tabulate(values.len(), threads, |entry| values[entry])?,
+            threads,
+        )?;
+        Self::new(matrix, Vector::from_values(rhs).map_err(|error| error.within("b"))?, threads)
+    }
+
+    /// Takes (row, column, value) in any order, and sums repeated entries. There are as many rows as `rhs` has values.
+    pub fn from_triplets(entries: &[(u32, u32, f64)], rhs: Vec<f64>) -> Result<Self> {
+        let (threads, size) = (parallel::all_cores(), rhs.len() as u64);
+        let rows = Matrix::check_shape(size, size, entries.len())?;
+        ensure!(entries.iter().all(|entry| (entry.0 as usize) < rows), "an entry has a row index outside 0..{rows}");
+        let matrix = Matrix::from_entries(rows, entries.iter().copied(), threads)?;
+        Self::new(matrix, Vector::from_values(rhs).map_err(|error| error.within("b"))?, threads)
+    }
+
+    pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
+        rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
+        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs })
+    }
+
+    fn read(matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
+        let ((matrix, matrix_name), (rhs, rhs_name)) = (matrix, rhs);
+        let (matrix, attached) = formats::read_matrix(matrix, threads).map_err(|error| error.within(matrix_name))?;
+        let survey = Survey::of(&matrix, threads).map_err(|error| error.within(matrix_name))?;
+        let unknowns = matrix.rows() as u64;
+        let rhs = match (rhs, attached) {
+            (Some(bytes), _) => Vector::read_for(bytes, unknowns, threads),
+            (None, Some(vector)) => vector.check_len(unknowns).map(|()| vector),
+            (None, None) => Err(invalid!("the matrix comes with no right-hand side; give one with --rhs")),
+        };
+        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))? })
+    }
+
+    /// Writes `A.npz` and `b.npy`, as SciPy and NumPy would, in a folder that is made if need be.
+    pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
+        let folder = folder.as_ref();
+        fs::create_dir_all(folder).map_err(Error::io(folder))?;
+        // Renamed into place, because the file of that name may be the one that we are reading.
+        let (partial, path) = (folder.join("A.npz.partial"), folder.join("A.npz"));
+        let written = File::create(&partial).and_then(|file| formats::write_npz(&self.matrix, file));
+        written.and_then(|()| fs::rename(&partial, &path)).map_err(Error::io(&path))?;
+        let rhs = VectorWriter::create(folder.join("b.npy"), self.unknowns())?;
+        for piece in parallel::pieces(self.matrix.rows(), CHUNK) {
+            rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
+        }
+        rhs.finish()
+    }
+
+    pub fn unknowns(&self) -> u64 {
+        self.matrix.rows() as u64
+    }
+
+    pub fn rhs(&self) -> &Vector {
+        &self.rhs
+    }
+
+    /// One row's nonzero entries, in order of column.
+    pub fn row(&self, row: u64) -> impl Iterator<Item = (u64, f64)> {
+        self.matrix.row(row as u32).map(|(column, value)| (column.into(), value))
+    }
+}
+
+/// Contents, and what to call them in an error.
+type Named<'a, T> = (T, &'a dyn std::fmt::Display);
+
+fn find(folder: &Path, names: [&str; 2]) -> Result<PathBuf> {
+    let found = names.iter().map(|name| folder.join(name)).find(|path| path.exists());
+    found.ok_or_else(|| {
+        invalid!(
+            "{} has no {}; write A.npz with scipy.sparse.save_npz, and b.npy with numpy.save",
+            folder.display(),
+            names[0]
+        )
+    })
+}
