@@ -3,7 +3,13 @@ from pathlib import Path
 
 import pytest
 
-from lab.build import ROOT
+from lab.build import ROOT, program
+
+
+@pytest.fixture(scope="session", autouse=True)
+def built_once():
+    """Spares every script that a test starts from asking Cargo again."""
+    os.environ["FREEWHEEL_PROGRAMS"] = str(program("freewheel-links").parent)
 
 
 @pytest.fixture(scope="session")

@@ -6,6 +6,8 @@ import shutil
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 from .fleet import SITES, Fleet
@@ -22,6 +24,7 @@ class Lab:
     def __init__(self, fleet=Fleet(), keep=None):
         self.fleet, self.keep = fleet, keep
         self.machines, self.workers = [], []
+        self._numbers = count(fleet.workers)
         self.shortcomings = []
         """How this lab falls short of its fleet, for lack of privileges."""
         # Not /tmp, which is often memory: a sync must cost what it costs.
@@ -45,23 +48,31 @@ class Lab:
             self._network = Sites(self._janitor, self.fleet.link, self.spare_cores)
         if not self._cgroup_root:
             self._fall_short("no worker is slowed (the cpu controller of cgroups is not ours to use)")
-        for number in range(self.fleet.workers):
-            name = f"worker{number}"
-            cgroup = self._cgroup_root and Cgroup(self._cgroup_root / f"{self.folder.name}-{name}")
-            self.workers.append(self.add_machine(name, self.fleet.site_of(number), [core_of[number]], cgroup))
-            if cgroup and self.fleet.is_slow(number):
-                self.workers[-1].throttle()
+        # Wiring a machine is mostly waiting for the kernel.
+        with ThreadPoolExecutor(16) as threads:
+            self.workers = list(threads.map(self._add_worker, *zip(*sorted(core_of.items()))))
+        self.machines = list(self.workers)
+
+    def _add_worker(self, number, core):
+        name = f"worker{number}"
+        cgroup = self._cgroup_root and Cgroup(self._cgroup_root / f"{self.folder.name}-{name}")
+        worker = self._machine(number, name, self.fleet.site_of(number), [core], cgroup)
+        if cgroup and self.fleet.is_slow(number):
+            worker.throttle()
+        return worker
 
     def _fall_short(self, how):
         self.shortcomings.append(how)
         print(f"lab: {how}", file=sys.stderr)
 
-    def add_machine(self, name, site, cores=None, cgroup=None):
-        """One more machine, by default on the cores that no worker has."""
-        host = self._network.add_host(site)
-        machine = Machine(name, host, cores or self.spare_cores, cgroup, self.folder, self._network, self._janitor)
-        self.machines.append(machine)
+    def add_machine(self, name, site):
+        """One more machine, on the cores that no worker has."""
+        self.machines.append(machine := self._machine(next(self._numbers), name, site, self.spare_cores))
         return machine
+
+    def _machine(self, number, name, site, cores, cgroup=None):
+        host = self._network.add_host(site, number)
+        return Machine(name, host, cores, cgroup, self.folder, self._network, self._janitor)
 
     @property
     def can_partition(self):

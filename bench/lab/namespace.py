@@ -3,6 +3,7 @@
 import ctypes
 import os
 import subprocess
+import threading
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -35,6 +36,7 @@ class Namespace:
             _check(libc.unshare(CLONE_NEWNET))
             self._descriptor = _current()
         self.path = f"/proc/{os.getpid()}/fd/{self._descriptor}"
+        self._configuring = threading.Lock()
 
     @contextmanager
     def entered(self):
@@ -44,7 +46,7 @@ class Namespace:
             yield
 
     def ip(self, *commands):
-        with self.entered():
+        with self._configuring, self.entered():
             subprocess.run(["ip", "-batch", "-"], input="\n".join(commands) + "\n", text=True, check=True)
 
     def sysctl(self, settings):

@@ -12,7 +12,6 @@ import struct
 import threading
 from contextlib import nullcontext
 from dataclasses import dataclass
-from itertools import count
 
 from .build import tool
 from .fleet import SITES
@@ -64,7 +63,6 @@ class Sites:
     def __init__(self, janitor, link, spare_cores):
         self._routers = [_router() for _ in range(SITES)] if link else [_router()] * SITES
         self._namespaces = set(self._routers)
-        self._numbers = count(1)
         self._rules, self._lock = set(), threading.Lock()
         self.links = None
         if link:
@@ -73,8 +71,8 @@ class Sites:
             for device in devices:
                 os.close(device)
 
-    def add_host(self, site):
-        number, namespace = next(self._numbers), Namespace()
+    def add_host(self, site, number):
+        namespace = Namespace()
         self._namespaces.add(namespace)
         address, wire = f"10.{site}.{number // 250}.{number % 250 + 1}", f"wire{number}"
         self._routers[site].ip(
@@ -120,10 +118,11 @@ class Loopback:
     links = None
 
     def __init__(self):
-        self._numbers = count(random.randrange(1 << 16, 250 << 16))
+        # Somewhere of its own in 127.0.0.0/8, so that labs that run at once can use the same ports.
+        self._first = random.SystemRandom().randrange(1 << 16, 250 << 16)
 
-    def add_host(self, site):
-        return Host(site, "127.{}.{}.{}".format(*next(self._numbers).to_bytes(3, "big")))
+    def add_host(self, site, number):
+        return Host(site, "127.{}.{}.{}".format(*(self._first + number).to_bytes(3, "big")))
 
     def block(self, host, direction):
         raise Unavailable("cutting a machine off needs network namespaces: run as root")
