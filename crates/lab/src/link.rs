@@ -36,6 +36,7 @@ impl Conditions {
 /// Totals since the start.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Counters {
+    /// Counted on delivery, like `packets`.
     pub bytes: u64,
     pub packets: u64,
     pub overflowed_packets: u64,
@@ -71,13 +72,13 @@ impl Link {
         }
         let sending_seconds = bytes as f64 * 8.0 / (mbit * 1e6);
         self.free_at = self.free_at.max(now) + Duration::from_secs_f64(sending_seconds);
-        self.counters.bytes += bytes as u64;
-        self.counters.packets += 1;
         self.counters.busy_seconds += sending_seconds;
         Some(self.free_at + Duration::from_secs_f64(delay_ms / 1e3))
     }
 
-    pub fn note_lateness(&mut self, lateness: Duration) {
+    pub fn note_delivery(&mut self, bytes: usize, lateness: Duration) {
+        self.counters.bytes += bytes as u64;
+        self.counters.packets += 1;
         self.counters.worst_lateness_seconds = self.counters.worst_lateness_seconds.max(lateness.as_secs_f64());
     }
 
@@ -103,7 +104,7 @@ mod tests {
         let mut link = Link::new(SLOW, 1, start);
         let arrivals: Vec<_> = (0..4).map(|_| link.offer(1000, start).map(|at| (at - start).as_millis())).collect();
         assert_eq!(arrivals, [Some(41), Some(42), Some(43), None]);
-        assert_eq!((link.counters(start).bytes, link.counters(start).overflowed_packets), (3000, 1));
+        assert_eq!(link.counters(start).overflowed_packets, 1);
     }
 
     #[test]

@@ -75,7 +75,7 @@ fn deliver(wire: &Wire, arrivals: Receiver<Packet>, mut device: &File) {
         if let Some(wait) = packet.arrives_at.checked_duration_since(Instant::now()) {
             thread::sleep(wait.max(SHORTEST_SLEEP));
         }
-        wire.link().note_lateness(packet.arrives_at.elapsed());
+        wire.link().note_delivery(packet.bytes.len(), packet.arrives_at.elapsed());
         // A device that is down refuses the packet, which is then lost like any other.
         let _ = device.write(&packet.bytes);
     }
