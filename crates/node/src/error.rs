@@ -1,0 +1,33 @@
+//! Why a worker cannot start, or cannot go on.
+
+use std::{fmt::Display, path::PathBuf};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    Invalid(String),
+    #[error("cannot {action}: {cause}")]
+    Failed { action: String, cause: String },
+    #[error("another worker is using {}; give each worker a data folder of its own", .0.display())]
+    FolderInUse(PathBuf),
+    #[error("{} belongs to a cluster with other credentials; use those, or an empty folder", .0.display())]
+    ForeignFolder(PathBuf),
+    #[error(
+        "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
+         check the etcd addresses and the prefix, or restore etcd, or empty the data folder to start afresh"
+    )]
+    StoreReplaced,
+}
+
+pub(crate) trait Context<T> {
+    /// Names what was being done, so as to complete "cannot ...".
+    fn trying_to(self, action: impl Display) -> Result<T>;
+}
+
+impl<T, E: Display> Context<T> for Result<T, E> {
+    fn trying_to(self, action: impl Display) -> Result<T> {
+        self.map_err(|cause| Error::Failed { action: action.to_string(), cause: cause.to_string() })
+    }
+}

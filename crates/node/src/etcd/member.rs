@@ -1,0 +1,102 @@
+//! Running etcd's members: how to start one, and how to replace one that has lost its disk.
+
+use std::{
+    net::SocketAddr,
+    path::Path,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize, de::IgnoredAny};
+use serde_json::json;
+
+use super::{
+    gateway::{Failure, Gateway, Repeat},
+    messages::MemberList,
+};
+use crate::{Credentials, Error, Result, error::Context};
+
+/// etcd refuses to change its membership until the others have been connected for five seconds.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub client: SocketAddr,
+    pub peer: SocketAddr,
+}
+
+impl Member {
+    /// etcd's command line. A member is `joining` if its folder is empty and the others are already running.
+    pub fn arguments(
+        &self,
+        members: &[Member],
+        folder: &Path,
+        credentials: &Credentials,
+        joining: bool,
+    ) -> Vec<String> {
+        let cluster: Vec<_> = members.iter().map(|member| format!("{}={}", member.name, url(member.peer))).collect();
+        let mut arguments = vec![
+            format!("--name={}", self.name),
+            format!("--data-dir={}", folder.display()),
+            format!("--listen-client-urls={}", url(self.client)),
+            format!("--advertise-client-urls={}", url(self.client)),
+            format!("--listen-peer-urls={}", url(self.peer)),
+            format!("--initial-advertise-peer-urls={}", url(self.peer)),
+            format!("--initial-cluster={}", cluster.join(",")),
+            format!("--initial-cluster-state={}", if joining { "existing" } else { "new" }),
+            format!("--initial-cluster-token=freewheel-{:.16}", credentials.authority()),
+        ];
+        for side in ["", "peer-"] {
+            let files = [("cert", "etcd.pem"), ("key", "etcd.key"), ("trusted-ca", "authority.pem")];
+            let flag = |(kind, file)| format!("--{side}{kind}-file={}", credentials.folder().join(file).display());
+            arguments.extend(files.map(flag));
+            arguments.push(format!("--{side}client-cert-auth"));
+        }
+        let settings = [
+            "--heartbeat-interval=100",
+            "--election-timeout=1000",
+            // A member that was cut off must not depose the leader when it returns.
+            "--pre-vote",
+            "--auto-compaction-mode=revision",
+            "--auto-compaction-retention=10000",
+            "--max-txn-ops=4096",
+            "--max-request-bytes=10485760",
+            "--logger=zap",
+            "--log-level=warn",
+        ];
+        arguments.extend(settings.map(String::from));
+        arguments
+    }
+}
+
+fn url(address: SocketAddr) -> String {
+    format!("https://{address}")
+}
+
+/// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining`.
+///
+/// It must not simply be restarted: it has forgotten what it voted for and acknowledged, and Raft relies on both.
+/// Safe to repeat. A majority of the members must be running.
+pub async fn replace_member(credentials: &Credentials, members: &[Member], lost: &Member) -> Result<()> {
+    let others: Vec<_> = members.iter().filter(|&member| member != lost).map(|member| member.client).collect();
+    if others.len() < 2 {
+        let advice = "with fewer than three members, etcd cannot outlive the loss of one; restore it from a snapshot";
+        return Err(Error::Invalid(advice.into()));
+    }
+    let (gateway, started) = (Gateway::new(credentials, &others), Instant::now());
+    loop {
+        match remove_and_add(&gateway, url(lost.peer)).await {
+            Err(_) if started.elapsed() < REPLACEMENT_TIMEOUT => tokio::time::sleep(Duration::from_millis(250)).await,
+            ended => return ended.trying_to(format_args!("replace etcd's member {}", lost.name)),
+        }
+    }
+}
+
+async fn remove_and_add(gateway: &Gateway, peer: String) -> Result<(), Failure> {
+    let list: MemberList = gateway.call("cluster/member/list", &json!({}), Repeat::Harmless).await?;
+    if let Some(old) = list.members.iter().find(|member| member.peer_urls.contains(&peer)) {
+        let removal = json!({ "ID": old.id.to_string() });
+        gateway.call::<IgnoredAny>("cluster/member/remove", &removal, Repeat::Never).await?;
+    }
+    gateway.call::<IgnoredAny>("cluster/member/add", &json!({ "peerURLs": [peer] }), Repeat::Never).await.map(drop)
+}

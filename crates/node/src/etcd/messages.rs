@@ -1,0 +1,155 @@
+//! The gateway's JSON: bytes are base64, 64-bit numbers are strings, and whatever is zero, false or empty is left out.
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
+use freewheel_protocol::Entry;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+
+#[derive(Default, Serialize)]
+pub struct Txn {
+    pub compare: Vec<Compare>,
+    pub success: Vec<Operation>,
+    pub failure: Vec<Operation>,
+}
+
+/// Tests for equality, which is the default.
+#[derive(Serialize)]
+#[serde(tag = "target", rename_all = "UPPERCASE")]
+pub enum Compare {
+    Mod { key: Base64, mod_revision: String },
+    Value { key: Base64, value: Base64 },
+}
+
+impl Compare {
+    /// Revision 0 means that the key is absent.
+    pub fn written_at(key: &str, revision: u64) -> Self {
+        Self::Mod { key: key.into(), mod_revision: revision.to_string() }
+    }
+
+    pub fn holds(key: &str, value: Bytes) -> Self {
+        Self::Value { key: key.into(), value: Base64(value) }
+    }
+}
+
+#[derive(Serialize)]
+pub enum Operation {
+    #[serde(rename = "request_range")]
+    Range { key: Base64, range_end: Base64 },
+    #[serde(rename = "request_put")]
+    Put { key: Base64, value: Base64 },
+    #[serde(rename = "request_delete_range")]
+    Delete { key: Base64 },
+}
+
+impl Operation {
+    pub fn get(key: &str) -> Self {
+        Self::Range { key: key.into(), range_end: Base64::default() }
+    }
+
+    pub fn get_prefix(prefix: &str) -> Self {
+        // Keys are UTF-8, in which this byte never occurs.
+        Self::Range { key: prefix.into(), range_end: Base64([prefix.as_bytes(), &[0xff]].concat().into()) }
+    }
+
+    pub fn put(key: &str, value: Bytes) -> Self {
+        Self::Put { key: key.into(), value: Base64(value) }
+    }
+
+    pub fn delete(key: &str) -> Self {
+        Self::Delete { key: key.into() }
+    }
+}
+
+#[derive(Deserialize)]
+pub struct TxnResponse {
+    pub header: Header,
+    #[serde(default)]
+    pub succeeded: bool,
+    #[serde(default)]
+    responses: Vec<Response>,
+}
+
+impl TxnResponse {
+    /// All that was read, in order, with `prefix` taken off the keys.
+    pub fn entries(self, prefix: &str) -> impl Iterator<Item = Entry> {
+        self.responses.into_iter().flat_map(|response| response.response_range.kvs).filter_map(move |pair| {
+            let key = str::from_utf8(&pair.key.0).ok()?.strip_prefix(prefix)?.to_owned();
+            Some(Entry { key, value: pair.value.0, revision: pair.mod_revision })
+        })
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Header {
+    #[serde(default, deserialize_with = "number")]
+    pub member_id: u64,
+    #[serde(default, deserialize_with = "number")]
+    pub revision: u64,
+}
+
+#[derive(Deserialize)]
+struct Response {
+    #[serde(default)]
+    response_range: Range,
+}
+
+#[derive(Default, Deserialize)]
+struct Range {
+    #[serde(default)]
+    kvs: Vec<Pair>,
+}
+
+#[derive(Deserialize)]
+struct Pair {
+    key: Base64,
+    #[serde(default)]
+    value: Base64,
+    #[serde(deserialize_with = "number")]
+    mod_revision: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Status {
+    pub header: Header,
+    #[serde(default, deserialize_with = "number")]
+    pub leader: u64,
+}
+
+#[derive(Deserialize)]
+pub struct MemberList {
+    pub members: Vec<Listed>,
+}
+
+#[derive(Deserialize)]
+pub struct Listed {
+    #[serde(rename = "ID", deserialize_with = "number")]
+    pub id: u64,
+    #[serde(default, rename = "peerURLs")]
+    pub peer_urls: Vec<String>,
+}
+
+fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
+    String::deserialize(deserializer)?.parse().map_err(D::Error::custom)
+}
+
+#[derive(Default)]
+pub struct Base64(Bytes);
+
+impl From<&str> for Base64 {
+    fn from(text: &str) -> Self {
+        Self(Bytes::copy_from_slice(text.as_bytes()))
+    }
+}
+
+impl Serialize for Base64 {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&BASE64_STANDARD.encode(&self.0))
+    }
+}
+
+impl<'de> Deserialize<'de> for Base64 {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(D::Error::custom)?;
+        Ok(Self(bytes.into()))
+    }
+}

@@ -1,0 +1,110 @@
+//! etcd as the cluster's store, through its JSON gateway.
+//!
+//! Only transactions are used: no leases and no watches, which are where etcd 3.4 has its known faults. Each one also
+//! checks the store's *identity*, a random number that the first worker wrote, so that an etcd which has been emptied is
+//! never taken for a cluster with nothing in it.
+
+mod gateway;
+mod leadership;
+mod member;
+mod messages;
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use freewheel_model::Hash;
+use freewheel_protocol::{Outcome, Transaction, keys};
+use gateway::{Gateway, Repeat};
+use leadership::Leadership;
+pub use member::{Member, replace_member};
+use messages::{Compare, Operation, Txn, TxnResponse};
+
+use crate::{Credentials, Error, Result, credentials::random};
+
+const IDENTITY: &str = "identity";
+const JOIN_GAP: Duration = Duration::from_millis(200);
+
+pub(crate) struct Etcd {
+    gateway: Arc<Gateway>,
+    prefix: String,
+    identity: Hash,
+    leadership: Leadership,
+}
+
+impl Etcd {
+    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none and none is expected.
+    pub async fn join(
+        credentials: &Credentials,
+        members: &[SocketAddr],
+        prefix: &str,
+        expected: Option<Hash>,
+    ) -> Result<Self> {
+        let gateway = Arc::new(Gateway::new(credentials, members));
+        let prefix = format!("{}/", prefix.trim_end_matches('/'));
+        let key = format!("{prefix}{IDENTITY}");
+        let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
+        if expected.is_none() {
+            txn.compare.push(Compare::written_at(&key, 0));
+            txn.success.insert(0, Operation::put(&key, random().to_string().into()));
+            txn.failure.push(Operation::get(&key));
+        }
+
+        let mut failures = 0_u64;
+        let response: TxnResponse = loop {
+            match gateway.call("kv/txn", &txn, Repeat::Harmless).await {
+                Ok(response) => break response,
+                Err(error) if failures % 50 == 5 => tracing::warn!("waiting for etcd: {error}"),
+                Err(_) => {}
+            }
+            failures += 1;
+            tokio::time::sleep(JOIN_GAP).await;
+        };
+        let found = response.entries(&prefix).next().and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok());
+        let identity = found.filter(|&found| expected.is_none_or(|expected| expected == found));
+        Ok(Self { gateway, prefix, identity: identity.ok_or(Error::StoreReplaced)?, leadership: Leadership::default() })
+    }
+
+    pub fn identity(&self) -> Hash {
+        self.identity
+    }
+
+    /// `None` if the outcome is unknown.
+    pub async fn transact(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
+        let repeat = if transaction.writes.is_empty() { Repeat::Harmless } else { Repeat::Never };
+        let response: TxnResponse = match self.gateway.call("kv/txn", &self.translate(transaction), repeat).await {
+            Ok(response) => response,
+            Err(error) => {
+                tracing::warn!("no answer from etcd: {error}");
+                return Ok(None);
+            }
+        };
+        let (held, revision) = (response.succeeded, response.header.revision);
+        let mut entries = response.entries(&self.prefix);
+        let is_ours =
+            |entry: freewheel_protocol::Entry| entry.key == IDENTITY && entry.value == self.identity.to_string();
+        if !held && !entries.next().is_some_and(is_ours) {
+            return Err(Error::StoreReplaced);
+        }
+        if held
+            && transaction.writes.iter().any(|(key, _)| key.starts_with(keys::MODELS) || key.starts_with(keys::JOBS))
+        {
+            self.leadership.attract(&self.gateway);
+        }
+        Ok(Some(Outcome { held, revision, entries: entries.collect() }))
+    }
+
+    fn translate(&self, Transaction { guard, writes, reads, otherwise }: &Transaction) -> Txn {
+        let full = |key: &str| format!("{}{key}", self.prefix);
+        let read = |prefix: &String| Operation::get_prefix(&full(prefix));
+        let write = |(key, value): &(String, Option<_>)| match value.clone() {
+            Some(value) => Operation::put(&full(key), value),
+            None => Operation::delete(&full(key)),
+        };
+        let ours = Compare::holds(&full(IDENTITY), self.identity.to_string().into());
+        let guard = guard.iter().map(|(key, revision)| Compare::written_at(&full(key), *revision));
+        Txn {
+            compare: [ours].into_iter().chain(guard).collect(),
+            success: writes.iter().map(write).chain(reads.iter().map(read)).collect(),
+            failure: [Operation::get(&full(IDENTITY))].into_iter().chain(otherwise.iter().map(read)).collect(),
+        }
+    }
+}

@@ -1,0 +1,16 @@
+//! The runtime: it gives a [`Worker`](freewheel_protocol::Worker) threads, a clock, sockets, a disk and etcd.
+//!
+//! [`start`] runs a worker of a cluster, and [`start_embedded`] runs several in this process with none of those
+//! services. Either way, all that the rest of the program sees of a worker is its [`Handle`].
+
+mod credentials;
+mod error;
+pub mod etcd;
+mod runtime;
+mod storage;
+mod transport;
+
+pub use credentials::Credentials;
+pub use error::{Error, Result};
+pub use runtime::{Handle, NodeOptions, start, start_embedded, tune_allocator};
+pub use storage::MAX_BLOB_BYTES;

@@ -1,0 +1,95 @@
+//! Starting a worker of a cluster.
+
+use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
+
+use freewheel_protocol::{Config, WorkerId};
+use tokio::sync::oneshot;
+
+use super::{
+    Handle,
+    compute::ComputeThread,
+    driver::{Inbox, launch},
+    handle::ProtocolThread,
+    scheduling,
+    services::{Network, Services, Store},
+    speed::Speedometer,
+};
+use crate::{
+    Credentials, Error, Result,
+    error::Context,
+    etcd::Etcd,
+    storage::{Folder, Shelf, off_thread},
+    transport::{self, Transport},
+};
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// Where to listen for other workers. Port 0 picks a free one.
+    pub listen: SocketAddr,
+    /// Where other workers reach this one, if not at `listen`.
+    pub advertise: Option<SocketAddr>,
+    pub site: String,
+    pub machine: String,
+    pub api: String,
+    pub folder: PathBuf,
+    pub credentials: Credentials,
+    /// The client addresses of etcd's members, the nearest first.
+    pub etcd: Vec<SocketAddr>,
+    /// Put before every key, so that clusters can share an etcd.
+    pub prefix: String,
+    pub copies: usize,
+    pub checkpoint_interval: Duration,
+}
+
+impl NodeOptions {
+    fn check(&self) -> Result<()> {
+        let is_name = |name: &str| (1..=255).contains(&name.len()) && !name.contains('/');
+        let flaw = if self.advertise.unwrap_or(self.listen).ip().is_unspecified() {
+            "a worker that listens on every address must also be told the one to advertise to the others"
+        } else if !is_name(&self.site) || !is_name(&self.machine) {
+            "the names of a site and a machine must have 1 to 255 characters, and no slash"
+        } else if self.etcd.is_empty() {
+            "a worker needs the address of at least one member of etcd"
+        } else if self.copies == 0 {
+            "at least one copy of the data must be kept"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Invalid(flaw.into()))
+    }
+}
+
+/// Checks the data folder, measures the machine and joins the cluster. Waits for as long as etcd cannot be reached.
+pub async fn start(options: NodeOptions) -> Result<Handle> {
+    options.check()?;
+    let thread = ProtocolThread::spawn()?;
+    let (measured, speedometer) = oneshot::channel();
+    let compute = ComputeThread::spawn(move || {
+        scheduling::give_way();
+        measured.send(Speedometer::calibrate()).ok();
+    })?;
+    let opened = thread.runtime.spawn(open_services(options.clone()));
+    let (id, services, inbox) = opened.await.trying_to("start the worker")??;
+    let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
+
+    let NodeOptions { site, machine, api, copies, checkpoint_interval, .. } = options;
+    let config = Config { id, site, machine, api, speed: speedometer.speed(), copies, checkpoint_interval };
+    tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
+    Ok(launch(thread, config, services, inbox, compute, Some(speedometer)))
+}
+
+async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbox)> {
+    let NodeOptions { listen, advertise, folder, credentials, etcd, prefix, .. } = options;
+    let folder = Folder::open(&folder, credentials.authority())?;
+    // Bound now to fail early, but refusing connections until the worker can answer them.
+    let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
+    let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
+
+    let etcd = Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?;
+    let (inbox, identity) = (Inbox::new(), etcd.identity());
+    let completions = inbox.senders.completions.clone();
+    let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);
+    let transport = Transport::start(id, identity, &credentials, socket, shelf.clone(), inbox.senders.frames.clone())
+        .trying_to(format_args!("listen on {listen}"))?;
+    Ok((id, Services { shelf, network: Network::Sockets(transport), store: Store::Etcd(Arc::new(etcd)) }, inbox))
+}

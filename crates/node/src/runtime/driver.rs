@@ -1,0 +1,206 @@
+//! The loop that feeds a [`Worker`] its inputs and carries out its outputs. It never waits for any of them.
+
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Worker};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::{
+    compute::{ComputeThread, Finished},
+    handle::{Handle, ProtocolThread, Running},
+    services::Services,
+    speed::Speedometer,
+};
+use crate::Error;
+
+/// Frames waiting for the worker. When full, sockets are left unread, and channels drop frames.
+const WAITING_FRAMES: usize = 512;
+const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
+
+pub enum Command {
+    Request { request: Request, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
+    Drain,
+    Fail(Error),
+}
+
+pub enum Life {
+    Working,
+    Drained,
+    Failed(Error),
+}
+
+/// Where a worker's inputs arrive.
+pub struct Inbox {
+    frames: mpsc::Receiver<Input>,
+    /// One for each operation that was begun, which is their bound.
+    completions: mpsc::UnboundedReceiver<Input>,
+    pub senders: Senders,
+}
+
+pub struct Senders {
+    pub frames: mpsc::Sender<Input>,
+    pub completions: mpsc::UnboundedSender<Input>,
+}
+
+impl Inbox {
+    pub fn new() -> Self {
+        let (frames, completions) = (mpsc::channel(WAITING_FRAMES), mpsc::unbounded_channel());
+        let senders = Senders { frames: frames.0, completions: completions.0 };
+        Self { frames: frames.1, completions: completions.1, senders }
+    }
+}
+
+/// Sets a worker going on `thread`. Without a speedometer, its speed is taken never to change.
+pub fn launch(
+    thread: ProtocolThread,
+    config: Config,
+    services: Services,
+    inbox: Inbox,
+    compute: ComputeThread,
+    speedometer: Option<Speedometer>,
+) -> Handle {
+    let services = Arc::new(services);
+    let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
+    let driver = Driver {
+        worker: Worker::new(config.clone(), services.shelf.holdings()),
+        started: Instant::now(),
+        services: services.clone(),
+        inbox,
+        commands: commands.1,
+        own_commands: commands.0.clone(),
+        compute,
+        speedometer,
+        replies: HashMap::new(),
+        requests_made: 0,
+        life: life.0,
+    };
+    thread.runtime.spawn(driver.run());
+    Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread }))
+}
+
+struct Driver {
+    worker: Worker,
+    started: Instant,
+    services: Arc<Services>,
+    inbox: Inbox,
+    commands: mpsc::UnboundedReceiver<Command>,
+    own_commands: mpsc::UnboundedSender<Command>,
+    compute: ComputeThread,
+    speedometer: Option<Speedometer>,
+    replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
+    requests_made: u64,
+    life: watch::Sender<Life>,
+}
+
+impl Driver {
+    async fn run(mut self) {
+        while !matches!(*self.life.borrow(), Life::Failed(_)) {
+            for output in self.worker.poll(self.started.elapsed()) {
+                self.carry_out(output);
+            }
+            if let Some(speed) = self.speedometer.as_mut().and_then(|meter| meter.poll(&self.compute)) {
+                self.handle(Input::Speed(speed));
+                continue;
+            }
+            self.wait().await;
+            // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
+            tokio::task::yield_now().await;
+            self.take_all_that_is_ready();
+        }
+    }
+
+    async fn wait(&mut self) {
+        let wake = self.started + self.worker.next_wake().min(self.started.elapsed() + LONGEST_SLEEP);
+        let wake = self.speedometer.as_ref().map_or(wake, |meter| meter.next_wake().min(wake));
+        if wake <= Instant::now() {
+            return;
+        }
+        tokio::select! {
+            Some(input) = self.inbox.frames.recv() => self.handle(input),
+            Some(input) = self.inbox.completions.recv() => self.handle(input),
+            Some(command) = self.commands.recv() => self.obey(command),
+            finished = self.compute.finished() => self.collect(finished),
+            () = tokio::time::sleep_until(wake.into()) => {}
+        }
+    }
+
+    fn take_all_that_is_ready(&mut self) {
+        for _ in 0..self.inbox.frames.len() {
+            let Ok(input) = self.inbox.frames.try_recv() else { break };
+            self.handle(input);
+        }
+        while let Ok(input) = self.inbox.completions.try_recv() {
+            self.handle(input);
+        }
+        while let Ok(command) = self.commands.try_recv() {
+            self.obey(command);
+        }
+        while let Some(finished) = self.compute.try_finished() {
+            self.collect(finished);
+        }
+    }
+
+    fn handle(&mut self, input: Input) {
+        // The worker may have deleted a blob while the news of saving it waited here. That would be a false receipt.
+        if !matches!(&input, Input::Saved(name) if !self.services.shelf.holds(name)) {
+            self.worker.handle(self.started.elapsed(), input);
+        }
+    }
+
+    fn collect(&mut self, finished: Finished) {
+        match (finished, &mut self.speedometer) {
+            (Finished::Task(computed), _) => self.handle(Input::Computed(computed)),
+            (Finished::Probe(share), Some(meter)) => meter.observe(share),
+            (Finished::Probe(_), None) => {}
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Request { request, patience, reply } => {
+                self.requests_made += 1;
+                let id = RequestId(self.requests_made);
+                self.replies.insert(id, reply);
+                self.handle(Input::Request { id, request, patience });
+            }
+            Command::Drain => self.handle(Input::Drain),
+            Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
+        }
+    }
+
+    fn carry_out(&mut self, output: Output) {
+        let services = self.services.clone();
+        match output {
+            Output::Send { to, frame } => services.network.send(to, frame),
+            Output::Compute(task) => self.compute.run(task),
+            // The shelf itself tells the worker how these end.
+            Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
+            Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
+            Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
+            Output::Delete(name) => detach(services.shelf.delete(name)),
+            Output::Transact(id, transaction) => {
+                let (completions, commands) = (self.inbox.senders.completions.clone(), self.own_commands.clone());
+                detach(async move {
+                    match services.store.transact(transaction).await {
+                        Ok(outcome) => completions.send(Input::Transacted(id, outcome)).ok(),
+                        Err(error) => commands.send(Command::Fail(error)).ok(),
+                    }
+                });
+            }
+            Output::Reply(id, reply) => {
+                if let Some(client) = self.replies.remove(&id) {
+                    client.send(reply).ok();
+                }
+            }
+            Output::Drained => drop(self.life.send_replace(Life::Drained)),
+        }
+    }
+}
+
+fn detach(operation: impl Future<Output: Send + 'static> + Send + 'static) {
+    tokio::spawn(operation);
+}

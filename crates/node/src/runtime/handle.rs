@@ -1,0 +1,125 @@
+//! What the rest of the program holds of a running worker.
+
+use std::{sync::Arc, thread, time::Duration};
+
+use bytes::Bytes;
+use freewheel_protocol::{BlobName, Catalog, Config, Refusal, Reply, Request, Transaction, WorkerId};
+use tokio::sync::{mpsc, oneshot, watch};
+
+use super::{
+    driver::{Command, Life},
+    scheduling,
+    services::Services,
+};
+use crate::{Error, Result, error::Context, storage};
+
+/// Enough for the syncs of one result to share a commit of the file system's journal.
+const DISK_THREADS: usize = 16;
+
+/// A running worker. It can be used from any async runtime, and the worker stops when the last clone is dropped.
+#[derive(Clone)]
+pub struct Handle(pub(super) Arc<Running>);
+
+pub(super) struct Running {
+    pub config: Config,
+    pub services: Arc<Services>,
+    pub commands: mpsc::UnboundedSender<Command>,
+    pub life: watch::Receiver<Life>,
+    pub thread: ProtocolThread,
+}
+
+impl Handle {
+    /// Its speed is the one that was measured at the start.
+    pub fn config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub async fn request(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
+        let (reply, replied) = oneshot::channel();
+        self.0.commands.send(Command::Request { request, patience, reply }).ok();
+        replied.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// The records under these key prefixes, read linearizably and all at one revision.
+    pub async fn read(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
+        self.with_services(|services| async move {
+            let outcome = services.store.transact(Transaction { reads: prefixes, ..Transaction::default() }).await;
+            let outcome = outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)?;
+            Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
+        })
+        .await
+    }
+
+    /// Returns once the blob is synced here. That says nothing of the mirror, to which it has only been offered.
+    pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
+        self.with_services(|services| async move {
+            let bytes = storage::verified(name, bytes).await?;
+            services.save(name, bytes, mirror).await
+        })
+        .await
+    }
+
+    /// A blob of this worker's, checked against its hash.
+    pub async fn load(&self, name: BlobName) -> Result<Bytes, Refusal> {
+        self.with_services(|services| async move { services.shelf.load(name).await }).await
+    }
+
+    /// A blob of any worker's, checked against its hash.
+    pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
+        if from == self.config().id {
+            return self.load(name).await;
+        }
+        self.with_services(|services| async move { services.network.fetch(from, name).await }).await
+    }
+
+    /// Hands over all work and data, and returns once the worker can be stopped without loss.
+    pub async fn drain(&self) {
+        self.0.commands.send(Command::Drain).ok();
+        self.0.life.clone().wait_for(|life| !matches!(life, Life::Working)).await.ok();
+    }
+
+    /// Returns only if the worker has had to stop, and says why.
+    pub async fn failed(&self) -> Error {
+        match self.0.life.clone().wait_for(|life| matches!(life, Life::Failed(_))).await.as_deref() {
+            Ok(Life::Failed(error)) => error.clone(),
+            _ => Error::Invalid("the worker stopped unexpectedly".into()),
+        }
+    }
+
+    /// On the worker's own thread, where its sockets are, and to the end even if the caller loses interest.
+    async fn with_services<T: Send + 'static, F>(&self, action: impl FnOnce(Arc<Services>) -> F) -> Result<T, Refusal>
+    where
+        F: Future<Output = Result<T, Refusal>> + Send + 'static,
+    {
+        self.0.thread.runtime.spawn(action(self.0.services.clone())).await.unwrap_or(Err(Refusal::Unavailable))
+    }
+}
+
+/// The thread on which the protocol and all sockets run. Dropping it ends every task there.
+pub(super) struct ProtocolThread {
+    pub runtime: tokio::runtime::Handle,
+    running: Option<(oneshot::Sender<()>, thread::JoinHandle<()>)>,
+}
+
+impl ProtocolThread {
+    pub fn spawn() -> Result<Self> {
+        let mut builder = tokio::runtime::Builder::new_current_thread();
+        builder.enable_all().max_blocking_threads(DISK_THREADS).thread_name("disk");
+        let runtime = builder.build().trying_to("start a worker's runtime")?;
+        let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
+        let thread = thread::Builder::new().name("protocol".into()).spawn(move || {
+            scheduling::wake_promptly();
+            runtime.block_on(stopped).ok();
+        });
+        Ok(Self { runtime: handle, running: Some((stop, thread.trying_to("start a thread")?)) })
+    }
+}
+
+impl Drop for ProtocolThread {
+    fn drop(&mut self) {
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            thread.join().ok();
+        }
+    }
+}

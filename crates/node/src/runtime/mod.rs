@@ -1,0 +1,18 @@
+//! A running worker: a thread for the protocol and all sockets, a thread for numerics, and a few for the disk while it
+//! is in use.
+
+mod cluster;
+mod compute;
+mod driver;
+mod embedded;
+mod handle;
+mod memory;
+mod scheduling;
+mod services;
+mod speed;
+
+pub use cluster::{NodeOptions, start};
+pub use embedded::start_embedded;
+pub use handle::Handle;
+pub(crate) use memory::large_buffer;
+pub use memory::tune_allocator;

@@ -1,0 +1,71 @@
+//! What surrounds a worker, in a cluster or in a single process.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use freewheel_protocol::{BlobName, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
+
+use super::embedded::Household;
+use crate::{Result, etcd::Etcd, storage::Shelf, transport::Transport};
+
+pub struct Services {
+    pub shelf: Arc<Shelf>,
+    pub network: Network,
+    pub store: Store,
+}
+
+impl Services {
+    /// Writes a blob here and offers it to `mirror`, both at once. The bytes must match the name.
+    pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
+        let offer = async {
+            if let Some(mirror) = mirror {
+                self.network.offer(mirror, name, Some(bytes.clone())).await;
+            }
+        };
+        tokio::join!(self.shelf.save(name, bytes.clone()), offer).0
+    }
+}
+
+pub enum Network {
+    Sockets(Arc<Transport>),
+    Channels { me: WorkerId, household: Arc<Household> },
+}
+
+impl Network {
+    pub fn send(&self, to: WorkerId, frame: Bytes) {
+        match self {
+            Self::Sockets(transport) => transport.send(to, frame),
+            Self::Channels { me, household } => household.send(*me, to, frame),
+        }
+    }
+
+    /// Best effort. Without `bytes`, the blob is taken from the shelf.
+    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Bytes>) {
+        match self {
+            Self::Sockets(transport) => transport.offer(to, name, bytes).await,
+            Self::Channels { me, household } => drop(household.copy(*me, to, name, bytes).await),
+        }
+    }
+
+    pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
+        match self {
+            Self::Sockets(transport) => transport.fetch(from, name).await,
+            Self::Channels { household, .. } => household.shelf(from)?.load(name).await,
+        }
+    }
+}
+
+pub enum Store {
+    Etcd(Arc<Etcd>),
+    Memory(Arc<Mutex<MemoryStore>>),
+}
+
+impl Store {
+    /// `None` if the outcome is unknown. An error means that the worker must not go on.
+    pub async fn transact(&self, transaction: Transaction) -> Result<Option<Outcome>> {
+        match self {
+            Self::Etcd(etcd) => etcd.transact(&transaction).await,
+            Self::Memory(store) => Ok(Some(store.lock().unwrap().transact(transaction))),
+        }
+    }
+}

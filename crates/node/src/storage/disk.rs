@@ -1,0 +1,131 @@
+//! Blobs as files, each named for its dataset, its block and its hash. Everything here blocks.
+
+use std::{
+    fs::{self, File},
+    io::{self, ErrorKind, Read, Write},
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use freewheel_model::{BlockId, Hash};
+use freewheel_protocol::{BlobName, DatasetId};
+
+use super::{Folder, MAX_BLOB_BYTES};
+use crate::{Result, error::Context, runtime::large_buffer};
+
+/// Hashed while it is still in the processor's cache.
+const READ_CHUNK_BYTES: usize = 256 << 10;
+
+pub struct Disk {
+    blobs: PathBuf,
+    directory: File,
+    _folder: Folder,
+}
+
+impl Disk {
+    pub fn open(folder: Folder) -> Result<Self> {
+        let blobs = folder.path().join("blobs");
+        let created = fs::create_dir_all(&blobs).and_then(|()| File::open(folder.path())?.sync_all());
+        let directory = created.and_then(|()| File::open(&blobs)).trying_to(format_args!("use {}", blobs.display()))?;
+        Ok(Self { blobs, directory, _folder: folder })
+    }
+
+    /// The blobs that match their hashes. What a crash left half written, or has rotted since, is removed.
+    pub fn scrub(&self) -> Result<Vec<BlobName>> {
+        let scrub = || -> io::Result<_> {
+            let mut sound = Vec::new();
+            for entry in fs::read_dir(&self.blobs)? {
+                let path = entry?.path();
+                match name_of(&path).filter(|&name| self.path(name) == path) {
+                    Some(name) if is_sound(&path, name.hash) => sound.push(name),
+                    Some(name) => self.discard(name, "it does not match its hash"),
+                    None if path.extension() == Some("part".as_ref()) => fs::remove_file(path)?,
+                    None => {}
+                }
+            }
+            // A worker that was killed may have left names that were never synced.
+            self.directory.sync_all()?;
+            Ok(sound)
+        };
+        scrub().trying_to(format_args!("check the data in {}", self.blobs.display()))
+    }
+
+    /// Either the blob is durable, or nothing of it is left and the error says why.
+    pub fn write(&self, name: BlobName, bytes: &[u8]) -> Result<(), String> {
+        let path = self.path(name);
+        let draft = path.with_extension("part");
+        let write = || {
+            let mut file = File::create(&draft)?;
+            file.write_all(bytes)?;
+            file.sync_data()?;
+            fs::rename(&draft, &path)?;
+            self.directory.sync_all()
+        };
+        write().map_err(|error| {
+            fs::remove_file(&draft).or_else(|_| fs::remove_file(&path)).ok();
+            let (folder, length) = (self.blobs.display(), bytes.len());
+            match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => format!(
+                    "the disk that holds {folder} is full, with {length} bytes to write; \
+                     free some space there, or delete old jobs and models"
+                ),
+                _ => format!("cannot write to {folder}: {error}; check that disk"),
+            }
+        })
+    }
+
+    pub fn read_or_discard(&self, name: BlobName) -> Option<Bytes> {
+        loop {
+            match read(&self.path(name), name.hash) {
+                Ok(bytes) => return Some(bytes),
+                // Not the file's fault, and it may be the last copy.
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+                Err(error) => {
+                    self.discard(name, &error.to_string());
+                    return None;
+                }
+            }
+        }
+    }
+
+    fn discard(&self, name: BlobName, reason: &str) {
+        tracing::warn!("dropping {}: {reason}", self.path(name).display());
+        self.remove(name);
+    }
+
+    /// Not synced: a blob that comes back after a crash is still what its name says, and is collected again.
+    pub fn remove(&self, name: BlobName) {
+        fs::remove_file(self.path(name)).ok();
+    }
+
+    fn path(&self, BlobName { dataset, block, hash }: BlobName) -> PathBuf {
+        self.blobs.join(format!("{dataset}-{}-{hash}", block.0))
+    }
+}
+
+fn name_of(path: &Path) -> Option<BlobName> {
+    let mut parts = path.file_name()?.to_str()?.splitn(3, '-');
+    let (dataset, block) = (DatasetId(parts.next()?.parse().ok()?), BlockId(parts.next()?.parse().ok()?));
+    Some(BlobName { dataset, block, hash: parts.next()?.parse().ok()? })
+}
+
+fn is_sound(path: &Path, hash: Hash) -> bool {
+    let mut hasher = blake3::Hasher::new();
+    File::open(path).and_then(|file| hasher.update_reader(file)).is_ok_and(|hasher| hasher.finalize() == hash.0)
+}
+
+/// Copied, not mapped: a mapped file could change after it had been checked.
+fn read(path: &Path, hash: Hash) -> io::Result<Bytes> {
+    let corrupt = || io::Error::new(ErrorKind::InvalidData, "it does not match its hash");
+    let mut file = File::open(path)?;
+    let length = usize::try_from(file.metadata()?.len()).ok().filter(|&length| length <= MAX_BLOB_BYTES);
+    let (mut bytes, mut hasher) = (large_buffer(length.ok_or_else(corrupt)?), blake3::Hasher::new());
+    for chunk in bytes.chunks_mut(READ_CHUNK_BYTES) {
+        file.read_exact(chunk)?;
+        hasher.update(chunk);
+    }
+    if hasher.finalize() == hash.0 { Ok(bytes.into()) } else { Err(corrupt()) }
+}

@@ -1,0 +1,96 @@
+//! A worker's data folder: locked, and labelled with the cluster that it belongs to.
+//!
+//! A worker deletes the blobs that the catalog does not name. So it must never meet the wrong catalog, or an empty one.
+
+use std::{
+    fs::{self, File, TryLockError},
+    io::{self, Write},
+    path::{Path, PathBuf},
+};
+
+use freewheel_model::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Result, error::Context};
+
+const FORMAT: u32 = 1;
+const LABEL: &str = "cluster.json";
+
+pub struct Folder {
+    path: PathBuf,
+    authority: Hash,
+    store: Option<Hash>,
+    _lock: File,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Label {
+    format: u32,
+    /// The hash of the certificate of the cluster's authority.
+    authority: Hash,
+    /// The identity that the cluster's first worker wrote in etcd.
+    store: Hash,
+}
+
+impl Folder {
+    pub fn open(path: &Path, authority: Hash) -> Result<Self> {
+        let opening = format!("use {} as a data folder", path.display());
+        let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join("lock"))).trying_to(&opening)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.into())),
+            locked => locked.trying_to(&opening)?,
+        }
+        let label = Label::read(&path.join(LABEL))?;
+        if label.as_ref().is_some_and(|label| label.authority != authority) {
+            return Err(Error::ForeignFolder(path.into()));
+        }
+        Ok(Self { path: path.into(), authority, store: label.map(|label| label.store), _lock: lock })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// `None` if the folder is new.
+    pub fn store_identity(&self) -> Option<Hash> {
+        self.store
+    }
+
+    /// Labels a new folder as belonging with this store.
+    pub fn adopt(self, store: Hash) -> Result<Self> {
+        if self.store.is_none() {
+            let label = Label { format: FORMAT, authority: self.authority, store };
+            label.write(&self.path).trying_to(format_args!("write to {}", self.path.display()))?;
+        }
+        Ok(Self { store: Some(store), ..self })
+    }
+}
+
+impl Label {
+    fn read(path: &Path) -> Result<Option<Self>> {
+        let text = match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            text => text.trying_to(format_args!("read {}", path.display()))?,
+        };
+        let flaw = match serde_json::from_slice(&text) {
+            Ok(label @ Self { format: FORMAT, .. }) => return Ok(Some(label)),
+            Ok(Self { format, .. }) => format!("has format {format}, but this build reads {FORMAT}; use a newer build"),
+            Err(_) => "is damaged; if this folder does belong to this cluster, delete that file and start again".into(),
+        };
+        Err(Error::Invalid(format!("{} {flaw}", path.display())))
+    }
+
+    fn write(&self, folder: &Path) -> io::Result<()> {
+        let draft = folder.join(LABEL).with_extension("part");
+        let mut file = File::create(&draft)?;
+        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
+        file.sync_all()?;
+        fs::rename(draft, folder.join(LABEL))?;
+        // The folder may be new, and its parents too, and then their own names are not yet durable.
+        let folder = folder.canonicalize()?;
+        for parent in folder.ancestors().skip(1) {
+            File::open(parent).and_then(|parent| parent.sync_all()).ok();
+        }
+        File::open(folder)?.sync_all()
+    }
+}

@@ -1,0 +1,163 @@
+//! Where a worker keeps its blobs.
+//!
+//! A blob is on the *shelf* only once it is synced, and every change to the shelf is told to the worker, in order,
+//! whoever caused it.
+
+mod disk;
+mod folder;
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use disk::Disk;
+pub use folder::Folder;
+use freewheel_model::Hash;
+use freewheel_protocol::{BlobName, Input, Refusal};
+use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
+
+use crate::Result;
+
+/// The largest block of any dataset.
+pub const MAX_BLOB_BYTES: usize = 1 << 30;
+
+pub struct Shelf {
+    held: Mutex<HashMap<BlobName, Place>>,
+    disk: Option<Arc<Disk>>,
+    /// Operations on one name take turns, so that a slow deletion cannot remove a later save.
+    turns: [Turn<()>; 256],
+    worker: UnboundedSender<Input>,
+}
+
+#[derive(Clone)]
+enum Place {
+    Memory(Bytes),
+    Disk(Arc<Disk>),
+}
+
+impl Shelf {
+    pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
+        Self { held: Mutex::default(), disk: None, turns: std::array::from_fn(|_| Turn::new(())), worker }
+    }
+
+    /// Reads the whole folder, and keeps what is sound.
+    pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
+        let disk = Arc::new(Disk::open(folder)?);
+        let held = disk.scrub()?.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect();
+        Ok(Self { held: Mutex::new(held), disk: Some(disk), ..Self::in_memory(worker) })
+    }
+
+    pub fn holdings(&self) -> Vec<BlobName> {
+        self.held.lock().unwrap().keys().copied().collect()
+    }
+
+    pub fn holds(&self, name: &BlobName) -> bool {
+        self.held.lock().unwrap().contains_key(name)
+    }
+
+    /// Whether a blob that a peer offers is here already. If so the worker is told again, since the peer cannot know.
+    pub fn confirm(&self, name: BlobName) -> bool {
+        let held = self.holds(&name);
+        if held {
+            self.tell(Input::Saved(name));
+        }
+        held
+    }
+
+    /// The bytes must match the name: see [`verified`].
+    pub async fn save(&self, name: BlobName, bytes: Bytes) -> Result<(), Refusal> {
+        let _turn = self.turn(name).lock().await;
+        if !self.holds(&name) {
+            let place = match self.disk.clone() {
+                None => Place::Memory(bytes),
+                Some(disk) => off_thread(move || disk.write(name, &bytes).map(|()| Place::Disk(disk)))
+                    .await
+                    .map_err(|reason| self.refuse(reason))?,
+            };
+            self.held.lock().unwrap().insert(name, place);
+        }
+        self.tell(Input::Saved(name));
+        Ok(())
+    }
+
+    fn refuse(&self, reason: String) -> Refusal {
+        tracing::error!("{reason}");
+        self.tell(Input::SaveFailed { reason: reason.clone() });
+        Refusal::Storage(reason)
+    }
+
+    pub async fn load(&self, name: BlobName) -> Result<Bytes, Refusal> {
+        let _turn = self.turn(name).lock().await;
+        self.read(name).await.ok_or_else(|| {
+            Refusal::NotFound(format!(
+                "this worker has no sound copy of block {} of dataset {}",
+                name.block, name.dataset
+            ))
+        })
+    }
+
+    pub async fn load_for_worker(&self, name: BlobName) {
+        let _turn = self.turn(name).lock().await;
+        if let Some(bytes) = self.read(name).await {
+            self.tell(Input::Loaded(name, bytes));
+        }
+    }
+
+    /// Tells the worker if there is no sound copy.
+    async fn read(&self, name: BlobName) -> Option<Bytes> {
+        let place = self.held.lock().unwrap().get(&name).cloned();
+        let bytes = match place {
+            Some(Place::Memory(bytes)) => Some(bytes),
+            Some(Place::Disk(disk)) => off_thread(move || disk.read_or_discard(name)).await,
+            None => None,
+        };
+        if bytes.is_none() {
+            self.held.lock().unwrap().remove(&name);
+            self.tell(Input::Lost(name));
+        }
+        bytes
+    }
+
+    /// The blob is off the shelf at once. The future removes its file, unless it has been saved again by then.
+    pub fn delete(self: &Arc<Self>, name: BlobName) -> impl Future<Output = ()> + use<> {
+        let (shelf, place) = (self.clone(), self.held.lock().unwrap().remove(&name));
+        async move {
+            let _turn = shelf.turn(name).lock().await;
+            if let Some(Place::Disk(disk)) = place.filter(|_| !shelf.holds(&name)) {
+                off_thread(move || disk.remove(name)).await;
+            }
+        }
+    }
+
+    fn turn(&self, name: BlobName) -> &Turn<()> {
+        // Not by the hash alone: every block of a vector of zeros has the same one.
+        &self.turns[usize::from(name.hash.0[0] ^ name.block.0 as u8)]
+    }
+
+    fn tell(&self, news: Input) {
+        self.worker.send(news).ok();
+    }
+}
+
+/// Bytes from outside, once they are known to be what their name says.
+pub async fn verified(name: BlobName, bytes: Bytes) -> Result<Bytes, Refusal> {
+    let BlobName { dataset, block, hash } = name;
+    let flaw = |flaw| Refusal::Invalid(format!("block {block} of dataset {dataset} {flaw}"));
+    if bytes.len() > MAX_BLOB_BYTES {
+        return Err(flaw("is larger than 1 GiB; cut the system into more blocks"));
+    }
+    let checked = off_thread(move || (Hash::of(&bytes) == hash).then_some(bytes));
+    checked.await.ok_or_else(|| flaw("does not match its hash; send it again"))
+}
+
+/// Runs work that would hold up the protocol.
+pub async fn off_thread<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The worker is stopping, and is about to drop this task too.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,201 @@
+//! Blobs: offered before they are sent, so that a repeat costs one round trip, and checked when they arrive.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use freewheel_protocol::{BlobName, Refusal, WorkerId};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{Semaphore, SemaphorePermit},
+    task::yield_now,
+    time::timeout,
+};
+
+use super::{
+    Outbound, Transport,
+    wire::{self, Purpose, invalid, read_message, write_message},
+};
+use crate::{
+    runtime::large_buffer,
+    storage::{MAX_BLOB_BYTES, verified},
+};
+
+/// For each peer, so that one which has stalled holds up only its own blobs.
+const TRANSFERS_PER_PEER: usize = 4;
+/// Further offers are dropped, and the protocol repeats them.
+const MAX_OFFERS: usize = 4096;
+/// Of blobs on their way in. A larger blob has it all to itself.
+const ARRIVING_BYTES: usize = 96 << 20;
+/// Blobs being read from the disk and sent.
+const MAX_DEPARTURES: usize = 8;
+/// Frames get their turn after each.
+const CHUNK_BYTES: usize = 256 << 10;
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// The peer may be waiting for memory, or for its disk.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Ask {
+    /// Answered by whether it is wanted. If so the blob follows, and is answered by whether it was stored.
+    Offer(BlobName),
+    /// Answered by whether it is held. If so the blob follows.
+    Fetch(BlobName),
+}
+
+pub struct Transfers {
+    lanes: Mutex<HashMap<WorkerId, Arc<Lane>>>,
+    offers: Mutex<HashSet<(WorkerId, BlobName)>>,
+    arriving: Semaphore,
+    departing: Semaphore,
+}
+
+/// The connections for blobs to one peer.
+struct Lane {
+    slots: Semaphore,
+    idle: Mutex<Vec<(Instant, Outbound)>>,
+}
+
+impl Transfers {
+    pub fn new() -> Self {
+        let (arriving, departing) = (Semaphore::new(ARRIVING_BYTES), Semaphore::new(MAX_DEPARTURES));
+        Self { lanes: Mutex::default(), offers: Mutex::default(), arriving, departing }
+    }
+
+    fn lane(&self, to: WorkerId) -> Arc<Lane> {
+        let mut lanes = self.lanes.lock().unwrap();
+        lanes.retain(|_, lane| {
+            let mut idle = lane.idle.lock().unwrap();
+            idle.retain(|(since, _)| since.elapsed() < IDLE_TIMEOUT);
+            !idle.is_empty() || Arc::strong_count(lane) > 1
+        });
+        let new = || Arc::new(Lane { slots: Semaphore::new(TRANSFERS_PER_PEER), idle: Mutex::default() });
+        lanes.entry(to).or_insert_with(new).clone()
+    }
+}
+
+impl Transport {
+    /// Without `bytes`, the blob is read from the shelf if the peer wants it.
+    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Bytes>) {
+        let offers = || self.transfers.offers.lock().unwrap();
+        if offers().len() >= MAX_OFFERS || !offers().insert((to, name)) {
+            return;
+        }
+        let lane = self.transfers.lane(to);
+        // An offer that must queue lets go of its bytes, so a stalled peer cannot fill this worker's memory.
+        let bytes = bytes.filter(|_| lane.slots.available_permits() > 0);
+        let _slot = lane.slots.acquire().await;
+        if let Err(error) = self.push(to, &lane, name, bytes).await {
+            tracing::debug!("cannot copy {name:?} to {to}: {error}");
+        }
+        offers().remove(&(to, name));
+    }
+
+    async fn push(&self, to: WorkerId, lane: &Lane, name: BlobName, bytes: Option<Bytes>) -> io::Result<()> {
+        let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name)).await?;
+        if wanted {
+            match bytes {
+                Some(bytes) => write_blob(&mut stream, &bytes).await?,
+                None => {
+                    let _departure = self.transfers.departing.acquire().await;
+                    write_blob(&mut stream, &self.shelf.load(name).await.map_err(io::Error::other)?).await?;
+                }
+            }
+            let _stored: bool = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
+        }
+        lane.idle.lock().unwrap().push((Instant::now(), stream));
+        Ok(())
+    }
+
+    pub async fn fetch(&self, from: WorkerId, name: BlobName) -> Result<Bytes, Refusal> {
+        let lane = self.transfers.lane(from);
+        let _slot = lane.slots.acquire().await;
+        let pull = async {
+            let (mut stream, held) = self.ask(from, &lane, Ask::Fetch(name)).await?;
+            let blob = if held { Some(self.read_blob(&mut stream, name).await?.0) } else { None };
+            lane.idle.lock().unwrap().push((Instant::now(), stream));
+            io::Result::Ok(blob)
+        };
+        let missing = || format!("{from} has no sound copy of block {} of dataset {}", name.block, name.dataset);
+        pull.await.map_err(|_| Refusal::Unavailable)?.ok_or_else(|| Refusal::NotFound(missing()))
+    }
+
+    /// Tries a warm connection first. It may have died unnoticed, and then a fresh one takes its place.
+    async fn ask(&self, to: WorkerId, lane: &Lane, ask: Ask) -> io::Result<(Outbound, bool)> {
+        let warm = lane.idle.lock().unwrap().pop();
+        if let Some((_, mut stream)) = warm {
+            let answer = async {
+                write_message(&mut stream, &ask).await?;
+                read_message(&mut stream).await
+            };
+            if let Ok(Ok(answer)) = timeout(STALL_TIMEOUT, answer).await {
+                return Ok((stream, answer));
+            }
+        }
+        let mut stream = self.connect(to, Purpose::Blobs).await?;
+        let answer = async {
+            write_message(&mut stream, &ask).await?;
+            wire::read_welcome(&mut stream).await?;
+            read_message(&mut stream).await
+        };
+        let answer = timeout(ANSWER_TIMEOUT, answer).await??;
+        Ok((stream, answer))
+    }
+
+    pub(super) async fn serve_blobs(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        loop {
+            match timeout(2 * IDLE_TIMEOUT, read_message(&mut stream)).await?? {
+                Ask::Offer(name) => {
+                    let wanted = !self.shelf.confirm(name);
+                    write_message(&mut stream, &wanted).await?;
+                    if wanted {
+                        let (bytes, _room) = self.read_blob(&mut stream, name).await?;
+                        write_message(&mut stream, &self.shelf.save(name, bytes).await.is_ok()).await?;
+                    }
+                }
+                Ask::Fetch(name) => {
+                    let _departure = self.transfers.departing.acquire().await;
+                    let bytes = self.shelf.load(name).await;
+                    timeout(STALL_TIMEOUT, write_message(&mut stream, &bytes.is_ok())).await??;
+                    if let Ok(bytes) = bytes {
+                        write_blob(&mut stream, &bytes).await?;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Also returns the blob's claim on the memory for arrivals.
+    async fn read_blob(
+        &self,
+        stream: &mut (impl AsyncRead + Unpin),
+        name: BlobName,
+    ) -> io::Result<(Bytes, SemaphorePermit<'_>)> {
+        let length = timeout(ANSWER_TIMEOUT, stream.read_u32_le()).await?? as usize;
+        if length > MAX_BLOB_BYTES {
+            return Err(invalid(format!("a blob of {length} bytes is over the limit")));
+        }
+        let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
+        let mut bytes = large_buffer(length);
+        for chunk in bytes.chunks_mut(CHUNK_BYTES) {
+            timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
+            yield_now().await;
+        }
+        Ok((verified(name, bytes.into()).await.map_err(invalid)?, room))
+    }
+}
+
+async fn write_blob(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    let length = (bytes.len() as u32).to_le_bytes();
+    for chunk in [&length[..]].into_iter().chain(bytes.chunks(CHUNK_BYTES)) {
+        timeout(ANSWER_TIMEOUT, stream.write_all(chunk)).await??;
+        yield_now().await;
+    }
+    timeout(ANSWER_TIMEOUT, stream.flush()).await?
+}

@@ -1,0 +1,79 @@
+//! Letting peers in, and keeping strangers from using up the worker.
+
+use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpListener, TcpStream},
+    sync::Semaphore,
+    task::AbortHandle,
+    time::{sleep, timeout},
+};
+use tokio_rustls::TlsAcceptor;
+
+use super::{
+    Transport,
+    socket::{self, HANDSHAKE_TIMEOUT, Inbound},
+    wire::{Hello, Purpose},
+};
+
+/// Callers that have yet to show a certificate. The oldest makes way, so silent ones cannot keep a peer out.
+const MAX_STRANGERS: usize = 1024;
+const MAX_PEER_CONNECTIONS: usize = 8192;
+
+impl Transport {
+    pub(super) async fn listen(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
+        let seats = Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS));
+        let mut strangers = VecDeque::<AbortHandle>::new();
+        loop {
+            let accepted = listener.accept().await;
+            strangers.retain(|stranger| !stranger.is_finished());
+            if accepted.is_err() || strangers.len() >= MAX_STRANGERS {
+                strangers.pop_front().inspect(|oldest| oldest.abort());
+            }
+            match accepted {
+                Ok((stream, _)) => {
+                    let admission = self.clone().admit(stream, acceptor.clone(), seats.clone());
+                    strangers.push_back(tokio::spawn(admission).abort_handle());
+                }
+                Err(error) => {
+                    tracing::warn!("cannot accept a connection: {error}");
+                    sleep(Duration::from_millis(50)).await;
+                }
+            }
+        }
+    }
+
+    async fn admit(self: Arc<Self>, stream: TcpStream, acceptor: TlsAcceptor, seats: Arc<Semaphore>) -> io::Result<()> {
+        let caller = stream.peer_addr()?;
+        socket::tune(&stream)?;
+        let (stream, hello) = timeout(HANDSHAKE_TIMEOUT, self.greet(stream, acceptor)).await?.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                tracing::warn!("refused {caller}: {error}");
+            }
+        })?;
+        let seat = seats.try_acquire_owned().map_err(io::Error::other)?;
+        tokio::spawn(async move {
+            let ended = match hello.purpose {
+                Purpose::Frames => self.receive_frames(hello.from, stream).await,
+                Purpose::Blobs => self.serve_blobs(stream).await,
+            };
+            tracing::debug!("the connection from {} has ended: {ended:?}", hello.from);
+            drop(seat);
+        });
+        Ok(())
+    }
+
+    async fn greet(&self, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<(Inbound, Hello)> {
+        let mut stream = acceptor.accept(stream).await?;
+        match Hello::answer(&mut stream, self.cluster).await {
+            Ok(hello) => Ok((stream, hello)),
+            Err(error) => {
+                // Closing with bytes unread would reset the connection, and the caller might never see the reason.
+                stream.shutdown().await.ok();
+                timeout(Duration::from_secs(1), tokio::io::copy(&mut stream, &mut tokio::io::sink())).await.ok();
+                Err(error)
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! Frames and blobs between workers, over TCP with mutual TLS.
+//!
+//! Connections are opened when first needed. Frames to a peer have a connection to themselves, so that no blob is ever
+//! in their way. Nothing is resent or acknowledged here: the protocol does that, and knows what is still worth sending.
+
+mod blobs;
+mod frames;
+mod listener;
+mod socket;
+mod wire;
+
+use std::{
+    collections::HashMap,
+    io,
+    sync::{Arc, Mutex},
+};
+
+use freewheel_model::Hash;
+use freewheel_protocol::{Input, WorkerId};
+pub use socket::{Outbound, bind, dial};
+use tokio::{net::TcpSocket, sync::mpsc};
+use tokio_rustls::TlsConnector;
+use wire::{Hello, Purpose};
+
+use crate::{Credentials, storage::Shelf};
+
+pub struct Transport {
+    me: WorkerId,
+    /// The identity of the cluster's store. Workers with the same credentials and different stores must not mix.
+    cluster: Hash,
+    connector: TlsConnector,
+    shelf: Arc<Shelf>,
+    worker: mpsc::Sender<Input>,
+    outboxes: Mutex<HashMap<WorkerId, Arc<frames::Outbox>>>,
+    transfers: blobs::Transfers,
+}
+
+impl Transport {
+    pub fn start(
+        me: WorkerId,
+        cluster: Hash,
+        credentials: &Credentials,
+        socket: TcpSocket,
+        shelf: Arc<Shelf>,
+        worker: mpsc::Sender<Input>,
+    ) -> io::Result<Arc<Self>> {
+        let (connector, outboxes, transfers) = (credentials.client().into(), Mutex::default(), blobs::Transfers::new());
+        let transport = Arc::new(Self { me, cluster, connector, shelf, worker, outboxes, transfers });
+        tokio::spawn(transport.clone().listen(socket::listen(socket)?, credentials.peer_server().into()));
+        Ok(transport)
+    }
+
+    /// Does not wait for the answer to its hello, which would cost a round trip.
+    async fn connect(&self, to: WorkerId, purpose: Purpose) -> io::Result<Outbound> {
+        let mut stream = dial(&self.connector, to.0, Credentials::server_name()).await?;
+        Hello { cluster: self.cluster, from: self.me, purpose }.write(&mut stream).await?;
+        Ok(stream)
+    }
+}

@@ -1,0 +1,75 @@
+//! TCP that notices a dead path within seconds, and a healed one within half a second.
+//!
+//! Left alone, TCP doubles its wait after each loss, so that it may sleep for minutes after a partition has ended.
+
+use std::{io, net::SocketAddr, time::Duration};
+
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    task::JoinSet,
+    time::{interval, timeout},
+};
+use tokio_rustls::TlsConnector;
+
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
+const ATTEMPT_GAP: Duration = Duration::from_millis(500);
+/// Time for three retransmissions on a short path. A long one gets some round trips more.
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+const BACKLOG: u32 = 4096;
+
+pub type Outbound = tokio_rustls::client::TlsStream<TcpStream>;
+pub type Inbound = tokio_rustls::server::TlsStream<TcpStream>;
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    Ok(socket)
+}
+
+pub fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
+    socket.listen(BACKLOG)
+}
+
+pub async fn dial(connector: &TlsConnector, address: SocketAddr, name: ServerName<'static>) -> io::Result<Outbound> {
+    let stream = timeout(CONNECT_TIMEOUT, first_to_connect(address)).await??;
+    timeout(HANDSHAKE_TIMEOUT, connector.connect(name, stream)).await?
+}
+
+/// Makes fresh attempts while keeping the earlier ones, which on a long path are not lost but late.
+async fn first_to_connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let (mut attempts, mut gaps) = (JoinSet::new(), interval(ATTEMPT_GAP));
+    gaps.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+    gaps.reset();
+    loop {
+        attempts.spawn(connect(address));
+        tokio::select! {
+            Some(ended) = attempts.join_next() => return ended?,
+            _ = gaps.tick() => {}
+        }
+    }
+}
+
+async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(address).await?;
+    tune(&stream)?;
+    Ok(stream)
+}
+
+pub fn tune(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    // Frees the connections of peers that vanished without a word.
+    let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
+    SockRef::from(stream).set_tcp_keepalive(&keepalive)
+}
+
+/// Breaks the connection as soon as what it sends goes unanswered, so that a fresh one can be tried.
+pub fn give_up_quickly(stream: &Outbound, handshake: Duration) {
+    #[cfg(target_os = "linux")]
+    SockRef::from(stream.get_ref().0)
+        .set_tcp_user_timeout(Some(SILENCE_TIMEOUT + 2 * handshake.min(SILENCE_TIMEOUT)))
+        .ok();
+}
