@@ -1,0 +1,321 @@
+//! Drives a method's units in simulated time: real numerics on modelled workers and links, with no protocol.
+//!
+//! It answers "how many sweeps, and what do delays and faults cost?" on one core. Snapshots, storage and the time to
+//! notice a fault are not in the model.
+
+#![allow(dead_code, reason = "the tests and the example each use a part")]
+
+mod links;
+
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
+
+use freewheel_iteration::{Channel, Method, Payload, Readiness, Role, Start, Step, Unit, UnitId, Update};
+use freewheel_model::{Parts, Slab};
+use links::{Edge, Links};
+
+/// How long a worker with nothing but stale units rests between their steps.
+const REST_S: f64 = 0.02;
+/// How often the true residual is looked at, once the blocks' hints say that it is worth it.
+const CHECK_S: f64 = 0.005;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Fleet {
+    pub workers_a_site: usize,
+    /// Every fourth worker is this many times slower, and is given less to do.
+    pub slowdown: f64,
+    /// One way, between sites.
+    pub delay_s: f64,
+    pub mbit_s: f64,
+    /// What a step costs for each row of its unit's weight. `None` times each step, and so is not repeatable.
+    pub row_s: Option<f64>,
+}
+
+impl Default for Fleet {
+    fn default() -> Self {
+        Self { workers_a_site: 8, slowdown: 5.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(200e-9) }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outcome {
+    /// `‖b − A x‖₂ / ‖b‖₂`, recomputed from the blocks' values.
+    pub residual: f64,
+    pub seconds: f64,
+    /// When the last block made its first sweep.
+    pub set_up_s: f64,
+    /// The mean over blocks.
+    pub sweeps: f64,
+    /// On the busiest link: all bytes, and those of set-up.
+    pub bytes: usize,
+    pub set_up_bytes: usize,
+}
+
+pub struct Member {
+    pub role: Role,
+    pub sweeps: u32,
+    pub steps: u32,
+    pub busy_s: f64,
+    pub is_unsuited: bool,
+    unit: Box<dyn Unit>,
+    worker: usize,
+    paused_until: f64,
+    hint: f64,
+    /// What the step in progress will publish when it ends.
+    pending: Vec<Update>,
+}
+
+#[derive(Default)]
+struct Worker {
+    slowdown: f64,
+    /// In the order of their turns.
+    units: Vec<UnitId>,
+    is_busy: bool,
+    rests_until: f64,
+}
+
+enum Event {
+    Finished(UnitId),
+    Wake(usize),
+    Arrived(Edge, Payload),
+    LinkFree(u16, u16),
+}
+
+pub struct Rehearsal {
+    pub members: BTreeMap<UnitId, Member>,
+    parts: Parts,
+    method: Method,
+    fleet: Fleet,
+    workers: Vec<Worker>,
+    links: Links,
+    /// The newest value on each edge, for successors.
+    newest: BTreeMap<Edge, Payload>,
+    /// By nanosecond, and then in order of making.
+    events: BTreeMap<(u64, u64), Event>,
+    events_made: u64,
+    now: f64,
+    set_up_s: f64,
+}
+
+impl Rehearsal {
+    /// Places the units and begins a run from zero.
+    pub fn new(parts: &Parts, method: Method, fleet: Fleet) -> Self {
+        let slowdown = |worker| if worker % fleet.workers_a_site % 4 == 3 { fleet.slowdown } else { 1.0 };
+        let workers = 0..parts.layout.sites.len() * fleet.workers_a_site;
+        let mut this = Self {
+            members: BTreeMap::new(),
+            parts: parts.clone(),
+            method,
+            fleet,
+            workers: workers.map(|worker| Worker { slowdown: slowdown(worker), ..Worker::default() }).collect(),
+            links: Links::default(),
+            newest: BTreeMap::new(),
+            events: BTreeMap::new(),
+            events_made: 0,
+            now: 0.0,
+            set_up_s: 0.0,
+        };
+        let mut loads = vec![0.0; this.workers.len()];
+        for role in method.roles(&parts.layout).into_iter().rev() {
+            let first = usize::from(role.site) * fleet.workers_a_site;
+            let finish = |&worker: &usize| (loads[worker] + role.weight) * slowdown(worker);
+            let worker = (first..first + fleet.workers_a_site).min_by(|a, b| finish(a).total_cmp(&finish(b))).unwrap();
+            loads[worker] += role.weight;
+            this.workers[worker].units.push(role.unit);
+            this.members.insert(role.unit, this.member(role, worker));
+        }
+        this.begin(parts.rhs.clone(), |_| None);
+        this
+    }
+
+    fn member(&self, role: Role, worker: usize) -> Member {
+        let patch = role.unit.block().map(|block| Arc::clone(&self.parts.patches[block.index()]));
+        let unit = self.method.unit(Arc::clone(&self.parts.layout), role.unit, patch);
+        let (sweeps, steps, busy_s, is_unsuited, paused_until, hint) = (0, 0, 0.0, false, 0.0, f64::INFINITY);
+        Member { role, sweeps, steps, busy_s, is_unsuited, unit, worker, paused_until, hint, pending: Vec::new() }
+    }
+
+    /// Begins another run at time zero, on the same units. `guess` is asked about each block's index.
+    pub fn begin(&mut self, rhs: Vec<Slab<f64>>, guess: impl Fn(usize) -> Option<Slab<f64>>) {
+        (self.now, self.set_up_s, self.links, self.parts.rhs) = (0.0, 0.0, Links::default(), rhs);
+        self.events.clear();
+        self.newest.retain(|edge, _| matches!(edge.channel, Channel::Setup(_)));
+        for (id, member) in &mut self.members {
+            let block = id.block().map(|block| block.index());
+            let rhs = block.map(|block| self.parts.rhs[block].clone());
+            member.unit.begin(Start { rhs, guess: block.and_then(&guess), late: false });
+            (member.sweeps, member.steps, member.busy_s, member.paused_until) = (0, 0, 0.0, 0.0);
+            (member.hint, member.pending) = (f64::INFINITY, Vec::new());
+        }
+        for worker in 0..self.workers.len() {
+            (self.workers[worker].is_busy, self.workers[worker].rests_until) = (false, 0.0);
+            self.at(0.0, Event::Wake(worker));
+        }
+    }
+
+    pub fn pause(&mut self, unit: UnitId, seconds: f64) {
+        let member = self.members.get_mut(&unit).unwrap();
+        member.paused_until = self.now + seconds;
+        let worker = member.worker;
+        self.at(self.now + seconds, Event::Wake(worker));
+    }
+
+    /// Loses some units together, with all that they had said. Their successors start after `seconds`.
+    pub fn lose(&mut self, lost: &[UnitId], seconds: f64) {
+        self.newest.retain(|edge, _| !lost.contains(&edge.from));
+        for id in lost {
+            let old = &self.members[id];
+            let mut successor = Member { sweeps: old.sweeps, ..self.member(old.role, old.worker) };
+            let rhs = id.block().map(|block| self.parts.rhs[block.index()].clone());
+            successor.unit.begin(Start { rhs, guess: None, late: true });
+            self.members.insert(*id, successor);
+            self.pause(*id, seconds);
+        }
+        for (edge, payload) in self.newest.clone().into_iter().filter(|(edge, _)| lost.contains(&edge.to)) {
+            self.send(edge, payload);
+        }
+    }
+
+    /// The units that share a worker with this one, itself included.
+    pub fn hosted_with(&self, unit: UnitId) -> Vec<UnitId> {
+        self.workers[self.members[&unit].worker].units.clone()
+    }
+
+    /// Runs until the relative residual is under `tolerance`, or the run is `limit_s` old.
+    pub fn solve(&mut self, tolerance: f64, limit_s: f64) -> Outcome {
+        let load = self.load();
+        while self.now < limit_s {
+            self.run_for(CHECK_S);
+            if self.hint() <= 10.0 * tolerance * load && self.residual() <= tolerance {
+                break;
+            }
+        }
+        let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
+        let (bytes, set_up_bytes) = self.links.most_bytes();
+        let (seconds, set_up_s, sweeps) = (self.now, self.set_up_s, sweeps / self.parts.patches.len() as f64);
+        Outcome { residual: self.residual(), seconds, set_up_s, sweeps, bytes, set_up_bytes }
+    }
+
+    pub fn run_for(&mut self, seconds: f64) {
+        let end = self.now + seconds;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 as f64 <= end * 1e9) {
+            let ((nanoseconds, _), event) = next.remove_entry();
+            self.now = self.now.max(nanoseconds as f64 / 1e9);
+            self.handle(event);
+        }
+        self.now = end;
+    }
+
+    pub fn values(&mut self) -> Vec<Slab<f64>> {
+        self.members.values_mut().take(self.parts.patches.len()).map(|block| block.unit.values().into()).collect()
+    }
+
+    pub fn residual(&mut self) -> f64 {
+        let (values, mut sum) = (self.values(), 0.0);
+        for ((patch, own), b) in self.parts.patches.iter().zip(&values).zip(&self.parts.rhs) {
+            let mut x = own.to_vec();
+            x.resize(patch.within[1] as usize, 0.0);
+            for neighbour in &patch.neighbours {
+                let other = neighbour.block.index();
+                let back = self.parts.patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
+                for (&here, &there) in neighbour.imports[0].iter().zip(back.exports[0].iter()) {
+                    x[here as usize] = values[other][there as usize];
+                }
+            }
+            for i in 0..own.len() {
+                let (columns, entries) = patch.row(i);
+                sum += (b[i] - columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()).powi(2);
+            }
+        }
+        sum.sqrt() / self.load()
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().take(self.parts.patches.len())
+    }
+
+    fn hint(&self) -> f64 {
+        self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
+    }
+
+    fn load(&self) -> f64 {
+        let own = self.parts.patches.iter().zip(&self.parts.rhs).flat_map(|(patch, b)| &b[..patch.own_rows()]);
+        own.map(|b| b * b).sum::<f64>().sqrt()
+    }
+
+    fn at(&mut self, seconds: f64, event: Event) {
+        self.events_made += 1;
+        self.events.insert((((seconds * 1e9) as u64).saturating_add(2), self.events_made), event);
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Finished(from) => {
+                let member = self.members.get_mut(&from).unwrap();
+                let worker = member.worker;
+                for Update { peer, channel, payload } in std::mem::take(&mut member.pending) {
+                    let edge = Edge { from, to: peer, channel };
+                    self.newest.insert(edge, payload.clone());
+                    self.send(edge, payload);
+                }
+                self.workers[worker].is_busy = false;
+                self.work(worker);
+            }
+            Event::Wake(worker) => self.work(worker),
+            Event::Arrived(Edge { from, to, channel }, payload) => {
+                let member = self.members.get_mut(&to).unwrap();
+                member.unit.receive(Update { peer: from, channel, payload });
+                let worker = member.worker;
+                self.work(worker);
+            }
+            Event::LinkFree(from, to) => {
+                if let Some((edge, payload, bytes)) = self.links.between(from, to).next() {
+                    let sent = self.now + bytes as f64 * 8e-6 / self.fleet.mbit_s;
+                    self.at(sent, Event::LinkFree(from, to));
+                    self.at(sent + self.fleet.delay_s, Event::Arrived(edge, payload));
+                }
+            }
+        }
+    }
+
+    fn send(&mut self, edge: Edge, payload: Payload) {
+        let (from, to) = (self.members[&edge.from].role.site, self.members[&edge.to].role.site);
+        if from == to {
+            self.at(self.now + 0.0003, Event::Arrived(edge, payload));
+        } else if self.links.between(from, to).offer(edge, payload) {
+            self.at(self.now, Event::LinkFree(from, to));
+        }
+    }
+
+    /// Starts the step that does most good, if the worker is free.
+    fn work(&mut self, index: usize) {
+        let (worker, now) = (&mut self.workers[index], self.now);
+        if worker.is_busy {
+            return;
+        }
+        let awake = worker.units.iter().enumerate().filter(|(_, id)| self.members[id].paused_until <= now);
+        let best = awake.map(|(turn, id)| (self.members[id].unit.readiness(), turn)).rev().max_by_key(|best| best.0);
+        let turn = match best {
+            None | Some((Readiness::Blocked, _)) => return,
+            Some((Readiness::Stale, _)) if now < worker.rests_until => return,
+            Some((_, turn)) => turn,
+        };
+        let id = worker.units.remove(turn);
+        worker.units.push(id);
+        let member = self.members.get_mut(&id).unwrap();
+        let started = Instant::now();
+        let step = member.unit.step(&mut member.pending);
+        let seconds = self.fleet.row_s.map_or(started.elapsed().as_secs_f64(), |row_s| row_s * member.role.weight);
+        let end = now + 20e-6 + seconds * worker.slowdown;
+        (member.steps, member.busy_s) = (member.steps + 1, member.busy_s + seconds);
+        member.is_unsuited = step == Step::Unsuited;
+        if let Step::Swept { residual_squared } = step {
+            (member.sweeps, member.hint) = (member.sweeps + 1, residual_squared);
+            if member.sweeps == 1 && id.tier == 0 {
+                self.set_up_s = now;
+            }
+        }
+        (worker.is_busy, worker.rests_until) = (true, end + REST_S);
+        self.at(end, Event::Finished(id));
+        self.at(end + REST_S, Event::Wake(index));
+    }
+}
