@@ -7,6 +7,7 @@
 pub mod hierarchy;
 mod method;
 mod plain;
+mod tiers;
 mod unit;
 
 pub use method::{Method, Role};

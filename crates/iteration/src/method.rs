@@ -7,12 +7,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
+    hierarchy::SetUp,
     plain::{PlainBlock, Sweep},
+    tiers::{TieredBlock, Tree, UpperUnit},
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
+    /// The tiers, on a hierarchy that knows the system to be a layered grid.
+    GridTiers,
+    /// The tiers, on an algebraic hierarchy.
+    Tiers,
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
     Plain,
     /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix.
@@ -30,10 +36,12 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 2] = [Method::Plain, Method::GaussSeidel];
+    pub const ALL: [Method; 4] = [Method::GridTiers, Method::Tiers, Method::Plain, Method::GaussSeidel];
 
     pub fn name(self) -> &'static str {
         match self {
+            Method::GridTiers => "grid-tiers",
+            Method::Tiers => "tiers",
             Method::Plain => "plain",
             Method::GaussSeidel => "gauss-seidel",
         }
@@ -48,16 +56,33 @@ impl Method {
     pub fn roles(self, layout: &Layout) -> Vec<Role> {
         let role =
             |id| Role { unit: UnitId::from(id), site: layout.block(id).site, weight: layout.block(id).rows.into() };
-        layout.block_ids().map(role).collect()
+        let upper = self.is_tiered().then(|| Tree::new(layout).roles(layout));
+        layout.block_ids().map(role).chain(upper.into_iter().flatten()).collect()
     }
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
-    pub fn unit(self, _layout: Arc<Layout>, _id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        let patch = patch.expect("a block comes with a patch");
-        match self {
-            Method::Plain => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
-            Method::GaussSeidel => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
-        }
+    pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        let Some(patch) = patch else { return Box::new(UpperUnit::new(&layout, id)) };
+        let set_up: Box<dyn SetUp> = match self {
+            Method::GridTiers => Box::new(Missing),
+            Method::Tiers => Box::new(Missing),
+            Method::Plain => return Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
+            Method::GaussSeidel => return Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
+        };
+        let parent = Tree::new(&layout).parent(id).expect("a block has a parent");
+        Box::new(TieredBlock::new(patch, set_up, parent))
+    }
+
+    fn is_tiered(self) -> bool {
+        matches!(self, Method::GridTiers | Method::Tiers)
+    }
+}
+
+struct Missing;
+
+impl SetUp for Missing {
+    fn advance(&mut self, _: &[bytes::Bytes]) -> crate::hierarchy::Progress {
+        crate::hierarchy::Progress::Failed
     }
 }
 

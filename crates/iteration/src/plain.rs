@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use freewheel_model::{Patch, Slab};
-use freewheel_numerics::CsrView;
+use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};
 
@@ -31,7 +31,14 @@ pub(crate) enum Sweep {
 
 pub(crate) struct PlainBlock {
     patch: Arc<Patch>,
+    sweep: Sweep,
+    cycle: Option<Cycle>,
     run: Run,
+}
+
+struct Cycle {
+    multigrid: Multigrid,
+    residual: Vec<f64>,
 }
 
 #[derive(Default)]
@@ -54,8 +61,8 @@ struct Peer {
 }
 
 impl PlainBlock {
-    pub(crate) fn new(patch: Arc<Patch>, _sweep: Sweep) -> Self {
-        Self { patch, run: Run::default() }
+    pub(crate) fn new(patch: Arc<Patch>, sweep: Sweep) -> Self {
+        Self { patch, sweep, cycle: None, run: Run::default() }
     }
 
     fn open(&mut self, publish: &mut Vec<Update>) {
@@ -65,11 +72,7 @@ impl PlainBlock {
             run.x[..guess.len()].copy_from_slice(guess);
         }
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(
-                neighbour.block.into(),
-                GUESS,
-                guess_for(patch, i, run.start.guess.as_deref()),
-            ));
+            publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(patch, i, run.start.guess.as_deref())));
             if run.start.late {
                 publish.push(Update::values(neighbour.block.into(), QUESTION, vec![]));
             }
@@ -107,10 +110,19 @@ impl PlainBlock {
             return gauss_seidel(a, &b, &mut self.run.x, interior);
         }
         let x = &mut self.run.x;
-        gauss_seidel(a, &b, x, (0..a.height()).rev());
-        let residual_squared = gauss_seidel(a, &b, x, 0..own);
-        gauss_seidel(a, &b, x, own..a.height());
-        residual_squared
+        if self.sweep == Sweep::GaussSeidel {
+            gauss_seidel(a, &b, x, (0..a.height()).rev());
+            let residual_squared = gauss_seidel(a, &b, x, 0..own);
+            gauss_seidel(a, &b, x, own..a.height());
+            return residual_squared;
+        }
+        let Cycle { multigrid, residual } = self.cycle.get_or_insert_with(|| Cycle {
+            multigrid: Multigrid::new(a),
+            residual: vec![0.0; a.height()],
+        });
+        a.residual(&b, x, residual);
+        multigrid.correct(residual, x);
+        residual[..own].iter().map(|r| r * r).sum()
     }
 }
 

@@ -62,6 +62,12 @@ pub enum Payload {
     Bytes(Bytes),
 }
 
+impl Payload {
+    pub(crate) fn encode(message: &impl Serialize) -> Self {
+        Self::Bytes(postcard::to_stdvec(message).expect("a message can be written to memory").into())
+    }
+}
+
 /// A value on its way to or from `peer`.
 #[derive(Clone, Debug)]
 pub struct Update {

@@ -41,7 +41,7 @@ pub struct CoarsePoint {
 }
 
 /// What the tier above needs to know of a block.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CoarsePart {
     /// The block's numbering of coarse points, in any order: all that it owns, that its patch and ring interpolate
     /// from, or that its share or its entries touch. Shares and coarse values have one number for each.

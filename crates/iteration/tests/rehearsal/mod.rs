@@ -10,7 +10,7 @@ mod links;
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use freewheel_iteration::{Channel, Method, Payload, Readiness, Role, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{Parts, Slab};
+use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
 
 /// How long a worker with nothing but stale units rests between their steps.
@@ -82,7 +82,9 @@ enum Event {
 
 pub struct Rehearsal {
     pub members: BTreeMap<UnitId, Member>,
-    parts: Parts,
+    layout: Arc<Layout>,
+    patches: Vec<Arc<Patch>>,
+    rhs: Vec<Slab<f64>>,
     method: Method,
     fleet: Fleet,
     workers: Vec<Worker>,
@@ -103,7 +105,9 @@ impl Rehearsal {
         let workers = 0..parts.layout.sites.len() * fleet.workers_a_site;
         let mut this = Self {
             members: BTreeMap::new(),
-            parts: parts.clone(),
+            layout: Arc::new(parts.layout.clone()),
+            patches: parts.patches.iter().cloned().map(Arc::new).collect(),
+            rhs: Vec::new(),
             method,
             fleet,
             workers: workers.map(|worker| Worker { slowdown: slowdown(worker), ..Worker::default() }).collect(),
@@ -128,20 +132,20 @@ impl Rehearsal {
     }
 
     fn member(&self, role: Role, worker: usize) -> Member {
-        let patch = role.unit.block().map(|block| Arc::clone(&self.parts.patches[block.index()]));
-        let unit = self.method.unit(Arc::clone(&self.parts.layout), role.unit, patch);
+        let patch = role.unit.block().map(|block| Arc::clone(&self.patches[block.index()]));
+        let unit = self.method.unit(Arc::clone(&self.layout), role.unit, patch);
         let (sweeps, steps, busy_s, is_unsuited, paused_until, hint) = (0, 0, 0.0, false, 0.0, f64::INFINITY);
         Member { role, sweeps, steps, busy_s, is_unsuited, unit, worker, paused_until, hint, pending: Vec::new() }
     }
 
     /// Begins another run at time zero, on the same units. `guess` is asked about each block's index.
     pub fn begin(&mut self, rhs: Vec<Slab<f64>>, guess: impl Fn(usize) -> Option<Slab<f64>>) {
-        (self.now, self.set_up_s, self.links, self.parts.rhs) = (0.0, 0.0, Links::default(), rhs);
+        (self.now, self.set_up_s, self.links, self.rhs) = (0.0, 0.0, Links::default(), rhs);
         self.events.clear();
         self.newest.retain(|edge, _| matches!(edge.channel, Channel::Setup(_)));
         for (id, member) in &mut self.members {
             let block = id.block().map(|block| block.index());
-            let rhs = block.map(|block| self.parts.rhs[block].clone());
+            let rhs = block.map(|block| self.rhs[block].clone());
             member.unit.begin(Start { rhs, guess: block.and_then(&guess), late: false });
             (member.sweeps, member.steps, member.busy_s, member.paused_until) = (0, 0, 0.0, 0.0);
             (member.hint, member.pending) = (f64::INFINITY, Vec::new());
@@ -165,7 +169,7 @@ impl Rehearsal {
         for id in lost {
             let old = &self.members[id];
             let mut successor = Member { sweeps: old.sweeps, ..self.member(old.role, old.worker) };
-            let rhs = id.block().map(|block| self.parts.rhs[block.index()].clone());
+            let rhs = id.block().map(|block| self.rhs[block.index()].clone());
             successor.unit.begin(Start { rhs, guess: None, late: true });
             self.members.insert(*id, successor);
             self.pause(*id, seconds);
@@ -191,7 +195,7 @@ impl Rehearsal {
         }
         let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
         let (bytes, set_up_bytes) = self.links.most_bytes();
-        let (seconds, set_up_s, sweeps) = (self.now, self.set_up_s, sweeps / self.parts.patches.len() as f64);
+        let (seconds, set_up_s, sweeps) = (self.now, self.set_up_s, sweeps / self.patches.len() as f64);
         Outcome { residual: self.residual(), seconds, set_up_s, sweeps, bytes, set_up_bytes }
     }
 
@@ -206,17 +210,17 @@ impl Rehearsal {
     }
 
     pub fn values(&mut self) -> Vec<Slab<f64>> {
-        self.members.values_mut().take(self.parts.patches.len()).map(|block| block.unit.values().into()).collect()
+        self.members.values_mut().take(self.patches.len()).map(|block| block.unit.values().into()).collect()
     }
 
     pub fn residual(&mut self) -> f64 {
         let (values, mut sum) = (self.values(), 0.0);
-        for ((patch, own), b) in self.parts.patches.iter().zip(&values).zip(&self.parts.rhs) {
+        for ((patch, own), b) in self.patches.iter().zip(&values).zip(&self.rhs) {
             let mut x = own.to_vec();
             x.resize(patch.within[1] as usize, 0.0);
             for neighbour in &patch.neighbours {
                 let other = neighbour.block.index();
-                let back = self.parts.patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
+                let back = self.patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
                 for (&here, &there) in neighbour.imports[0].iter().zip(back.exports[0].iter()) {
                     x[here as usize] = values[other][there as usize];
                 }
@@ -230,7 +234,7 @@ impl Rehearsal {
     }
 
     fn blocks(&self) -> impl Iterator<Item = &Member> {
-        self.members.values().take(self.parts.patches.len())
+        self.members.values().take(self.patches.len())
     }
 
     fn hint(&self) -> f64 {
@@ -238,7 +242,7 @@ impl Rehearsal {
     }
 
     fn load(&self) -> f64 {
-        let own = self.parts.patches.iter().zip(&self.parts.rhs).flat_map(|(patch, b)| &b[..patch.own_rows()]);
+        let own = self.patches.iter().zip(&self.rhs).flat_map(|(patch, b)| &b[..patch.own_rows()]);
         own.map(|b| b * b).sum::<f64>().sqrt()
     }
 

@@ -1,0 +1,145 @@
+//! Solves a system in simulated time on one core, and prints what it took.
+//!
+//! `cargo run --release -p freewheel-iteration --example rehearse -- basin:side=768 --blocks 36 --workers 9`
+
+#[path = "../tests/rehearsal/mod.rs"]
+mod rehearsal;
+
+use std::{error::Error, path::Path};
+
+use clap::{Parser, ValueEnum};
+use freewheel_iteration::{Method, UnitId};
+use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
+use rehearsal::{Fleet, Outcome, Rehearsal};
+
+#[derive(Parser)]
+struct Options {
+    /// A model of the gallery, or a folder with A.npz and b.npy.
+    system: String,
+    /// By default, the first of the system's ladder.
+    #[arg(long)]
+    method: Option<Method>,
+    #[arg(long, default_value_t = 96)]
+    blocks: u32,
+    #[arg(long)]
+    overlap: Option<u32>,
+    #[arg(long, default_value_t = 3)]
+    sites: usize,
+    #[arg(long, default_value_t = 24)]
+    workers: usize,
+    /// Of every fourth worker.
+    #[arg(long, default_value_t = 5.0)]
+    slowdown: f64,
+    /// One way, between sites.
+    #[arg(long, default_value_t = 40.0)]
+    delay_ms: f64,
+    #[arg(long, default_value_t = 200.0)]
+    mbit: f64,
+    /// Charge this for each row in a step, instead of timing it. Runs are then repeatable.
+    #[arg(long)]
+    row_ns: Option<f64>,
+    #[arg(long, default_value_t = 1e-8)]
+    tolerance: f64,
+    /// In simulated seconds.
+    #[arg(long, default_value_t = 20.0)]
+    limit: f64,
+    /// Print the residual this often.
+    #[arg(long)]
+    trace_ms: Option<f64>,
+    /// Solve again on the same set-up, once for each of these.
+    #[arg(long, value_delimiter = ',')]
+    again: Vec<Twist>,
+    /// How long a pause lasts, or how long it takes to replace a lost unit.
+    #[arg(long, default_value_t = 0.2)]
+    fault_s: f64,
+}
+
+/// Faults strike when the residual is halfway to the tolerance.
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+enum Twist {
+    Undisturbed,
+    /// From the answer of the run before.
+    Warm,
+    PauseBlock,
+    PauseTop,
+    /// A block in the middle, with all else on its worker.
+    LoseWorker,
+    LoseTopsWorker,
+    LoseAll,
+}
+
+fn main() -> Result<(), Box<dyn Error>> {
+    let options = Options::parse();
+    let parts = options.parts()?;
+    let method = options.method.unwrap_or(Method::ladder(&parts.layout)[0]);
+    let fleet = Fleet {
+        workers_a_site: options.workers.div_ceil(options.sites),
+        slowdown: options.slowdown,
+        delay_s: options.delay_ms / 1e3,
+        mbit_s: options.mbit,
+        row_s: options.row_ns.map(|ns| ns / 1e9),
+    };
+    let mut rehearsal = Rehearsal::new(&parts, method, fleet);
+    println!("{method}: {} unknowns, {} blocks, {} units", parts.layout.unknowns, parts.patches.len(), rehearsal.members.len());
+    options.solve("first", &mut rehearsal);
+
+    let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
+    let (block, top) = (all[parts.patches.len() / 2], all[all.len() - options.sites.div_ceil(2)]);
+    for &twist in &options.again {
+        let answer = rehearsal.values();
+        rehearsal.begin(parts.rhs.clone(), |block| (twist == Twist::Warm).then(|| answer[block].clone()));
+        if twist != Twist::Warm {
+            rehearsal.solve(options.tolerance.sqrt(), options.limit);
+        }
+        match twist {
+            Twist::Undisturbed | Twist::Warm => {}
+            Twist::PauseBlock => rehearsal.pause(block, options.fault_s),
+            Twist::PauseTop => rehearsal.pause(top, options.fault_s),
+            Twist::LoseWorker => rehearsal.lose(&rehearsal.hosted_with(block), options.fault_s),
+            Twist::LoseTopsWorker => rehearsal.lose(&rehearsal.hosted_with(top), options.fault_s),
+            Twist::LoseAll => rehearsal.lose(&all, options.fault_s),
+        }
+        options.solve(&format!("{twist:?}"), &mut rehearsal);
+    }
+    Ok(())
+}
+
+impl Options {
+    fn parts(&self) -> Result<Parts, Box<dyn Error>> {
+        let sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
+        let folder = Path::new(&self.system);
+        if folder.is_dir() {
+            let system = System::open(&folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
+            let cutting = Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, workers: 1, threads: 4 };
+            return Ok(system.cut(&cutting)?.parts()?);
+        }
+        let gallery: Gallery = self.system.parse()?;
+        let mut layout = gallery.layout(&sites, Some(self.blocks))?;
+        layout.overlap = self.overlap.unwrap_or(layout.overlap);
+        Ok(gallery.parts(&layout))
+    }
+
+    fn solve(&self, name: &str, rehearsal: &mut Rehearsal) {
+        for tick in 1.. {
+            let Some(until) = self.trace_ms.map(|ms| f64::from(tick) * ms / 1e3) else { break };
+            let Outcome { seconds, sweeps, residual, .. } = rehearsal.solve(self.tolerance, until);
+            println!("  {seconds:.3} s {sweeps:6.1} sweeps {residual:.1e}");
+            if residual <= self.tolerance || seconds >= self.limit {
+                break;
+            }
+        }
+        let Outcome { residual, seconds, set_up_s, sweeps, bytes, set_up_bytes } = rehearsal.solve(self.tolerance, self.limit);
+        print!("{name}: {residual:.1e} in {seconds:.3} s (set-up {set_up_s:.3}), {sweeps:.1} sweeps, ");
+        print!("{} kB on a link (set-up {});", bytes / 1000, set_up_bytes / 1000);
+        for tier in 0.. {
+            let members: Vec<_> = rehearsal.members.values().filter(|member| member.role.unit.tier == tier).collect();
+            if members.is_empty() {
+                break;
+            }
+            let busy_ms = members.iter().map(|member| 1e3 * member.busy_s).sum::<f64>() / members.len() as f64;
+            let sweeps = members.iter().map(|member| member.sweeps as usize).sum::<usize>() / members.len();
+            print!(" tier {tier} {busy_ms:.0} ms/{sweeps}");
+        }
+        println!();
+    }
+}

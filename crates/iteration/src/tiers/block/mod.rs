@@ -1,0 +1,243 @@
+//! A block of the tiers: it sets its hierarchy up, starts from the guess, and then relaxes its detail.
+//!
+//! A guess `x` must be split into `d + P u` before it can be used. So each block sends its guess to its neighbours, and
+//! its guess at its coarse points to its parent, which answers with `u` at all the points that the block uses.
+
+mod exchanges;
+mod interim;
+
+use std::sync::Arc;
+
+use exchanges::Exchanges;
+use freewheel_model::Patch;
+use interim::Interim;
+
+use super::{
+    PART,
+    circle::{Circle, Contact},
+};
+use crate::{
+    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
+    hierarchy::{CoarsePart, Hierarchy, Progress, SetUp},
+    plain::{GUESS, guess_for, is_guess, neighbour_index, take_guess},
+};
+
+pub(crate) struct TieredBlock {
+    patch: Arc<Patch>,
+    stage: Stage,
+    /// For each of the block's coarse points, the own row that it is, if any. Known once the parent has been told.
+    coarse_rows: Option<Vec<Option<usize>>>,
+    /// The patch's neighbours in their order, and then the parent.
+    circle: Circle,
+    run: Run,
+}
+
+enum Stage {
+    SettingUp(Exchanges),
+    Ready(Box<dyn Hierarchy>),
+    Unsuited,
+}
+
+#[derive(Default)]
+struct Run {
+    start: Start,
+    has_told_neighbours: bool,
+    has_told_parent: bool,
+    has_started: bool,
+    /// Until the first sweep.
+    interim: Option<Interim>,
+    ring: Vec<f64>,
+    sweeps_on_these_values: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Task {
+    TellNeighbours,
+    TellParent,
+    SetUp,
+    Start,
+    Flush,
+    Sweep,
+    Wait,
+}
+
+impl TieredBlock {
+    pub(crate) fn new(patch: Arc<Patch>, set_up: Box<dyn SetUp>, parent: UnitId) -> Self {
+        let mut contacts = Vec::new();
+        for neighbour in &patch.neighbours {
+            let mut contact = Contact::new(neighbour.block.into(), Channel::Ring, Channel::Ring);
+            contact.expect(neighbour.imports[patch.overlap()].len());
+            contacts.push(contact);
+        }
+        contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share));
+        let stage = Stage::SettingUp(Exchanges::new(set_up, &patch));
+        Self { patch, stage, coarse_rows: None, circle: Circle::new(contacts), run: Run::default() }
+    }
+
+    fn parent(&self) -> &Contact {
+        &self.circle.contacts[self.patch.neighbours.len()]
+    }
+
+    /// A successor ignores its guess: settling against the others' present values does better than any checkpoint.
+    fn is_warm(&self) -> bool {
+        self.run.start.guess.is_some() && !self.run.start.late
+    }
+
+    fn task(&self) -> Task {
+        let (run, contacts) = (&self.run, &self.circle.contacts);
+        // A missing value counts as zero, which would spoil a guess.
+        let may_start = || !self.is_warm() || contacts.iter().all(|contact| contact.run.guess.is_some());
+        let may_sweep = || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
+        match &self.stage {
+            _ if !run.has_told_neighbours => Task::TellNeighbours,
+            _ if !run.has_told_parent && self.coarse_rows.is_some() => Task::TellParent,
+            Stage::SettingUp(exchanges) if exchanges.can_advance() => Task::SetUp,
+            Stage::Ready(_) if !run.has_started && may_start() => Task::Start,
+            _ if self.circle.has_news() => Task::Flush,
+            Stage::Ready(_) if run.has_started && may_sweep() => Task::Sweep,
+            _ => Task::Wait,
+        }
+    }
+
+    fn tell_neighbours(&mut self, publish: &mut Vec<Update>) {
+        for (i, neighbour) in self.patch.neighbours.iter().enumerate() {
+            let guess = guess_for(&self.patch, i, self.run.start.guess.as_deref());
+            publish.push(Update::values(neighbour.block.into(), GUESS, guess));
+        }
+        self.run.has_told_neighbours = true;
+    }
+
+    fn tell_parent(&mut self, publish: &mut Vec<Update>) {
+        let rows = self.coarse_rows.iter().flatten();
+        let at_coarse_points = |x: &[f64]| rows.map(|row| row.map_or(0.0, |row| x[row])).collect();
+        let guess: Vec<f64> = self.run.start.guess.as_deref().map(at_coarse_points).unwrap_or_default();
+        publish.push(Update::values(self.parent().unit, GUESS, guess));
+        self.run.has_told_parent = true;
+    }
+
+    fn set_up(&mut self, publish: &mut Vec<Update>) {
+        let Stage::SettingUp(exchanges) = &mut self.stage else { return };
+        match exchanges.advance(&self.patch, publish) {
+            Progress::Working | Progress::Exchange(_) => {}
+            Progress::Coarse(part) => self.pass_up(&part, publish),
+            Progress::Done(hierarchy) => self.stage = Stage::Ready(hierarchy),
+            Progress::Failed => self.stage = Stage::Unsuited,
+        }
+    }
+
+    fn pass_up(&mut self, part: &CoarsePart, publish: &mut Vec<Update>) {
+        let own_ids = &self.patch.ids[..self.patch.own_rows()];
+        self.coarse_rows = Some(part.points.iter().map(|point| own_ids.binary_search(&point.id).ok()).collect());
+        let parent = &mut self.circle.contacts[self.patch.neighbours.len()];
+        parent.expect(part.points.len());
+        publish.push(Update { peer: parent.unit, channel: PART, payload: Payload::encode(part) });
+    }
+
+    fn start(&mut self) {
+        let is_warm = self.is_warm();
+        let Self { patch, stage: Stage::Ready(hierarchy), coarse_rows: Some(coarse_rows), circle, run } = self else {
+            unreachable!("a set-up says its coarse part before it is done")
+        };
+        let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
+        hierarchy.begin(run.start.rhs.clone().expect("a block begins with a right-hand side"));
+        let u = parent.run.guess.as_ref().filter(|u| is_warm && u.len() == coarse_rows.len());
+        if let (Some(own), Some(u)) = (&run.start.guess, u) {
+            let mut x = own.to_vec();
+            x.resize(patch.ids.len(), 0.0);
+            for (i, neighbour) in neighbours.iter().enumerate() {
+                if let Some(guess) = neighbour.run.guess.as_ref().filter(|guess| is_guess(patch, i, guess)) {
+                    take_guess(patch, i, guess, &mut x);
+                }
+            }
+            hierarchy.start_from(&x[..patch.stored_rows()], u);
+        }
+        if is_warm {
+            neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
+        }
+        parent.say(hierarchy.share());
+        run.ring = vec![0.0; patch.ids.len() - patch.stored_rows()];
+        run.has_started = true;
+    }
+
+    fn sweep(&mut self) -> Step {
+        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
+        let is_news = circle.contacts.iter().any(|contact| contact.run.is_fresh);
+        let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
+        for (neighbour, contact) in patch.neighbours.iter().zip(&mut *neighbours).filter(|(_, c)| c.run.is_fresh) {
+            let (points, values) = (&neighbour.imports[patch.overlap()], contact.take().expect("it is fresh"));
+            points.iter().zip(&*values).for_each(|(&point, &d)| run.ring[point as usize - patch.stored_rows()] = d);
+        }
+        let residual_squared = hierarchy.relax(&run.ring, &parent.take().expect("the parent has spoken"));
+        parent.say(hierarchy.share());
+        neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
+        run.interim = None;
+        run.sweeps_on_these_values = if is_news { 1 } else { run.sweeps_on_these_values.saturating_add(1) };
+        circle.note_sweep(residual_squared, true);
+        if circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
+    }
+
+    fn sweep_readiness(&self) -> Readiness {
+        if self.circle.is_settling() {
+            // The whole job waits for a successor.
+            return if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
+        }
+        let is_news = self.circle.contacts.iter().any(|contact| contact.run.is_fresh);
+        if is_news || self.run.sweeps_on_these_values == 0 { Readiness::Fresh } else { Readiness::Stale }
+    }
+}
+
+impl Unit for TieredBlock {
+    fn begin(&mut self, start: Start) {
+        self.circle.begin(start.late);
+        self.run = Run { interim: Some(Interim::new(Arc::clone(&self.patch), &start)), start, ..Run::default() };
+    }
+
+    fn receive(&mut self, update: Update) {
+        if let Some(interim) = &mut self.run.interim {
+            interim.receive(&update);
+        }
+        match (&mut self.stage, update) {
+            (Stage::SettingUp(exchanges), Update { peer, channel: Channel::Setup(k), payload: Payload::Bytes(message) }) => {
+                if let Some(neighbour) = neighbour_index(&self.patch, peer) {
+                    exchanges.receive(k, neighbour, message);
+                }
+            }
+            (_, update) => self.circle.receive(update),
+        }
+    }
+
+    fn readiness(&self) -> Readiness {
+        match self.task() {
+            _ if self.run.start.rhs.is_none() => Readiness::Blocked,
+            // The tier above can set itself up once it has every block's part, so what follows that part comes second.
+            Task::SetUp if self.coarse_rows.is_some() && !self.run.start.late => Readiness::Fresh,
+            Task::TellNeighbours | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => Readiness::Urgent,
+            Task::Sweep => self.sweep_readiness(),
+            Task::Wait => Readiness::Stale,
+        }
+    }
+
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step {
+        let mut step = Step::Preparing;
+        match self.task() {
+            Task::TellNeighbours => self.tell_neighbours(publish),
+            Task::TellParent => self.tell_parent(publish),
+            Task::SetUp => self.set_up(publish),
+            Task::Start => self.start(),
+            Task::Flush => {}
+            Task::Sweep => step = self.sweep(),
+            Task::Wait => self.run.interim.iter_mut().for_each(|interim| interim.step(publish)),
+        }
+        self.circle.flush(publish);
+        if matches!(self.stage, Stage::Unsuited) { Step::Unsuited } else { step }
+    }
+
+    fn values(&mut self) -> Vec<f64> {
+        let u = self.parent().run.values.clone();
+        match (&mut self.run.interim, &mut self.stage, u) {
+            (Some(interim), ..) => interim.values(),
+            (None, Stage::Ready(hierarchy), Some(u)) => hierarchy.values(&u),
+            _ => vec![0.0; self.patch.own_rows()],
+        }
+    }
+}

@@ -1,0 +1,179 @@
+//! The units that one unit talks to, what each last said, and how a successor joins them without doing harm.
+//!
+//! A successor starts with no detail. Were it to say so, a nearly converged job would be thrown back to its start. So it
+//! first *settles*: it iterates against what the others last said, while they carry on with what its predecessor last
+//! said. Units that were lost together need each other to do that, as do units that have not started. Hence one rule: a
+//! unit tells its circle whether it is *waiting* or *under way*, and a settling unit talks only to those that wait.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::Slab;
+
+use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
+
+/// `[0]` while a unit waits, and `[1]` once it is under way.
+const STANDING: Channel = Channel::Start(3);
+
+/// A successor has settled when this many sweeps in a row have failed to cut its squared residual to...
+const FLAT_SWEEPS: u32 = 3;
+/// ...this fraction of the least so far. It has then reached the level of its surroundings.
+const PROGRESS: f64 = 0.8;
+const MOST_SWEEPS_TO_SETTLE: u32 = 80;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Standing {
+    Waiting,
+    UnderWay,
+}
+
+pub(super) struct Contact {
+    pub unit: UnitId,
+    /// The live channels from it and to it.
+    inbound: Channel,
+    outbound: Channel,
+    /// How many values it sends, once set-up has told.
+    length: Option<usize>,
+    pub run: Heard,
+}
+
+#[derive(Default)]
+pub(super) struct Heard {
+    pub values: Option<Slab<f64>>,
+    /// Whether `values` came after they were last [used](Contact::take).
+    pub is_fresh: bool,
+    /// Empty if it has no guess.
+    pub guess: Option<Slab<f64>>,
+    pub standing: Option<Standing>,
+    /// Whether it has spoken since the last sweep that counted towards settling.
+    has_answered: bool,
+    unsent: Option<Slab<f64>>,
+}
+
+impl Contact {
+    pub fn new(unit: UnitId, inbound: Channel, outbound: Channel) -> Self {
+        Self { unit, inbound, outbound, length: None, run: Heard::default() }
+    }
+
+    pub fn expect(&mut self, length: usize) {
+        self.length = Some(length);
+        self.run.values.take_if(|values| values.len() != length);
+        self.run.is_fresh &= self.run.values.is_some();
+    }
+
+    pub fn take(&mut self) -> Option<Slab<f64>> {
+        self.run.is_fresh = false;
+        self.run.values.clone()
+    }
+
+    /// Leaves values for [`Circle::flush`].
+    pub fn say(&mut self, values: impl Into<Slab<f64>>) {
+        self.run.unsent = Some(values.into());
+    }
+
+    pub fn has_spoken(&self) -> bool {
+        self.run.values.is_some()
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.run.standing == Some(Standing::Waiting)
+    }
+}
+
+pub(super) struct Circle {
+    pub contacts: Vec<Contact>,
+    index: BTreeMap<UnitId, usize>,
+    standing: Standing,
+    announced: Option<Standing>,
+    settling: Option<Settling>,
+}
+
+struct Settling {
+    sweeps: u32,
+    flat_sweeps: u32,
+    least_residual_squared: f64,
+}
+
+impl Circle {
+    pub fn new(contacts: Vec<Contact>) -> Self {
+        let index = contacts.iter().enumerate().map(|(i, contact)| (contact.unit, i)).collect();
+        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None }
+    }
+
+    pub fn begin(&mut self, late: bool) {
+        self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
+        (self.standing, self.announced) = (Standing::Waiting, None);
+        self.settling = late.then_some(Settling { sweeps: 0, flat_sweeps: 0, least_residual_squared: f64::INFINITY });
+    }
+
+    pub fn position(&self, unit: UnitId) -> Option<usize> {
+        self.index.get(&unit).copied()
+    }
+
+    pub fn receive(&mut self, update: Update) {
+        let (Some(i), Payload::Values(values)) = (self.position(update.peer), update.payload) else { return };
+        let Contact { inbound, length, run, .. } = &mut self.contacts[i];
+        match update.channel {
+            GUESS => run.guess = Some(values),
+            STANDING if *values == [0.0] => run.standing = Some(Standing::Waiting),
+            STANDING if *values == [1.0] => run.standing = Some(Standing::UnderWay),
+            channel if channel == *inbound && length.is_none_or(|length| length == values.len()) => {
+                (run.values, run.is_fresh, run.has_answered) = (Some(values), true, true);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.standing == Standing::UnderWay
+    }
+
+    pub fn is_settling(&self) -> bool {
+        self.settling.is_some()
+    }
+
+    /// Whether a sweep now would show a successor how far it has come: all have spoken or wait, and those that wait
+    /// have answered its last sweep.
+    pub fn sweep_would_count(&self) -> bool {
+        let is_first = self.settling.as_ref().is_some_and(|settling| settling.sweeps == 0);
+        let is_ready = |c: &Contact| if c.is_waiting() { is_first || c.run.has_answered } else { c.has_spoken() };
+        self.contacts.iter().all(is_ready)
+    }
+
+    /// Notes a sweep, after which a unit that is not settling is under way. A successor that `may_join` is too, if it has
+    /// settled.
+    pub fn note_sweep(&mut self, residual_squared: f64, may_join: bool) {
+        let counts = self.sweep_would_count();
+        if let Some(settling) = self.settling.as_mut().filter(|_| counts) {
+            self.contacts.iter_mut().for_each(|contact| contact.run.has_answered = false);
+            let progressed = residual_squared < PROGRESS * settling.least_residual_squared;
+            settling.sweeps += 1;
+            settling.flat_sweeps = if progressed { 0 } else { settling.flat_sweeps + 1 };
+            settling.least_residual_squared = settling.least_residual_squared.min(residual_squared);
+            if may_join && (settling.flat_sweeps >= FLAT_SWEEPS || settling.sweeps >= MOST_SWEEPS_TO_SETTLE) {
+                self.settling = None;
+            }
+        }
+        if self.settling.is_none() {
+            self.standing = Standing::UnderWay;
+        }
+    }
+
+    /// Whether [`Circle::flush`] has anything to publish.
+    pub fn has_news(&self) -> bool {
+        let is_owed = |contact: &Contact| contact.run.unsent.is_some() && contact.is_waiting();
+        self.announced != Some(self.standing) || self.is_settling() && self.contacts.iter().any(is_owed)
+    }
+
+    /// Publishes what was said to those who may hear it, and this unit's standing if that is new.
+    pub fn flush(&mut self, publish: &mut Vec<Update>) {
+        let is_settling = self.is_settling();
+        for contact in self.contacts.iter_mut().filter(|contact| !is_settling || contact.is_waiting()) {
+            let values = contact.run.unsent.take();
+            publish.extend(values.map(|values| Update::values(contact.unit, contact.outbound, values)));
+        }
+        if self.announced.replace(self.standing) != Some(self.standing) {
+            let standing = Slab::from(vec![f64::from(self.is_under_way())]);
+            publish.extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Who is whose parent. Each site has a tree of its own, so that the slow link is never between a unit and its parent.
+
+use freewheel_model::{BlockId, Layout};
+
+use crate::{Role, UnitId};
+
+/// The most blocks under one parent, which then holds some tens of thousands of coarse points.
+const BLOCKS_A_PARENT: usize = 64;
+/// The most middle blocks under one parent. Each passes up about a sixth of its points.
+const MIDDLES_A_PARENT: usize = 8;
+
+pub(crate) struct Tree {
+    /// For each tier above the blocks, its units. The last tier holds the tops.
+    tiers: Vec<Vec<Branch>>,
+    /// For each tier below the tops, the index of each unit's parent.
+    parents: Vec<Vec<u32>>,
+}
+
+struct Branch {
+    site: u16,
+    children: Vec<UnitId>,
+}
+
+impl Tree {
+    pub(crate) fn new(layout: &Layout) -> Self {
+        let blocks: Vec<BlockId> = layout.block_ids().collect();
+        let sites = || blocks.chunk_by(|&a, &b| layout.block(a).site == layout.block(b).site);
+        let largest = sites().map(<[BlockId]>::len).max().unwrap_or(0);
+        let height = (1..).find(|&tier| capacity(tier) >= largest).expect("capacity grows without bound");
+        let mut tree = Self { tiers: (0..height).map(|_| Vec::new()).collect(), parents: vec![Vec::new(); height] };
+        for site in sites() {
+            tree.grow(layout, &mut site.to_vec(), height);
+        }
+        tree
+    }
+
+    fn grow(&mut self, layout: &Layout, blocks: &mut [BlockId], tier: usize) -> UnitId {
+        let mut children: Vec<UnitId> = if tier == 1 {
+            blocks.iter().map(|&block| block.into()).collect()
+        } else {
+            let groups = compact_groups(layout, blocks, blocks.len().div_ceil(capacity(tier - 1)));
+            groups.into_iter().map(|group| self.grow(layout, group, tier - 1)).collect()
+        };
+        children.sort();
+        let (branches, parents) = (&mut self.tiers[tier - 1], &mut self.parents[tier - 1]);
+        let index = branches.len() as u32;
+        for child in children.iter().map(|child| child.index as usize) {
+            parents.resize(parents.len().max(child + 1), 0);
+            parents[child] = index;
+        }
+        branches.push(Branch { site: layout.block(blocks[0]).site, children });
+        UnitId { tier: tier as u8, index }
+    }
+
+    /// `None` for a top.
+    pub(crate) fn parent(&self, unit: UnitId) -> Option<UnitId> {
+        let parents = self.parents.get(usize::from(unit.tier))?;
+        Some(UnitId { tier: unit.tier + 1, index: parents[unit.index as usize] })
+    }
+
+    pub(crate) fn children(&self, unit: UnitId) -> &[UnitId] {
+        &self.tiers[usize::from(unit.tier) - 1][unit.index as usize].children
+    }
+
+    pub(crate) fn tops(&self) -> impl Iterator<Item = UnitId> + use<> {
+        self.units_of(self.tiers.len())
+    }
+
+    /// The unit of a tier that a block is under. `None` if there is no such block.
+    pub(crate) fn ancestor(&self, block: BlockId, tier: u8) -> Option<UnitId> {
+        let mut parents = self.parents[..usize::from(tier)].iter();
+        let index = parents.try_fold(block.0, |index, parents| parents.get(index as usize).copied())?;
+        Some(UnitId { tier, index })
+    }
+
+    /// The middle blocks and the tops, in order of id.
+    pub(crate) fn roles(&self, layout: &Layout) -> Vec<Role> {
+        let role = |unit: UnitId| {
+            let site = self.tiers[usize::from(unit.tier) - 1][unit.index as usize].site;
+            Role { unit, site, weight: self.weight(layout, unit) }
+        };
+        (1..=self.tiers.len()).flat_map(|tier| self.units_of(tier)).map(role).collect()
+    }
+
+    fn units_of(&self, tier: usize) -> impl Iterator<Item = UnitId> + use<> {
+        (0..self.tiers[tier - 1].len() as u32).map(move |index| UnitId { tier: tier as u8, index })
+    }
+
+    fn weight(&self, layout: &Layout, unit: UnitId) -> f64 {
+        if let Some(block) = unit.block() {
+            return layout.block(block).rows.into();
+        }
+        let below: f64 = self.children(unit).iter().map(|&child| self.weight(layout, child)).sum();
+        below * if unit.tier == 1 { super::knob("WEIGHT", 0.06) } else { 0.2 }
+    }
+}
+
+/// The most blocks under a unit of a tier.
+fn capacity(tier: usize) -> usize {
+    (super::knob("FAN", BLOCKS_A_PARENT as f64) as usize) * MIDDLES_A_PARENT.pow(tier as u32 - 1)
+}
+
+/// Cuts blocks into groups of even size with short borders: by recursive bisection of their tiles if they have any, and
+/// otherwise by id.
+fn compact_groups<'a>(layout: &Layout, blocks: &'a mut [BlockId], count: usize) -> Vec<&'a mut [BlockId]> {
+    if count == 1 {
+        return vec![blocks];
+    }
+    let corner = |&block: &BlockId| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
+    let extent = |axis: usize| {
+        let places = || blocks.iter().map(|block| corner(block)[axis]);
+        places().max().unwrap_or(0) - places().min().unwrap_or(0)
+    };
+    let axis = usize::from(extent(1) > extent(0));
+    blocks.sort_by_key(|block| (corner(block)[axis], *block));
+    let (first, second) = blocks.split_at_mut(blocks.len() * (count / 2) / count);
+    let mut groups = compact_groups(layout, first, count / 2);
+    groups.extend(compact_groups(layout, second, count - count / 2));
+    groups
+}

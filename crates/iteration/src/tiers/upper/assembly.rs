@@ -1,0 +1,172 @@
+//! The set-up of a middle block or a top.
+//!
+//! A unit may coarsen only the points that nobody else uses. So *claims* on others' points first go up the tree, across
+//! between the tops, and down to the owners. Then each unit condenses its children's parts and passes a sketch on. That
+//! makes two crossings of the slow link, however tall the tree.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+
+use super::{
+    condensation::Condensation,
+    sketch::Sketch,
+    solver::{Solver, Summit},
+    union::Union,
+};
+use crate::{
+    Channel, Payload, UnitId, Update,
+    hierarchy::{CoarsePart, CoarsePoint},
+    tiers::{CLAIMS, PART, Tree},
+};
+
+pub(super) struct Assembly {
+    id: UnitId,
+    tree: Tree,
+    is_symmetric: bool,
+    /// The children, and then the parent or the other tops.
+    contacts: Vec<Source>,
+    children: usize,
+    /// Messages that are yet to be read.
+    post: Vec<(usize, Channel, Bytes)>,
+    stage: Stage,
+}
+
+struct Source {
+    unit: UnitId,
+    claims: Option<Vec<CoarsePoint>>,
+    part: Option<CoarsePart>,
+}
+
+enum Stage {
+    Claiming,
+    Answering,
+    /// With the ids of the unit's own points that others use.
+    Condensing(BTreeSet<u64>),
+    /// With the unit's own sketch.
+    Summing(CoarsePart),
+    Done,
+}
+
+pub(super) enum Built {
+    Nothing,
+    Solver(Box<Solver>),
+    Summit(Box<Summit>),
+}
+
+impl Assembly {
+    pub fn new(id: UnitId, tree: Tree, contacts: impl Iterator<Item = UnitId>, is_symmetric: bool) -> Self {
+        let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
+        let children = tree.children(id).len();
+        Self { id, tree, is_symmetric, contacts, children, post: Vec::new(), stage: Stage::Claiming }
+    }
+
+    pub fn receive(&mut self, contact: usize, channel: Channel, message: Bytes) {
+        self.post.retain(|old| (old.0, old.1) != (contact, channel));
+        self.post.push((contact, channel, message));
+    }
+
+    pub fn is_done(&self) -> bool {
+        matches!(self.stage, Stage::Done)
+    }
+
+    pub fn can_advance(&self) -> bool {
+        !self.post.is_empty() || self.has_inputs()
+    }
+
+    fn has_inputs(&self) -> bool {
+        let (children, others) = self.contacts.split_at(self.children);
+        match self.stage {
+            Stage::Claiming => children.iter().all(|child| child.claims.is_some()),
+            Stage::Answering => others.iter().all(|other| other.claims.is_some()),
+            Stage::Condensing(_) => children.iter().all(|child| child.part.is_some()),
+            Stage::Summing(_) => others.iter().all(|other| other.part.is_some()),
+            Stage::Done => false,
+        }
+    }
+
+    pub fn advance(&mut self, publish: &mut Vec<Update>) -> Built {
+        std::mem::take(&mut self.post).into_iter().for_each(|(from, channel, message)| self.read(from, channel, &message));
+        if !self.has_inputs() {
+            return Built::Nothing;
+        }
+        match std::mem::replace(&mut self.stage, Stage::Done) {
+            Stage::Claiming => self.claim(publish),
+            Stage::Answering => self.answer(publish),
+            Stage::Condensing(claimed) => return Built::Solver(self.condense(&claimed, publish).into()),
+            Stage::Summing(own) => {
+                let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
+                return Built::Summit(Summit::new(&Vec::from_iter([own].into_iter().chain(others))).into());
+            }
+            Stage::Done => {}
+        }
+        Built::Nothing
+    }
+
+    fn read(&mut self, from: usize, channel: Channel, message: &[u8]) {
+        let source = &mut self.contacts[from];
+        if channel == CLAIMS && source.claims.is_none() {
+            source.claims = postcard::from_bytes(message).ok();
+        } else if channel == PART && source.part.is_none() {
+            let part = match source.unit.block() {
+                Some(_) => postcard::from_bytes(message).ok(),
+                None => postcard::from_bytes(message).ok().map(|sketch: Sketch| sketch.expand()),
+            };
+            source.part = part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
+            // A block's part is its claim as well.
+            if let (Some(block), Some(part)) = (source.unit.block(), &source.part) {
+                source.claims = Some(part.points.iter().filter(|point| point.owner != block).copied().collect());
+            }
+        }
+    }
+
+    fn is_under(&self, point: &CoarsePoint, unit: UnitId) -> bool {
+        self.tree.ancestor(point.owner, unit.tier) == Some(unit)
+    }
+
+    /// The points that some contacts claim, of those that are `wanted`.
+    fn claims(&self, claimants: &[Source], wanted: impl Fn(&CoarsePoint) -> bool) -> BTreeSet<CoarsePoint> {
+        claimants.iter().flat_map(|source| source.claims.iter().flatten()).copied().filter(wanted).collect()
+    }
+
+    fn claim(&mut self, publish: &mut Vec<Update>) {
+        let (children, others) = self.contacts.split_at(self.children);
+        for &Source { unit: peer, .. } in others {
+            let is_parent = peer.tier > self.id.tier;
+            let concerns = |point: &_| if is_parent { !self.is_under(point, self.id) } else { self.is_under(point, peer) };
+            publish.push(Update { peer, channel: CLAIMS, payload: Payload::encode(&self.claims(children, concerns)) });
+        }
+        self.stage = Stage::Answering;
+    }
+
+    fn answer(&mut self, publish: &mut Vec<Update>) {
+        let (children, others) = self.contacts.split_at(self.children);
+        for &Source { unit: peer, .. } in children.iter().filter(|child| child.unit.tier > 0) {
+            let claims = self.claims(&self.contacts, |point| self.is_under(point, peer));
+            publish.push(Update { peer, channel: CLAIMS, payload: Payload::encode(&claims) });
+        }
+        self.stage = Stage::Condensing(self.claims(others, |_| true).iter().map(|point| point.id).collect());
+    }
+
+    fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) -> Solver {
+        let parts: Vec<_> = self.contacts[..self.children].iter_mut().filter_map(|child| child.part.take()).collect();
+        let children = Union::of(&parts);
+        let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || claimed.contains(&point.id);
+        let is_pinned: Vec<bool> = children.points.iter().map(is_pinned).collect();
+        // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
+        let a = children.matrix(&parts, |i| self.is_symmetric && is_pinned[i as usize]);
+        drop(parts);
+        let (condensation, coarse) = Condensation::new(a, &is_pinned);
+        let kept: Vec<_> = condensation.kept().iter().map(|&i| children.points[i as usize]).collect();
+        let sketch = Sketch::new(&kept, &coarse, self.is_symmetric);
+        let payload = Payload::encode(&sketch);
+        let others = self.contacts[self.children..].iter();
+        publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
+        let sketch = sketch.expand();
+        let solver = Solver::new(children, condensation, &sketch);
+        if self.tree.parent(self.id).is_none() {
+            self.stage = Stage::Summing(sketch);
+        }
+        solver
+    }
+}

@@ -1,0 +1,255 @@
+//! A middle block or a top: its children's shares come up, and coarse values go down.
+//!
+//! Together the units of a tree make one multigrid cycle on `PᵀA P`, in which no level waits for another. A middle block
+//! passes its share to its parent, and takes the answer whenever one comes. A top passes its share to the other tops,
+//! and answers it by itself, from its own share and theirs.
+
+mod assembly;
+mod condensation;
+mod sketch;
+mod solver;
+mod union;
+
+use assembly::{Assembly, Built};
+use freewheel_model::{Layout, Slab};
+use solver::{Solver, Summit};
+
+use super::{
+    Tree,
+    circle::{Circle, Contact, Standing},
+    knob,
+};
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::GUESS};
+
+/// A cycle is urgent once this part of the children have news.
+const URGENT_NEWS: f64 = 0.3;
+
+pub(crate) struct UpperUnit {
+    assembly: Option<Assembly>,
+    solver: Option<Box<Solver>>,
+    summit: Option<Box<Summit>>,
+    is_top: bool,
+    /// The children, and then the parent or the other tops.
+    circle: Circle,
+    children: usize,
+    run: Run,
+}
+
+#[derive(Default)]
+struct Run {
+    has_begun: bool,
+    /// The children's guesses at the kept points, once they have been passed on. Empty if none has any.
+    guess: Option<Slab<f64>>,
+    has_answered_guesses: bool,
+    /// The share and the squared residual from the first half of a cycle, while the second is to come.
+    descent: Option<(Slab<f64>, f64)>,
+    has_cycled: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Task {
+    SetUp,
+    PassGuesses,
+    AnswerGuesses,
+    Flush,
+    Cycle,
+    Wait,
+}
+
+impl UpperUnit {
+    pub(crate) fn new(layout: &Layout, id: UnitId) -> Self {
+        let tree = Tree::new(layout);
+        let (children, parent) = (tree.children(id).len(), tree.parent(id));
+        let mut contacts: Vec<_> =
+            tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
+        match parent {
+            Some(parent) => contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share)),
+            None => {
+                let others = tree.tops().filter(|&top| top != id);
+                contacts.extend(others.map(|top| Contact::new(top, Channel::Share, Channel::Share)));
+            }
+        }
+        let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric));
+        let (is_top, circle) = (parent.is_none(), Circle::new(contacts));
+        Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
+    }
+
+    fn task(&self) -> Task {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let have_guessed = |contacts: &[Contact]| contacts.iter().all(|contact| contact.run.guess.is_some());
+        let run = &self.run;
+        if self.assembly.as_ref().is_some_and(Assembly::can_advance) {
+            Task::SetUp
+        } else if self.solver.is_some() && run.guess.is_none() && have_guessed(children) {
+            Task::PassGuesses
+        } else if self.assembly.is_none() && run.guess.is_some() && !run.has_answered_guesses && have_guessed(others) {
+            Task::AnswerGuesses
+        } else if self.circle.has_news() {
+            Task::Flush
+        } else if self.solver.is_some() && children.iter().all(Contact::has_spoken) {
+            Task::Cycle
+        } else {
+            Task::Wait
+        }
+    }
+
+    fn set_up(&mut self, publish: &mut Vec<Update>) {
+        let (children, others) = self.circle.contacts.split_at_mut(self.children);
+        match self.assembly.as_mut().map_or(Built::Nothing, |assembly| assembly.advance(publish)) {
+            Built::Nothing => {}
+            Built::Solver(solver) => {
+                children.iter_mut().enumerate().for_each(|(k, child)| child.expect(solver.children.len_of(k)));
+                if !self.is_top {
+                    others[0].expect(solver.condensation.kept().len());
+                }
+                self.solver = Some(solver);
+            }
+            Built::Summit(summit) => {
+                others.iter_mut().enumerate().for_each(|(k, other)| other.expect(summit.tops.len_of(k + 1)));
+                self.summit = Some(summit);
+            }
+        }
+        self.assembly.take_if(|assembly| assembly.is_done());
+    }
+
+    /// Each point's guess comes from its owner, and everybody else says zero, so a sum gathers them.
+    fn pass_guesses(&mut self, publish: &mut Vec<Update>) {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let solver = self.solver.as_mut().expect("the unit is set up");
+        let mut guess = Slab::from(Vec::new());
+        if guesses(children).any(|guess| !guess.is_empty()) {
+            guess = solver.condensation.at_kept(&solver.children.sum(guesses(children))).into();
+        }
+        publish.extend(others.iter().map(|other| Update::values(other.unit, GUESS, guess.clone())));
+        self.run.guess = Some(guess);
+    }
+
+    fn answer_guesses(&mut self, publish: &mut Vec<Update>) {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let (solver, own) = self.solver.as_mut().zip(self.run.guess.clone()).expect("the guesses have been passed on");
+        self.run.has_answered_guesses = true;
+        // Only children with a guess wait for the answer, and they hold back their shares until they have it.
+        if own.is_empty() || self.run.has_cycled {
+            return publish.extend(children.iter().map(|child| Update::values(child.unit, GUESS, vec![])));
+        }
+        let at_kept = match &mut self.summit {
+            Some(summit) => {
+                summit.u = summit.tops.sum([own].into_iter().chain(guesses(others)));
+                summit.tops.select(0, &summit.u).into()
+            }
+            None => guesses(others).next().expect("a middle block has a parent"),
+        };
+        solver.u = solver.children.sum(guesses(children));
+        solver.condensation.kept().iter().zip(&*at_kept).for_each(|(&i, &value)| solver.u[i as usize] = value);
+        for (k, child) in children.iter().enumerate() {
+            publish.push(Update::values(child.unit, GUESS, solver.children.select(k, &solver.u)));
+        }
+        self.run.descent = None;
+    }
+
+    /// Whether the second half of a cycle has what it needs.
+    fn can_ascend(&self) -> bool {
+        self.assembly.is_none() && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
+    }
+
+    fn cycle(&mut self) -> Step {
+        let (can_ascend, is_settling) = (self.can_ascend(), self.circle.is_settling());
+        let (children, others) = self.circle.contacts.split_at_mut(self.children);
+        let solver = self.solver.as_mut().expect("the unit is set up");
+        let has_answer = self.is_top || is_settling || others[0].run.is_fresh;
+        let is_news = children.iter().any(|child| child.run.is_fresh);
+        // A middle block hands an answer on at once, and leaves its children's news for the next step.
+        let is_relaying = !self.is_top && !is_settling && has_answer;
+        if self.run.descent.is_none() || is_news && !is_relaying {
+            let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
+            if is_news || is_settling || !self.run.has_cycled {
+                others.iter_mut().for_each(|other| other.say(share.clone()));
+            }
+            self.run.descent = Some((share, residual_squared));
+        }
+        let Some((share, mut residual_squared)) = self.run.descent.take_if(|_| can_ascend && has_answer) else {
+            return Step::Preparing;
+        };
+        let mut heard = others.iter_mut().filter_map(Contact::take);
+        match &mut self.summit {
+            Some(summit) => {
+                let (solution, summit_residual_squared) = summit.solve([share].into_iter().chain(heard));
+                residual_squared += summit_residual_squared;
+                solver.ascend(&solution);
+            }
+            None => solver.ascend(&heard.next().expect("the parent has spoken")),
+        }
+        children.iter_mut().enumerate().for_each(|(k, child)| child.say(solver.children.select(k, &solver.u)));
+        self.run.has_cycled = true;
+        let may_join = children.iter().all(|child| child.run.standing == Some(Standing::UnderWay));
+        self.circle.note_sweep(residual_squared, may_join);
+        if self.circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
+    }
+
+    fn cycle_readiness(&self) -> Readiness {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let news = children.iter().filter(|child| child.run.is_fresh).count();
+        let is_answered = self.can_ascend() && others.iter().any(|other| other.run.is_fresh);
+        if !self.run.has_cycled && (self.run.descent.is_none() || self.can_ascend()) {
+            Readiness::Urgent
+        } else if self.circle.is_settling() && self.can_ascend() {
+            if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
+        } else if news as f64 >= knob("NEWS", URGENT_NEWS) * children.len() as f64 || is_answered && !self.is_top {
+            Readiness::Urgent
+        } else if news > 0 || is_answered {
+            Readiness::Fresh
+        } else if self.is_top && self.can_ascend() {
+            Readiness::Stale
+        } else {
+            Readiness::Blocked
+        }
+    }
+}
+
+fn guesses(contacts: &[Contact]) -> impl Iterator<Item = Slab<f64>> {
+    contacts.iter().filter_map(|contact| contact.run.guess.clone())
+}
+
+impl Unit for UpperUnit {
+    fn begin(&mut self, start: Start) {
+        self.circle.begin(start.late);
+        self.run = Run { has_begun: true, ..Run::default() };
+        self.solver.iter_mut().for_each(|solver| solver.u.fill(0.0));
+        self.summit.iter_mut().for_each(|summit| summit.u.fill(0.0));
+    }
+
+    fn receive(&mut self, update: Update) {
+        match (update.channel, update.payload, self.circle.position(update.peer), &mut self.assembly) {
+            (channel @ Channel::Setup(_), Payload::Bytes(message), Some(contact), Some(assembly)) => {
+                assembly.receive(contact, channel, message);
+            }
+            (_, payload, ..) => self.circle.receive(Update { payload, ..update }),
+        }
+    }
+
+    fn readiness(&self) -> Readiness {
+        match self.task() {
+            _ if !self.run.has_begun => Readiness::Blocked,
+            Task::Wait => Readiness::Blocked,
+            Task::Cycle => self.cycle_readiness(),
+            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Flush => Readiness::Urgent,
+        }
+    }
+
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step {
+        let mut step = Step::Preparing;
+        match self.task() {
+            Task::SetUp => self.set_up(publish),
+            Task::PassGuesses => self.pass_guesses(publish),
+            Task::AnswerGuesses => self.answer_guesses(publish),
+            Task::Cycle => step = self.cycle(),
+            Task::Flush | Task::Wait => {}
+        }
+        self.circle.flush(publish);
+        step
+    }
+
+    fn values(&mut self) -> Vec<f64> {
+        Vec::new()
+    }
+}

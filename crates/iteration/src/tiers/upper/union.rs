@@ -1,0 +1,94 @@
+//! Several units' coarse points in one numbering, and the sums of their matrices and vectors.
+
+use freewheel_numerics::Csr;
+
+use crate::hierarchy::{CoarsePart, CoarsePoint};
+
+pub(super) struct Union {
+    /// In order of id.
+    pub points: Vec<CoarsePoint>,
+    /// For each part, where its points are.
+    places: Vec<Vec<u32>>,
+}
+
+impl Union {
+    pub fn of(parts: &[CoarsePart]) -> Self {
+        let mut all = Vec::new();
+        for (k, part) in (0_u32..).zip(parts) {
+            all.extend((0_u32..).zip(&part.points).map(|(i, point)| (point.id, k, i)));
+        }
+        all.sort_unstable();
+        let (mut points, mut places) = (Vec::new(), Vec::from_iter(parts.iter().map(|part| vec![0; part.points.len()])));
+        for repeats in all.chunk_by(|a, b| a.0 == b.0) {
+            repeats.iter().for_each(|&(_, k, i)| places[k as usize][i as usize] = points.len() as u32);
+            points.push(parts[repeats[0].1 as usize].points[repeats[0].2 as usize]);
+        }
+        Self { points, places }
+    }
+
+    /// The sum of the parts' matrices. An entry is shared evenly with its mirror image where both of its points are
+    /// `mirrored`.
+    pub fn matrix(&self, parts: &[CoarsePart], mirrored: impl Fn(u32) -> bool) -> Csr {
+        let each_entry = |visit: &mut dyn FnMut(u32, u32, f64)| {
+            for (part, places) in parts.iter().zip(&self.places) {
+                for &(i, j, value) in &part.entries {
+                    let (i, j) = (places[i as usize], places[j as usize]);
+                    if mirrored(i) && mirrored(j) {
+                        visit(i, j, value / 2.0);
+                        visit(j, i, value / 2.0);
+                    } else {
+                        visit(i, j, value);
+                    }
+                }
+            }
+        };
+        // A counting sort by row.
+        let size = self.points.len();
+        let mut ends = vec![0_u32; size + 1];
+        each_entry(&mut |i, _, _| ends[i as usize + 1] += 1);
+        (0..size).for_each(|i| ends[i + 1] += ends[i]);
+        let mut a = Csr { width: size, starts: vec![0], columns: vec![0; ends[size] as usize], values: Vec::new() };
+        a.values = vec![0.0; a.columns.len()];
+        each_entry(&mut |i, j, value| {
+            let end = &mut ends[i as usize];
+            (a.columns[*end as usize], a.values[*end as usize]) = (j, value);
+            *end += 1;
+        });
+        // Repeats are summed in place.
+        let (mut place_of, mut read, mut write) = (vec![usize::MAX; size], 0, 0);
+        for &end in &ends[..size] {
+            let start = write;
+            for entry in std::mem::replace(&mut read, end as usize)..end as usize {
+                let (j, value) = (a.columns[entry], a.values[entry]);
+                if (start..write).contains(&place_of[j as usize]) {
+                    a.values[place_of[j as usize]] += value;
+                } else {
+                    (a.columns[write], a.values[write], place_of[j as usize]) = (j, value, write);
+                    write += 1;
+                }
+            }
+            a.starts.push(write as u32);
+        }
+        a.columns.truncate(write);
+        a.values.truncate(write);
+        a
+    }
+
+    pub fn len_of(&self, part: usize) -> usize {
+        self.places[part].len()
+    }
+
+    /// The sum of a vector for each part, in order. An empty vector counts as zero.
+    pub fn sum<V: std::ops::Deref<Target = [f64]>>(&self, vectors: impl IntoIterator<Item = V>) -> Vec<f64> {
+        let mut sum = vec![0.0; self.points.len()];
+        for (places, vector) in self.places.iter().zip(vectors) {
+            places.iter().zip(&*vector).for_each(|(&place, value)| sum[place as usize] += value);
+        }
+        sum
+    }
+
+    /// A vector's values at one part's points.
+    pub fn select(&self, part: usize, vector: &[f64]) -> Vec<f64> {
+        self.places[part].iter().map(|&place| vector[place as usize]).collect()
+    }
+}
