@@ -80,7 +80,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         row_s: options.row_ns.map(|ns| ns / 1e9),
     };
     let mut rehearsal = Rehearsal::new(&parts, method, fleet);
-    println!("{method}: {} unknowns, {} blocks, {} units", parts.layout.unknowns, parts.patches.len(), rehearsal.members.len());
+    println!(
+        "{method}: {} unknowns, {} blocks, {} units",
+        parts.layout.unknowns,
+        parts.patches.len(),
+        rehearsal.members.len()
+    );
     options.solve("first", &mut rehearsal);
 
     let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
@@ -109,7 +114,7 @@ impl Options {
         let sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
         let folder = Path::new(&self.system);
         if folder.is_dir() {
-            let system = System::open(&folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
+            let system = System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
             let cutting = Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, workers: 1, threads: 4 };
             return Ok(system.cut(&cutting)?.parts()?);
         }
@@ -128,7 +133,8 @@ impl Options {
                 break;
             }
         }
-        let Outcome { residual, seconds, set_up_s, sweeps, bytes, set_up_bytes } = rehearsal.solve(self.tolerance, self.limit);
+        let Outcome { residual, seconds, set_up_s, sweeps, bytes, set_up_bytes } =
+            rehearsal.solve(self.tolerance, self.limit);
         print!("{name}: {residual:.1e} in {seconds:.3} s (set-up {set_up_s:.3}), {sweeps:.1} sweeps, ");
         print!("{} kB on a link (set-up {});", bytes / 1000, set_up_bytes / 1000);
         for tier in 0.. {

@@ -72,7 +72,11 @@ impl PlainBlock {
             run.x[..guess.len()].copy_from_slice(guess);
         }
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(patch, i, run.start.guess.as_deref())));
+            publish.push(Update::values(
+                neighbour.block.into(),
+                GUESS,
+                guess_for(patch, i, run.start.guess.as_deref()),
+            ));
             if run.start.late {
                 publish.push(Update::values(neighbour.block.into(), QUESTION, vec![]));
             }
@@ -116,10 +120,8 @@ impl PlainBlock {
             gauss_seidel(a, &b, x, own..a.height());
             return residual_squared;
         }
-        let Cycle { multigrid, residual } = self.cycle.get_or_insert_with(|| Cycle {
-            multigrid: Multigrid::new(a),
-            residual: vec![0.0; a.height()],
-        });
+        let Cycle { multigrid, residual } =
+            self.cycle.get_or_insert_with(|| Cycle { multigrid: Multigrid::new(a), residual: vec![0.0; a.height()] });
         a.residual(&b, x, residual);
         multigrid.correct(residual, x);
         residual[..own].iter().map(|r| r * r).sum()

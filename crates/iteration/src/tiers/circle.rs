@@ -173,7 +173,8 @@ impl Circle {
         }
         if self.announced.replace(self.standing) != Some(self.standing) {
             let standing = Slab::from(vec![f64::from(self.is_under_way())]);
-            publish.extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
+            publish
+                .extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
         }
     }
 }

@@ -106,7 +106,8 @@ fn compact_groups<'a>(layout: &Layout, blocks: &'a mut [BlockId], count: usize) 
     if count == 1 {
         return vec![blocks];
     }
-    let corner = |&block: &BlockId| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
+    let corner =
+        |&block: &BlockId| layout.block(block).tile.as_ref().map_or([0; 2], |t| [t.rows.start, t.columns.start]);
     let extent = |axis: usize| {
         let places = || blocks.iter().map(|block| corner(block)[axis]);
         places().max().unwrap_or(0) - places().min().unwrap_or(0)

@@ -61,9 +61,13 @@ impl Link {
             Payload::Values(values) if edge.channel.is_live() => {
                 let known = self.known.entry(edge).or_default();
                 known.resize(values.len(), 0.0);
-                let largest = known.iter().zip(&*values).fold(0.0, |largest, (old, new)| (new - old).abs().max(largest));
+                let largest =
+                    known.iter().zip(&*values).fold(0.0, |largest, (old, new)| (new - old).abs().max(largest));
                 let quantum = (largest / f64::from(i16::MAX)).max(f64::MIN_POSITIVE);
-                known.iter_mut().zip(&*values).for_each(|(old, new)| *old += ((new - *old) / quantum).round() * quantum);
+                known
+                    .iter_mut()
+                    .zip(&*values)
+                    .for_each(|(old, new)| *old += ((new - *old) / quantum).round() * quantum);
                 (Payload::Values(known.clone().into()), 2 * values.len())
             }
             Payload::Values(values) => (Payload::Values(values.clone()), values.bytes().len()),

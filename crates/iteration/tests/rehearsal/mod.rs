@@ -3,15 +3,17 @@
 //! It answers "how many sweeps, and what do delays and faults cost?" on one core. Snapshots, storage and the time to
 //! notice a fault are not in the model.
 
-#![allow(dead_code, reason = "the tests and the example each use a part")]
+#![allow(dead_code, unused_imports, reason = "the tests and the example each use a part")]
 
 mod links;
+mod systems;
 
 use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use freewheel_iteration::{Channel, Method, Payload, Readiness, Role, Start, Step, Unit, UnitId, Update};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
+pub use systems::{basin, block, line};
 
 /// How long a worker with nothing but stale units rests between their steps.
 const REST_S: f64 = 0.02;
@@ -207,6 +209,15 @@ impl Rehearsal {
             self.handle(event);
         }
         self.now = end;
+    }
+
+    /// Runs on, and returns the largest residual seen on the way.
+    pub fn worst_residual_over(&mut self, seconds: f64) -> f64 {
+        let residuals = (0..50).map(|_| {
+            self.run_for(seconds / 50.0);
+            self.residual()
+        });
+        residuals.max_by(|a, b| a.abs().total_cmp(&b.abs())).unwrap()
     }
 
     pub fn values(&mut self) -> Vec<Slab<f64>> {

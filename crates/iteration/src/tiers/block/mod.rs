@@ -87,7 +87,8 @@ impl TieredBlock {
         let (run, contacts) = (&self.run, &self.circle.contacts);
         // A missing value counts as zero, which would spoil a guess.
         let may_start = || !self.is_warm() || contacts.iter().all(|contact| contact.run.guess.is_some());
-        let may_sweep = || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
+        let may_sweep =
+            || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
         match &self.stage {
             _ if !run.has_told_neighbours => Task::TellNeighbours,
             _ if !run.has_told_parent && self.coarse_rows.is_some() => Task::TellParent,
@@ -160,7 +161,9 @@ impl TieredBlock {
     }
 
     fn sweep(&mut self) -> Step {
-        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
+        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
+            unreachable!("it has started")
+        };
         let is_news = circle.contacts.iter().any(|contact| contact.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (neighbour, contact) in patch.neighbours.iter().zip(&mut *neighbours).filter(|(_, c)| c.run.is_fresh) {
@@ -197,7 +200,10 @@ impl Unit for TieredBlock {
             interim.receive(&update);
         }
         match (&mut self.stage, update) {
-            (Stage::SettingUp(exchanges), Update { peer, channel: Channel::Setup(k), payload: Payload::Bytes(message) }) => {
+            (
+                Stage::SettingUp(exchanges),
+                Update { peer, channel: Channel::Setup(k), payload: Payload::Bytes(message) },
+            ) => {
                 if let Some(neighbour) = neighbour_index(&self.patch, peer) {
                     exchanges.receive(k, neighbour, message);
                 }

@@ -86,7 +86,9 @@ impl Assembly {
     }
 
     pub fn advance(&mut self, publish: &mut Vec<Update>) -> Built {
-        std::mem::take(&mut self.post).into_iter().for_each(|(from, channel, message)| self.read(from, channel, &message));
+        std::mem::take(&mut self.post)
+            .into_iter()
+            .for_each(|(from, channel, message)| self.read(from, channel, &message));
         if !self.has_inputs() {
             return Built::Nothing;
         }
@@ -112,7 +114,8 @@ impl Assembly {
                 Some(_) => postcard::from_bytes(message).ok(),
                 None => postcard::from_bytes(message).ok().map(|sketch: Sketch| sketch.expand()),
             };
-            source.part = part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
+            source.part =
+                part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
             // A block's part is its claim as well.
             if let (Some(block), Some(part)) = (source.unit.block(), &source.part) {
                 source.claims = Some(part.points.iter().filter(|point| point.owner != block).copied().collect());
@@ -133,7 +136,8 @@ impl Assembly {
         let (children, others) = self.contacts.split_at(self.children);
         for &Source { unit: peer, .. } in others {
             let is_parent = peer.tier > self.id.tier;
-            let concerns = |point: &_| if is_parent { !self.is_under(point, self.id) } else { self.is_under(point, peer) };
+            let concerns =
+                |point: &_| if is_parent { !self.is_under(point, self.id) } else { self.is_under(point, peer) };
             publish.push(Update { peer, channel: CLAIMS, payload: Payload::encode(&self.claims(children, concerns)) });
         }
         self.stage = Stage::Answering;

@@ -59,7 +59,15 @@ impl Condensation {
         }
         let coarse = coarse.unwrap_or_else(|| a.clone());
         if knob("SHOW", 0.0) > 0.0 {
-            eprintln!("{} points {} entries, levels {:?}, {} pinned, {} kept {} entries", a.height(), a.values.len(), levels.iter().map(Level::height).collect::<Vec<_>>(), pinned[0].len(), kept.len(), coarse.values.len());
+            eprintln!(
+                "{} points {} entries, levels {:?}, {} pinned, {} kept {} entries",
+                a.height(),
+                a.values.len(),
+                levels.iter().map(Level::height).collect::<Vec<_>>(),
+                pinned[0].len(),
+                kept.len(),
+                coarse.values.len()
+            );
         }
         (Self { a, levels, pinned, kept }, coarse)
     }

@@ -18,7 +18,8 @@ impl Union {
             all.extend((0_u32..).zip(&part.points).map(|(i, point)| (point.id, k, i)));
         }
         all.sort_unstable();
-        let (mut points, mut places) = (Vec::new(), Vec::from_iter(parts.iter().map(|part| vec![0; part.points.len()])));
+        let (mut points, mut places) =
+            (Vec::new(), Vec::from_iter(parts.iter().map(|part| vec![0; part.points.len()])));
         for repeats in all.chunk_by(|a, b| a.0 == b.0) {
             repeats.iter().for_each(|&(_, k, i)| places[k as usize][i as usize] = points.len() as u32);
             points.push(parts[repeats[0].1 as usize].points[repeats[0].2 as usize]);

@@ -1,0 +1,41 @@
+//! Chaotic relaxation, in simulated time.
+
+mod rehearsal;
+
+use freewheel_iteration::Method;
+use rehearsal::{Fleet, Rehearsal, basin, block};
+
+#[test]
+fn multigrid_blocks_solve_a_small_basin() {
+    let outcome = Rehearsal::new(&basin(24, 6), Method::Plain, Fleet::default()).solve(1e-8, 100.0);
+    assert!(outcome.residual <= 1e-8, "{outcome:?}");
+}
+
+#[test]
+fn gauss_seidel_converges_whatever_the_delays() {
+    for delay_s in [0.0, 0.04, 3.0] {
+        let fleet = Fleet { delay_s, ..Fleet::default() };
+        let outcome = Rehearsal::new(&rehearsal::line(60, 6), Method::GaussSeidel, fleet).solve(1e-10, 2000.0);
+        assert!(outcome.residual <= 1e-10, "{outcome:?}");
+    }
+}
+
+#[test]
+fn a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work() {
+    let parts = basin(24, 6);
+    let mut rehearsal = Rehearsal::new(&parts, Method::Plain, Fleet::default());
+    rehearsal.solve(1e-7, 100.0);
+    let answer = rehearsal.values();
+    rehearsal.begin(parts.rhs.clone(), |block| Some(answer[block].clone()));
+    assert!(rehearsal.worst_residual_over(0.3) < 1e-6);
+
+    rehearsal.lose(&[block(2)], 0.1);
+    rehearsal.run_for(0.4);
+    assert!(rehearsal.residual() < 1e-6);
+}
+
+#[test]
+fn every_method_is_known_by_its_name() {
+    Method::ALL.into_iter().for_each(|method| assert_eq!(method.to_string().parse(), Ok(method)));
+    assert!("jacobi".parse::<Method>().unwrap_err().contains("gauss-seidel"));
+}
