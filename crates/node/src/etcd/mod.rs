@@ -8,6 +8,8 @@ mod gateway;
 mod leadership;
 mod member;
 mod messages;
+#[cfg(test)]
+mod tests;
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 

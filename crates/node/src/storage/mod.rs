@@ -5,6 +5,8 @@
 
 mod disk;
 mod folder;
+#[cfg(test)]
+pub mod tests;
 
 use std::{
     collections::HashMap,

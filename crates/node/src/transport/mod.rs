@@ -7,6 +7,8 @@ mod blobs;
 mod frames;
 mod listener;
 mod socket;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::{

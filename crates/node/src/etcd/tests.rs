@@ -1,0 +1,202 @@
+//! Against real etcd processes.
+
+use std::{
+    fs,
+    net::{IpAddr, TcpListener},
+    process::{Child, Command, Stdio},
+    sync::atomic::{AtomicU8, Ordering},
+};
+
+use bytes::Bytes;
+use freewheel_protocol::MemoryStore;
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use serde_json::json;
+use tempfile::{TempDir, tempdir};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    time::{sleep, timeout},
+};
+
+use super::{messages::Status, *};
+
+const PATIENCE: Duration = Duration::from_secs(60);
+
+struct Cluster {
+    folder: TempDir,
+    credentials: Credentials,
+    members: Vec<Member>,
+    processes: Vec<Option<Child>>,
+}
+
+impl Cluster {
+    fn start(size: usize) -> Self {
+        // An address of its own, so that no other test can take a port between its choice and its use.
+        static STARTED: AtomicU8 = AtomicU8::new(2);
+        let [high, low] = (std::process::id() as u16).to_be_bytes();
+        let host = IpAddr::from([127, high, low, STARTED.fetch_add(1, Ordering::Relaxed)]);
+        let sockets: Vec<_> = (0..2 * size).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
+        let addresses: Vec<_> = sockets.into_iter().map(|socket| socket.local_addr().unwrap()).collect();
+        let member = |at| Member { name: format!("m{at}"), client: addresses[2 * at], peer: addresses[2 * at + 1] };
+
+        let folder = tempdir().unwrap();
+        let credentials = Credentials::create(&folder.path().join("credentials"), &[host]).unwrap();
+        let (members, processes) = ((0..size).map(member).collect(), (0..size).map(|_| None).collect());
+        let mut cluster = Self { folder, credentials, members, processes };
+        (0..size).for_each(|at| cluster.run(at, false));
+        cluster
+    }
+
+    fn run(&mut self, at: usize, joining: bool) {
+        let (member, credentials) = (&self.members[at], &self.credentials);
+        let arguments = member.arguments(&self.members, &self.folder.path().join(&member.name), credentials, joining);
+        let process = Command::new("etcd").args(arguments).stdout(Stdio::null()).stderr(Stdio::null()).spawn();
+        self.processes[at] = Some(process.expect("these tests need etcd: `make test` installs it"));
+    }
+
+    fn kill(&mut self, at: usize) {
+        if let Some(mut process) = self.processes[at].take() {
+            process.kill().and_then(|()| process.wait()).unwrap();
+        }
+    }
+
+    fn wipe(&mut self, at: usize) {
+        self.kill(at);
+        fs::remove_dir_all(self.folder.path().join(&self.members[at].name)).unwrap();
+    }
+
+    async fn join(&self, order: &[usize], prefix: &str, expected: Option<Hash>) -> Result<Etcd> {
+        let members: Vec<_> = order.iter().map(|&at| self.members[at].client).collect();
+        timeout(PATIENCE, Etcd::join(&self.credentials, &members, prefix, expected)).await.unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..self.members.len()).for_each(|at| self.kill(at));
+    }
+}
+
+fn put(key: &str, value: &'static str) -> Transaction {
+    Transaction { writes: vec![(key.into(), Some(value.into()))], ..Transaction::default() }
+}
+
+fn get(prefix: &str) -> Transaction {
+    Transaction { reads: vec![prefix.into()], ..Transaction::default() }
+}
+
+async fn insist(etcd: &Etcd, transaction: Transaction) -> Result<Outcome> {
+    let answered = async {
+        loop {
+            match etcd.transact(&transaction).await? {
+                Some(outcome) => return Ok(outcome),
+                None => sleep(JOIN_GAP).await,
+            }
+        }
+    };
+    timeout(PATIENCE, answered).await.unwrap()
+}
+
+#[tokio::test]
+async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
+    let cluster = Cluster::start(1);
+    insist(&cluster.join(&[0], "a/neighbour", None).await.unwrap(), put("k/1", "not ours")).await.unwrap();
+    let (etcd, mut twin) = (cluster.join(&[0], "ours", None).await.unwrap(), MemoryStore::default());
+    let base = insist(&etcd, get("k/")).await.unwrap().revision;
+
+    let large = Bytes::from(vec![0xff; 2 << 20]);
+    let values = [Some(Bytes::new()), Some(Bytes::from_static(b"\0\xfe")), None];
+    for step in 0..120_usize {
+        let key = |salt: usize| format!("k/{}", step / salt % 4);
+        let current = twin.read(&key(3)).first().map_or(0, |entry| entry.revision);
+        let guard = [current, current, 0, current + 1][step % 4];
+        let value = if step == 60 { Some(large.clone()) } else { values[step % 3].clone() };
+        let transaction = |base| Transaction {
+            guard: Some((key(3), if guard == 0 { 0 } else { guard + base })),
+            writes: vec![(key(5), value.clone()), ("step".into(), Some(step.to_string().into()))],
+            reads: vec!["step".into(), "k/".into()],
+            otherwise: vec![key(3)],
+        };
+        let seen = |outcome: Outcome, base| {
+            let entries: Vec<_> =
+                outcome.entries.into_iter().map(|entry| (entry.key, entry.value, entry.revision - base)).collect();
+            (outcome.held, outcome.revision - base, entries)
+        };
+        let real = etcd.transact(&transaction(base)).await.unwrap().unwrap();
+        assert!(seen(real, base) == seen(twin.transact(transaction(0)), 0), "they differ at step {step}");
+    }
+}
+
+#[tokio::test]
+async fn etcd_serves_only_callers_with_a_certificate_from_the_authority() {
+    let cluster = Cluster::start(1);
+    cluster.join(&[0], "", None).await.unwrap();
+    let (ours, mut roots) = (cluster.credentials.client(), RootCertStore::empty());
+    roots.add(CertificateDer::from_pem_file(cluster.credentials.folder().join("authority.pem")).unwrap()).unwrap();
+    let builder = ClientConfig::builder_with_provider(ours.crypto_provider().clone());
+    let anonymous =
+        builder.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots).with_no_client_auth();
+    let (mut foreign, other) = (anonymous.clone(), Credentials::create(&cluster.folder.path().join("other"), &[]));
+    foreign.client_auth_cert_resolver = other.unwrap().client().client_auth_cert_resolver.clone();
+
+    let is_served = async |config: Arc<ClientConfig>, address| {
+        let mut stream = crate::transport::dial(&config.into(), address, Credentials::etcd_name()).await.ok()?;
+        stream.write_all(b"GET /version HTTP/1.0\r\n\r\n").await.ok()?;
+        stream.read_u8().await.ok()
+    };
+    for address in [cluster.members[0].client, cluster.members[0].peer] {
+        assert!(is_served(ours.clone(), address).await.is_some());
+        assert!(is_served(anonymous.clone().into(), address).await.is_none());
+        assert!(is_served(foreign.clone().into(), address).await.is_none());
+    }
+}
+
+#[tokio::test]
+async fn an_emptied_etcd_is_refused_by_running_and_by_restarted_workers() {
+    let mut cluster = Cluster::start(1);
+    let etcd = cluster.join(&[0], "", None).await.unwrap();
+    assert_eq!(cluster.join(&[0], "", None).await.unwrap().identity(), etcd.identity());
+    cluster.wipe(0);
+    cluster.run(0, false);
+
+    assert!(matches!(cluster.join(&[0], "", Some(etcd.identity())).await, Err(Error::StoreReplaced)));
+    assert!(matches!(insist(&etcd, get("catalog/")).await, Err(Error::StoreReplaced)));
+    // Nor does it help that a worker with an empty folder has begun a new cluster there.
+    let newcomer = cluster.join(&[0], "", None).await.unwrap();
+    assert!(matches!(insist(&etcd, put("seat", "mine")).await, Err(Error::StoreReplaced)));
+    assert!(insist(&newcomer, get("seat")).await.unwrap().entries.is_empty());
+}
+
+#[tokio::test]
+async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
+    let mut cluster = Cluster::start(3);
+    let etcd = cluster.join(&[0, 1, 2], "", None).await.unwrap();
+    insist(&etcd, put("k/before", "")).await.unwrap();
+    cluster.wipe(0);
+    insist(&etcd, put("k/during", "")).await.unwrap();
+
+    replace_member(&cluster.credentials, &cluster.members, &cluster.members[0]).await.unwrap();
+    cluster.run(0, true);
+    let through_new_member = cluster.join(&[0], "", Some(etcd.identity())).await.unwrap();
+    cluster.kill(1);
+    insist(&etcd, put("k/after", "")).await.unwrap();
+    assert_eq!(insist(&through_new_member, get("k/")).await.unwrap().entries.len(), 3);
+}
+
+#[tokio::test]
+async fn leadership_follows_the_writer_of_the_catalog() {
+    let cluster = Cluster::start(3);
+    for order in [[0, 1, 2], [1, 2, 0]] {
+        let etcd = cluster.join(&order, "", None).await.unwrap();
+        insist(&etcd, put("catalog/job/1", "")).await.unwrap();
+        let leads = async {
+            let status = async || etcd.gateway.endpoints[0].call::<Status>("maintenance/status", &json!({})).await;
+            while !status().await.is_ok_and(|status| status.leader == status.header.member_id) {
+                sleep(JOIN_GAP).await;
+            }
+        };
+        timeout(PATIENCE, leads).await.unwrap();
+    }
+}

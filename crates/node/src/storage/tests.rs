@@ -1,0 +1,127 @@
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use freewheel_model::BlockId;
+use freewheel_protocol::DatasetId;
+use tempfile::tempdir;
+use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+
+use super::*;
+use crate::Error;
+
+const AUTHORITY: Hash = Hash([1; 32]);
+const STORE: Hash = Hash([2; 32]);
+
+fn open(path: &Path) -> (Arc<Shelf>, UnboundedReceiver<Input>) {
+    let (worker, news) = unbounded_channel();
+    let folder = Folder::open(path, AUTHORITY).unwrap().adopt(STORE).unwrap();
+    (Arc::new(Shelf::on_disk(folder, worker).unwrap()), news)
+}
+
+pub fn blob(block: u32, length: usize) -> (BlobName, Bytes) {
+    let bytes: Bytes = (0..length).map(|at| (at % 251) as u8 ^ block as u8).collect();
+    (BlobName { dataset: DatasetId(7), block: BlockId(block), hash: Hash::of(&bytes) }, bytes)
+}
+
+fn files(folder: &Path) -> Vec<PathBuf> {
+    let mut files: Vec<_> = fs::read_dir(folder.join("blobs")).unwrap().map(|entry| entry.unwrap().path()).collect();
+    files.sort();
+    files
+}
+
+fn flip_a_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[100] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_restart_keeps_sound_blobs_and_drops_the_rest() {
+    let folder = tempdir().unwrap();
+    let (shelf, _) = open(folder.path());
+    for (name, bytes) in (0..3).map(|block| blob(block, 700_000)) {
+        shelf.save(name, bytes).await.unwrap();
+    }
+    drop(shelf);
+    let saved = files(folder.path());
+    flip_a_bit(&saved[0]);
+    fs::File::options().write(true).open(&saved[1]).unwrap().set_len(4096).unwrap();
+
+    let ((shelf, _), (name, bytes)) = (open(folder.path()), blob(2, 700_000));
+    assert_eq!(shelf.holdings(), [name]);
+    assert_eq!(shelf.load(name).await.unwrap(), bytes);
+    assert_eq!(files(folder.path()), saved[2..]);
+}
+
+#[tokio::test]
+async fn a_blob_that_rots_is_reported_lost_and_can_be_saved_again() {
+    let folder = tempdir().unwrap();
+    let ((shelf, mut news), (name, bytes)) = (open(folder.path()), blob(0, 1000));
+    shelf.save(name, bytes.clone()).await.unwrap();
+    flip_a_bit(&files(folder.path())[0]);
+
+    assert!(matches!(shelf.load(name).await, Err(Refusal::NotFound(_))));
+    assert!(matches!((news.try_recv(), news.try_recv()), (Ok(Input::Saved(_)), Ok(Input::Lost(lost))) if lost == name));
+    shelf.save(name, bytes.clone()).await.unwrap();
+    assert_eq!(shelf.load(name).await.unwrap(), bytes);
+}
+
+#[tokio::test]
+async fn a_slow_deletion_does_not_remove_a_later_save() {
+    let folder = tempdir().unwrap();
+    let ((shelf, _), (name, bytes)) = (open(folder.path()), blob(0, 1000));
+    shelf.save(name, bytes.clone()).await.unwrap();
+    let deletion = shelf.delete(name);
+    assert!(!shelf.holds(&name));
+    shelf.save(name, bytes.clone()).await.unwrap();
+    deletion.await;
+    assert_eq!(shelf.load(name).await.unwrap(), bytes);
+
+    shelf.delete(name).await;
+    assert!(files(folder.path()).is_empty());
+}
+
+#[test]
+fn a_folder_serves_one_worker_of_one_cluster() {
+    let folder = tempdir().unwrap();
+    let first = open(folder.path());
+    assert!(matches!(Folder::open(folder.path(), AUTHORITY), Err(Error::FolderInUse(_))));
+    drop(first);
+    // A process that another test is starting holds a copy of every descriptor for a moment, and so the lock too.
+    let reopen = |authority| {
+        let attempts = std::iter::repeat_with(|| Folder::open(folder.path(), authority));
+        attempts.take(100_000).find(|opened| !matches!(opened, Err(Error::FolderInUse(_)))).unwrap()
+    };
+    assert!(matches!(reopen(Hash([9; 32])), Err(Error::ForeignFolder(_))));
+    assert_eq!(reopen(AUTHORITY).unwrap().store_identity(), Some(STORE));
+}
+
+#[tokio::test]
+async fn a_full_disk_says_so_and_loses_nothing() {
+    struct Mounted<'a>(&'a Path);
+    impl Drop for Mounted<'_> {
+        fn drop(&mut self) {
+            Command::new("umount").arg("--lazy").arg(self.0).status().ok();
+        }
+    }
+    let folder = tempdir().unwrap();
+    let mount = Command::new("mount").args(["-t", "tmpfs", "-o", "size=1m", "tmpfs"]).arg(folder.path()).output();
+    if !mount.is_ok_and(|mount| mount.status.success()) {
+        return eprintln!("SKIPPED: filling a disk needs the right to mount a small one");
+    }
+    let _mounted = Mounted(folder.path());
+    let ((shelf, mut news), first, second) = (open(folder.path()), blob(0, 600_000), blob(1, 600_000));
+    shelf.save(first.0, first.1.clone()).await.unwrap();
+
+    let refusal = shelf.save(second.0, second.1.clone()).await.unwrap_err();
+    assert!(refusal.to_string().contains("is full"), "{refusal}");
+    assert!(matches!((news.try_recv(), news.try_recv()), (Ok(Input::Saved(_)), Ok(Input::SaveFailed { .. }))));
+    assert_eq!((shelf.holdings(), files(folder.path()).len()), (vec![first.0], 1));
+    assert_eq!(shelf.load(first.0).await.unwrap(), first.1);
+
+    shelf.delete(first.0).await;
+    shelf.save(second.0, second.1).await.unwrap();
+}
