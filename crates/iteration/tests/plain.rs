@@ -3,26 +3,27 @@
 mod rehearsal;
 
 use freewheel_iteration::Method;
-use rehearsal::{Fleet, Rehearsal, basin, block};
+use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 #[test]
 fn multigrid_blocks_solve_a_small_basin() {
-    let outcome = Rehearsal::new(&basin(24, 6), Method::Plain, Fleet::default()).solve(1e-8, 100.0);
+    let fleet = Fleet { delay_s: 0.001, ..Fleet::default() };
+    let outcome = Rehearsal::new(&basin(6, 4), Method::Plain, fleet).solve(1e-8, 10.0);
     assert!(outcome.residual <= 1e-8, "{outcome:?}");
 }
 
 #[test]
 fn gauss_seidel_converges_whatever_the_delays() {
     for delay_s in [0.0, 0.04, 3.0] {
-        let fleet = Fleet { delay_s, ..Fleet::default() };
-        let outcome = Rehearsal::new(&rehearsal::line(60, 6), Method::GaussSeidel, fleet).solve(1e-10, 2000.0);
+        let fleet = Fleet { delay_s, row_s: Some(1e-3), ..Fleet::default() };
+        let outcome = Rehearsal::new(&line(60, 6), Method::GaussSeidel, fleet).solve(1e-10, 2000.0);
         assert!(outcome.residual <= 1e-10, "{outcome:?}");
     }
 }
 
 #[test]
 fn a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work() {
-    let parts = basin(24, 6);
+    let parts = line(3000, 6);
     let mut rehearsal = Rehearsal::new(&parts, Method::Plain, Fleet::default());
     rehearsal.solve(1e-7, 100.0);
     let answer = rehearsal.values();
