@@ -28,6 +28,7 @@ impl fmt::Display for BlockId {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub unknowns: u64,
+    /// For a gallery model with inactive cells or a mesh, an upper bound.
     pub nonzeros: u64,
     /// Whether A equals its transpose, to rounding.
     pub symmetric: bool,
@@ -46,7 +47,7 @@ pub struct BlockInfo {
     pub site: u16,
     /// How many rows the block owns. Never zero.
     pub rows: u32,
-    /// The shortest range of row numbers that holds them all.
+    /// A range of row numbers that holds them all: the shortest, unless they are scattered over the whole system.
     pub span: Range<u64>,
     pub tile: Option<Tile>,
 }

@@ -1,6 +1,11 @@
 //! Steady groundwater flow on a layered grid, by finite volumes with harmonic means at the faces, as in MODFLOW.
 
-use crate::{BlockId, Grid, Layout, Patch, Slab, Tile, patch::TilePoints};
+use super::Source;
+use crate::{
+    BlockId, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, partition::overlap, patch::TilePoints,
+};
+
+pub(super) const CELL_AREA: f64 = 100.0 * 100.0;
 
 /// The ground, and what flows into it. Windows list their cells in order of row number.
 pub(super) trait Aquifer {
@@ -19,44 +24,68 @@ pub(super) struct Cell {
     pub bed: f64,
 }
 
+impl Cell {
+    /// A cell 100 m wide, whose vertical conductivity is a tenth of its horizontal one.
+    pub fn of_layer(conductivity: f64, thickness: f64) -> Self {
+        Self { across: conductivity * thickness, down: 0.1 * conductivity * CELL_AREA / thickness, bed: 0.0 }
+    }
+}
+
 pub(super) fn series(a: f64, b: f64) -> f64 {
     if a == 0.0 { 0.0 } else { 2.0 * a * b / (a + b) }
 }
 
-pub(super) fn patch(aquifer: &dyn Aquifer, layout: &Layout, block: BlockId) -> Patch {
-    let points = TilePoints::new(layout, block);
-    let grid = aquifer.grid();
-    let window = grid.around(&points.stored(), 1);
-    let cells = aquifer.cells(&window);
-    let (east, south) = (grid.layers as usize, window.columns.len() * grid.layers as usize);
-    points.patch(|row, column, layer| {
-        let here = window.index(row, column) * east + layer as usize;
-        let cell = cells[here];
-        let across = |inside: bool, there: usize| if inside { series(cell.across, cells[there].across) } else { 0.0 };
-        let down = |inside: bool, there: usize| if inside { series(cell.down, cells[there].down) } else { 0.0 };
-        let links = [
-            across(row > 0, here.wrapping_sub(south)),
-            across(column > 0, here.wrapping_sub(east)),
-            down(layer > 0, here.wrapping_sub(1)),
-            0.0,
-            down(layer + 1 < grid.layers, here + 1),
-            across(column + 1 < grid.columns, here + east),
-            across(row + 1 < grid.rows, here + south),
-        ];
-        let diagonal = links.iter().sum::<f64>() + cell.bed;
-        let mut stencil = links.map(|link| -link);
-        stencil[3] = if diagonal == 0.0 { 1.0 } else { diagonal };
-        stencil
-    })
-}
-
-pub(super) fn rhs(aquifer: &dyn Aquifer, layout: &Layout, block: BlockId) -> Slab<f64> {
-    let points = TilePoints::new(layout, block);
-    let (window, layers) = (points.stored(), points.grid.layers as usize);
-    let inflows = aquifer.inflows(&window);
-    let mut rhs = Vec::with_capacity(inflows.len());
-    for &(row, column) in points.stored_places() {
-        rhs.extend_from_slice(&inflows[window.index(row, column) * layers..][..layers]);
+impl<A: Aquifer> Source for A {
+    fn unknowns(&self) -> u64 {
+        self.grid().cells()
     }
-    rhs.into()
+
+    fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
+        let layout = Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)?;
+        Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
+    }
+
+    fn fits(&self, layout: &Layout) -> Result<()> {
+        ensure!(layout.grid == Some(self.grid()), "its grid has another shape");
+        Ok(())
+    }
+
+    fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
+        let points = TilePoints::new(layout, block);
+        let grid = self.grid();
+        let window = grid.around(&points.stored(), 1);
+        let cells = self.cells(&window);
+        let (east, south) = (grid.layers as usize, window.columns.len() * grid.layers as usize);
+        points.patch(|row, column, layer| {
+            let here = window.index(row, column) * east + layer as usize;
+            let cell = cells[here];
+            let across =
+                |inside: bool, there: usize| if inside { series(cell.across, cells[there].across) } else { 0.0 };
+            let down = |inside: bool, there: usize| if inside { series(cell.down, cells[there].down) } else { 0.0 };
+            let links = [
+                across(row > 0, here.wrapping_sub(south)),
+                across(column > 0, here.wrapping_sub(east)),
+                down(layer > 0, here.wrapping_sub(1)),
+                0.0,
+                down(layer + 1 < grid.layers, here + 1),
+                across(column + 1 < grid.columns, here + east),
+                across(row + 1 < grid.rows, here + south),
+            ];
+            let diagonal = links.iter().sum::<f64>() + cell.bed;
+            let mut stencil = links.map(|link| -link);
+            stencil[3] = if diagonal == 0.0 { 1.0 } else { diagonal };
+            stencil
+        })
+    }
+
+    fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
+        let points = TilePoints::new(layout, block);
+        let (window, layers) = (points.stored(), points.grid.layers as usize);
+        let inflows = self.inflows(&window);
+        let mut rhs = Vec::with_capacity(inflows.len());
+        for &(row, column) in points.stored_places() {
+            rhs.extend_from_slice(&inflows[window.index(row, column) * layers..][..layers]);
+        }
+        rhs.into()
+    }
 }

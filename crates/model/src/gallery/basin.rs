@@ -4,15 +4,14 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    aquifer::{Aquifer, Cell},
+    aquifer::{Aquifer, CELL_AREA, Cell},
     noise::{Noise, exp},
 };
 use crate::{Grid, Tile};
 
-pub(super) const CELL_AREA: f64 = 100.0 * 100.0;
 pub(super) const DEPTH: usize = LAYERS.len();
 pub(super) const RIVER_BED: f64 = 500.0;
-const PUMPED_LAYER: usize = 3;
+pub(super) const PUMPED_LAYER: usize = 3;
 
 /// Thickness, geometric mean of horizontal conductivity, and the spread of its logarithm.
 const LAYERS: [(f64, f64, f64); 8] = [
@@ -43,6 +42,29 @@ pub(super) struct Basin {
 }
 
 impl Basin {
+    pub fn add_rivers(&self, window: &Tile, cells: &mut [Cell]) {
+        for (column, bed) in cells.chunks_exact_mut(DEPTH).zip(self.beds(window)) {
+            column[0].bed = bed;
+        }
+    }
+
+    /// The inflows, with recharge and pumping multiplied by `forcing`.
+    pub fn inflows_forced_by(&self, forcing: f64, window: &Tile) -> Vec<f64> {
+        let tonight = 100 + 3 * u64::from(self.night);
+        let stages = self.noise.field(22, window, &[409, 1601]);
+        let recharges = self.noise.field(tonight, window, &[37, 307]);
+        let mut inflows = vec![0.0; window.area() as usize * DEPTH];
+        for (place, ((row, column), bed)) in window.places().zip(self.beds(window)).enumerate() {
+            inflows[place * DEPTH] =
+                bed * (50.0 + 10.0 * stages[place]) + forcing * 1e-4 * CELL_AREA * exp(recharges[place]);
+            if self.noise.uniform(23 * 16, row, column) < 2e-4 {
+                let idleness = self.noise.uniform((tonight + 1) * 16, row, column);
+                inflows[place * DEPTH + PUMPED_LAYER] = forcing * -20.0 / (0.002 + idleness);
+            }
+        }
+        inflows
+    }
+
     /// The conductance of the river bed at each place. A river also runs along the western edge.
     fn beds(&self, window: &Tile) -> impl Iterator<Item = f64> {
         let width = match self.climate {
@@ -73,27 +95,14 @@ impl Aquifer for Basin {
                 if layer >= 3 && faults[place].abs() < 0.004 {
                     k *= 1e-4;
                 }
-                column[layer] = Cell { across: k * thickness, down: 0.1 * k * CELL_AREA / thickness, bed: 0.0 };
+                column[layer] = Cell::of_layer(k, thickness);
             }
         }
-        for (column, bed) in cells.chunks_exact_mut(DEPTH).zip(self.beds(window)) {
-            column[0].bed = bed;
-        }
+        self.add_rivers(window, &mut cells);
         cells
     }
 
     fn inflows(&self, window: &Tile) -> Vec<f64> {
-        let tonight = 100 + 3 * u64::from(self.night);
-        let stages = self.noise.field(22, window, &[409, 1601]);
-        let recharges = self.noise.field(tonight, window, &[37, 307]);
-        let mut inflows = vec![0.0; window.area() as usize * DEPTH];
-        for (place, ((row, column), bed)) in window.places().zip(self.beds(window)).enumerate() {
-            inflows[place * DEPTH] = bed * (50.0 + 10.0 * stages[place]) + 1e-4 * CELL_AREA * exp(recharges[place]);
-            if self.noise.uniform(23 * 16, row, column) < 2e-4 {
-                let idleness = self.noise.uniform((tonight + 1) * 16, row, column);
-                inflows[place * DEPTH + PUMPED_LAYER] = -20.0 / (0.002 + idleness);
-            }
-        }
-        inflows
+        self.inflows_forced_by(1.0, window)
     }
 }

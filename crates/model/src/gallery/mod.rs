@@ -3,29 +3,51 @@
 
 mod aquifer;
 mod basin;
+mod contrast;
+mod cube;
+mod mesh;
 mod name;
 mod noise;
+mod quadtree;
+mod ragged;
+mod whole;
 
 pub use basin::Climate;
 use serde::{Deserialize, Serialize};
 
-use self::{aquifer::Aquifer, basin::Basin, noise::Noise};
-use crate::{
-    BlockId, DEFAULT_OVERLAP, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure,
-    partition::overlap,
-};
+use self::{basin::Basin, contrast::Contrast, cube::Cube, mesh::Mesh, noise::Noise, ragged::Ragged};
+use crate::{BlockId, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure};
 
 /// A model problem, written like `basin:side=1732,seed=1,climate=arid,night=0`. Only the side must be given.
 ///
-/// A night changes recharge and pumping, and so b, but never A.
+/// All are symmetric and positive definite. A night changes recharge and pumping, and so b, but never A.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Gallery {
-    /// Eight layers of aquifers and clays, with gravel channels, faults, rivers and wells.
+    /// Eight layers of aquifers and clays, with gravel channels, faults, rivers and wells. 8 side² unknowns.
     Basin { side: u32, seed: u64, climate: Climate, night: u32 },
+    /// The basin with a ragged outline, inactive cells and layers that pinch out. 8 side² unknowns.
+    Ragged { side: u32, seed: u64, night: u32 },
+    /// Eight layers of gravel bodies in a clay that is a million times tighter. 8 side² unknowns.
+    Contrast { side: u32, seed: u64, night: u32 },
+    /// The basin on a refined, unstructured mesh, in shuffled order. 8 side² unknowns, the side rounded up to 16.
+    Mesh { side: u32, seed: u64, night: u32 },
+    /// A heterogeneous cube. side³ unknowns.
+    Cube { side: u32, seed: u64, night: u32 },
+}
+
+/// A model that makes its own blocks.
+trait Source {
+    fn unknowns(&self) -> u64;
+    fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout>;
+    fn fits(&self, layout: &Layout) -> Result<()>;
+    fn patch(&self, layout: &Layout, block: BlockId) -> Patch;
+    fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64>;
 }
 
 impl Gallery {
+    pub const NAMES: [&str; 5] = ["basin", "ragged", "contrast", "mesh", "cube"];
+
     /// The arid basin on its first night.
     pub fn basin(side: u32, seed: u64) -> Self {
         Self::Basin { side, seed, climate: Climate::Arid, night: 0 }
@@ -34,7 +56,11 @@ impl Gallery {
     /// The same matrix with another night's right-hand side.
     pub fn on_night(&self, night: u32) -> Self {
         let mut model = self.clone();
-        let Self::Basin { night: tonight, .. } = &mut model;
+        let (Self::Basin { night: tonight, .. }
+        | Self::Ragged { night: tonight, .. }
+        | Self::Contrast { night: tonight, .. }
+        | Self::Mesh { night: tonight, .. }
+        | Self::Cube { night: tonight, .. }) = &mut model;
         *tonight = night;
         model
     }
@@ -44,38 +70,36 @@ impl Gallery {
     }
 
     pub fn validate(&self) -> Result<()> {
-        let Self::Basin { side, .. } = self;
-        ensure!((1..=50_000).contains(side), "a model's side must be between 1 and 50000, not {side}");
+        let (name, side, ..) = self.common();
+        let longest = if matches!(self, Self::Cube { .. }) { 2_500 } else { 50_000 };
+        ensure!((1..=longest).contains(&side), "{name}'s side must be between 1 and {longest}, not {side}");
         Ok(())
     }
 
     pub fn unknowns(&self) -> u64 {
-        self.aquifer().grid().cells()
+        self.source().unknowns()
     }
 
-    /// Cuts the model into so many blocks, or into a number that suits its size.
+    /// Cuts the model into so many blocks, or into a number that suits its size, without making any of them.
     pub fn layout(&self, sites: &[SiteShare], blocks: Option<u32>) -> Result<Layout> {
         self.validate()?;
-        let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len()));
-        let layout = Layout::tiled(self.aquifer().grid(), sites, blocks, DEFAULT_OVERLAP)?;
-        Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
+        self.source().layout(sites, blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len())))
     }
 
     /// Checks that a valid layout is one that [`patch`](Self::patch) and [`rhs`](Self::rhs) can follow.
     pub fn fits(&self, layout: &Layout) -> Result<()> {
         self.validate()?;
-        ensure!(layout.grid == Some(self.aquifer().grid()), "the stored model does not have the shape of {self}");
-        Ok(())
+        self.source().fits(layout).map_err(|error| error.within(format_args!("the stored model is not {self}")))
     }
 
     /// One block's rows. The layout must [fit](Self::fits), but may have any overlap.
     pub fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
-        aquifer::patch(&*self.aquifer(), layout, block)
+        self.source().patch(layout, block)
     }
 
-    /// One block's right-hand side: a value for each stored row.
+    /// One block's right-hand side: a value for each stored row. Only the mesh needs its matrix to find them.
     pub fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
-        aquifer::rhs(&*self.aquifer(), layout, block)
+        self.source().rhs(layout, block)
     }
 
     /// Every block at once, for a model that fits in memory.
@@ -88,8 +112,26 @@ impl Gallery {
         }
     }
 
-    fn aquifer(&self) -> Box<dyn Aquifer> {
-        let Self::Basin { side, seed, climate, night } = *self;
-        Box::new(Basin { side, noise: Noise { seed }, climate, night })
+    /// The name, the side, the seed and the night.
+    fn common(&self) -> (&'static str, u32, u64, u32) {
+        match *self {
+            Self::Basin { side, seed, night, .. } => ("basin", side, seed, night),
+            Self::Ragged { side, seed, night } => ("ragged", side, seed, night),
+            Self::Contrast { side, seed, night } => ("contrast", side, seed, night),
+            Self::Mesh { side, seed, night } => ("mesh", side, seed, night),
+            Self::Cube { side, seed, night } => ("cube", side, seed, night),
+        }
+    }
+
+    fn source(&self) -> Box<dyn Source> {
+        let (_, side, seed, night) = self.common();
+        let basin = Basin { side, noise: Noise { seed }, climate: Climate::Arid, night };
+        match *self {
+            Self::Basin { climate, .. } => Box::new(Basin { climate, ..basin }),
+            Self::Ragged { .. } => Box::new(Ragged(basin)),
+            Self::Contrast { .. } => Box::new(Contrast(basin)),
+            Self::Mesh { .. } => Box::new(Mesh::new(basin)),
+            Self::Cube { .. } => Box::new(Cube { side, noise: basin.noise, night }),
+        }
     }
 }

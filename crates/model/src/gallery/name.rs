@@ -10,11 +10,12 @@ use crate::{
 
 impl fmt::Display for Gallery {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Basin { side, seed, climate, night } => {
-                write!(f, "basin:side={side},seed={seed},climate={climate},night={night}")
-            }
+        let (name, side, seed, night) = self.common();
+        write!(f, "{name}:side={side},seed={seed},")?;
+        if let Self::Basin { climate, .. } = self {
+            write!(f, "climate={climate},")?;
         }
+        write!(f, "night={night}")
     }
 }
 
@@ -29,7 +30,11 @@ impl FromStr for Gallery {
         let (seed, night) = (seed.unwrap_or(1), night.unwrap_or(0));
         let model = match name {
             "basin" => Self::Basin { side: side?, seed, climate: options.take("climate")?.unwrap_or_default(), night },
-            _ => return Err(invalid!("the gallery has no model `{name}`; it has basin")),
+            "ragged" => Self::Ragged { side: side?, seed, night },
+            "contrast" => Self::Contrast { side: side?, seed, night },
+            "mesh" => Self::Mesh { side: side?, seed, night },
+            "cube" => Self::Cube { side: side?, seed, night },
+            _ => return Err(invalid!("the gallery has no model `{name}`; it has {}", Self::NAMES.join(", "))),
         };
         if let Some(unknown) = options.0.keys().next() {
             return Err(invalid!("{name} has no option `{unknown}`; in full it is written {model}"));

@@ -23,6 +23,20 @@ impl Noise {
         (self.bits(stream, row.into(), column.into()) >> 11) as f64 / (1u64 << 53) as f64
     }
 
+    /// A random permutation of `0..count`: a Feistel network, walked until it lands inside (Black and Rogaway 2002).
+    pub fn shuffle(self, mut index: u64, count: u64) -> u64 {
+        let half = count.next_power_of_two().ilog2().div_ceil(2);
+        let mask = (1 << half) - 1;
+        loop {
+            let round = |(high, low): (u64, u64), round| (low, high ^ (self.bits(51 * 16, round, low) & mask));
+            let (high, low) = (0..4).fold((index >> half, index & mask), round);
+            index = high << half | low;
+            if index < count {
+                return index;
+            }
+        }
+    }
+
     /// Bilinear value noise at each place of a window, one octave a wavelength, with mean 0 and variance near 1.
     pub fn field(self, stream: u64, window: &Tile, wavelengths: &[u32]) -> Vec<f64> {
         let mut total = vec![0.0; window.area() as usize];

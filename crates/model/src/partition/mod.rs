@@ -13,6 +13,7 @@ pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
 pub use shares::SiteShare;
 use shares::blocks_by_site;
+pub(crate) use tiles::tiles;
 
 use crate::{Grid, Layout, Result, matrix::Matrix, parallel};
 
@@ -74,7 +75,7 @@ impl Owners {
     pub fn of_turned_grid(grid: Grid, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Self> {
         let through_rows = grid.rows <= grid.columns;
         let plan = Grid { rows: grid.rows.max(grid.columns), columns: grid.layers, layers: 1 };
-        let (sites, tiles) = tiles::tiles(plan, sites, blocks)?;
+        let (sites, tiles) = tiles(plan, sites, blocks)?;
         let mut owner = vec![0; plan.cells() as usize];
         for (block, (_, tile)) in (0..).zip(&tiles) {
             tile.places().for_each(|(row, column)| owner[plan.top(row, column) as usize] = block);

@@ -1,0 +1,216 @@
+//! The basin's ground on an unstructured mesh: quadtrees refined around wells, with hanging nodes and two-point fluxes
+//! as in MODFLOW-USG (Panday et al. 2013), and with the unknowns in random order.
+//!
+//! A block is a tile of parcels. Its patch is cut from the small system of the parcels around it, by the same search
+//! as for any matrix.
+
+use super::{
+    Source,
+    aquifer::{Aquifer, series},
+    basin::{Basin, DEPTH, PUMPED_LAYER},
+    quadtree::{CELLS, LARGEST, Quadtree, SIDE, Square},
+};
+use crate::{
+    BlockId, BlockInfo, Grid, Layout, Patch, Result, SiteShare, Slab, Tile,
+    error::ensure,
+    matrix::Matrix,
+    partition::{Groups, overlap, tiles},
+    patch::Partitioned,
+};
+
+/// How many of the basin's cells lie along a parcel. The mesh then has as many unknowns as the basin.
+const BASIN_CELLS: u32 = 16;
+const SCALE: u32 = SIDE / BASIN_CELLS;
+
+pub(super) struct Mesh {
+    basin: Basin,
+    /// One place for each parcel, and one layer for each of its unknowns.
+    parcels: Grid,
+}
+
+/// The system of some parcels, numbered in the order of their row numbers. Rows at its edge are incomplete.
+struct Neighbourhood {
+    ids: Vec<u64>,
+    matrix: Matrix,
+    rhs: Vec<f64>,
+    blocks: Groups,
+}
+
+impl Mesh {
+    pub fn new(basin: Basin) -> Self {
+        let side = basin.side.div_ceil(BASIN_CELLS);
+        let parcels = Grid { rows: side, columns: side, layers: (CELLS * DEPTH) as u32 };
+        Self { basin: Basin { side: side * BASIN_CELLS, ..basin }, parcels }
+    }
+
+    /// A layout without a grid records no tiles, but they follow from how many blocks each site has.
+    fn tiles(&self, layout: &Layout) -> Result<Vec<Tile>> {
+        let share = |name: &String| SiteShare { name: name.clone(), share: layout.blocks_at(name).count() as f64 };
+        let sites: Vec<_> = layout.sites.iter().map(share).collect();
+        Ok(tiles(self.parcels, &sites, layout.blocks.len() as u32)?.1.into_iter().map(|(_, tile)| tile).collect())
+    }
+
+    fn well(&self, row: u32, column: u32) -> (u32, u32) {
+        let bits = self.basin.noise.bits(50 * 16, row.into(), column.into());
+        (bits as u32 % SIDE, (bits >> 32) as u32 % SIDE)
+    }
+
+    fn neighbourhood(&self, layout: &Layout, block: BlockId) -> Neighbourhood {
+        let tiles = self.tiles(layout).expect("the layout fits");
+        let window = self.parcels.around(&tiles[block.index()], ((layout.overlap + 1) * LARGEST).div_ceil(SIDE));
+        let per_parcel = self.parcels.layers as usize;
+        let mut parcel_owners = vec![0; window.area() as usize];
+        for (owner, tile) in (0..).zip(&tiles) {
+            tile.intersection(&window)
+                .places()
+                .for_each(|(row, column)| parcel_owners[window.index(row, column)] = owner);
+        }
+
+        let in_order =
+            window.places().flat_map(|(row, column)| self.parcels.top(row, column)..self.parcels.top(row, column + 1));
+        let shuffled = in_order.map(|unknown| self.basin.noise.shuffle(unknown, self.parcels.cells()));
+        let mut ids: Vec<(u64, usize)> = shuffled.zip(0..).collect();
+        ids.sort_unstable();
+        let mut rank = vec![0; ids.len()];
+        (0..).zip(&ids).for_each(|(position, &(_, unknown))| rank[unknown] = position);
+
+        let mut entries = Vec::new();
+        let inflows = self.assemble(&window, |row, column, value| entries.push((rank[row], rank[column], value)));
+        Neighbourhood {
+            matrix: Matrix::from_entries(ids.len(), entries.iter().copied(), 1).expect("there is room for one block"),
+            rhs: ids.iter().map(|&(_, unknown)| inflows[unknown]).collect(),
+            blocks: Groups::new(
+                ids.iter().map(|&(_, unknown)| parcel_owners[unknown / per_parcel]).collect(),
+                tiles.len(),
+                1,
+            ),
+            ids: ids.into_iter().map(|(id, _)| id).collect(),
+        }
+    }
+
+    /// Gives each entry of the parcels' system and returns its right-hand side, numbered by parcel, square and layer.
+    fn assemble(&self, window: &Tile, mut entry: impl FnMut(usize, usize, f64)) -> Vec<f64> {
+        let in_cells = |range: &std::ops::Range<u32>| range.start * BASIN_CELLS..range.end * BASIN_CELLS;
+        let ground = Tile { rows: in_cells(&window.rows), columns: in_cells(&window.columns) };
+        let (cells, inflows) = (self.basin.cells(&ground), self.basin.inflows(&ground));
+        let under = |square: Square| ground.index(square.top / SCALE, square.left / SCALE) * DEPTH;
+        let plan = Plan::new(window, |row, column| self.well(row, column));
+
+        let mut rhs = Vec::with_capacity(plan.squares.len() * DEPTH);
+        for (index, &square) in plan.squares.iter().enumerate() {
+            let (area, beside) = ((f64::from(square.size) / f64::from(SCALE)).powi(2), plan.beside(square));
+            let column = &cells[under(square)..][..DEPTH];
+            for (layer, cell) in column.iter().enumerate() {
+                let sideways = beside.iter().map(|&other| {
+                    let theirs = plan.squares[other];
+                    let resistance =
+                        |square: Square| f64::from(square.size) / 2.0 / cells[under(square) + layer].across;
+                    (
+                        other * DEPTH + layer,
+                        f64::from(square.size.min(theirs.size)) / (resistance(square) + resistance(theirs)),
+                    )
+                });
+                let layers = [layer.wrapping_sub(1), layer + 1].into_iter().filter(|&other| other < DEPTH);
+                let upright = layers.map(|other| (index * DEPTH + other, area * series(cell.down, column[other].down)));
+                let mut diagonal = area * cell.bed;
+                for (other, link) in sideways.chain(upright) {
+                    entry(index * DEPTH + layer, other, -link);
+                    diagonal += link;
+                }
+                entry(index * DEPTH + layer, index * DEPTH + layer, diagonal);
+                rhs.push(area * inflows[under(square) + layer]);
+            }
+        }
+        for (row, column) in window.places() {
+            let (y, x) = self.well(row, column);
+            let square = plan.square_at(row * SIDE + y, column * SIDE + x).expect("a well is in its parcel");
+            let idleness = self.basin.noise.uniform((102 + 3 * u64::from(self.basin.night)) * 16, row, column);
+            rhs[square * DEPTH + PUMPED_LAYER] -= 20.0 / (0.05 + idleness);
+        }
+        rhs
+    }
+}
+
+/// The squares of some parcels, placed in the whole mesh.
+struct Plan<'a> {
+    window: &'a Tile,
+    trees: Vec<Quadtree>,
+    squares: Vec<Square>,
+}
+
+impl<'a> Plan<'a> {
+    fn new(window: &'a Tile, well: impl Fn(u32, u32) -> (u32, u32)) -> Self {
+        let trees: Vec<_> = window.places().map(|(row, column)| Quadtree::towards(well(row, column))).collect();
+        let squares = window.places().zip(&trees).flat_map(|((row, column), tree)| {
+            tree.squares.iter().map(move |&square| Square {
+                top: row * SIDE + square.top,
+                left: column * SIDE + square.left,
+                ..square
+            })
+        });
+        Self { window, squares: squares.collect(), trees }
+    }
+
+    fn square_at(&self, y: u32, x: u32) -> Option<usize> {
+        let (row, column) = (y / SIDE, x / SIDE);
+        let parcel = (self.window.distance(row, column) == 0).then(|| self.window.index(row, column))?;
+        Some(parcel * CELLS + self.trees[parcel].square_at(y % SIDE, x % SIDE))
+    }
+
+    /// The squares that share some of an edge with this one.
+    fn beside(&self, Square { top, left, size }: Square) -> Vec<usize> {
+        let north_and_south =
+            [top.wrapping_sub(1), top + size].into_iter().flat_map(|y| (left..left + size).map(move |x| (y, x)));
+        let west_and_east =
+            [left.wrapping_sub(1), left + size].into_iter().flat_map(|x| (top..top + size).map(move |y| (y, x)));
+        let mut squares: Vec<_> =
+            north_and_south.chain(west_and_east).filter_map(|(y, x)| self.square_at(y, x)).collect();
+        squares.dedup();
+        squares
+    }
+}
+
+impl Neighbourhood {
+    fn partitioned(&self) -> Partitioned<'_> {
+        Partitioned { graph: &self.matrix, blocks: &self.blocks }
+    }
+}
+
+impl Source for Mesh {
+    fn unknowns(&self) -> u64 {
+        self.parcels.cells()
+    }
+
+    fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
+        let tiled = Layout::tiled(self.parcels, sites, blocks, 0)?;
+        let like_the_basin = Layout::tiled(self.basin.grid(), sites, tiled.blocks.len() as u32, 0)?;
+        let block = |block: BlockInfo| BlockInfo { span: 0..self.unknowns(), tile: None, ..block };
+        Ok(Layout {
+            // A planar graph has fewer than six edges a vertex.
+            nonzeros: 9 * self.unknowns(),
+            grid: None,
+            overlap: overlap::for_tiles(&like_the_basin),
+            blocks: tiled.blocks.into_iter().map(block).collect(),
+            ..tiled
+        })
+    }
+
+    fn fits(&self, layout: &Layout) -> Result<()> {
+        let rows = self.tiles(layout)?.into_iter().map(|tile| tile.area() * u64::from(self.parcels.layers));
+        let same_rows = rows.eq(layout.blocks.iter().map(|block| u64::from(block.rows)));
+        ensure!(layout.grid.is_none() && same_rows, "its blocks are not those of this mesh");
+        Ok(())
+    }
+
+    fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
+        let near = self.neighbourhood(layout, block);
+        let points = near.partitioned().points(block, layout.overlap);
+        let patch = near.partitioned().patch(&near.matrix, &points).expect("a valid layout's blocks are small enough");
+        Patch { ids: patch.ids.iter().map(|&row| near.ids[row as usize]).collect(), ..patch }
+    }
+
+    fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
+        let near = self.neighbourhood(layout, block);
+        near.partitioned().points(block, layout.overlap).stored().iter().map(|&row| near.rhs[row as usize]).collect()
+    }
+}

@@ -1,0 +1,41 @@
+//! A gallery model as one system, for export to other solvers.
+
+use std::sync::Mutex;
+
+use super::Gallery;
+use crate::{Cutting, Layout, Result, System, Vector, matrix::Matrix, parallel, storage::Scratch};
+
+impl Gallery {
+    /// Assembles the whole model, in temporary files if it is large. [`System::save`] then writes `A.npz` and `b.npy`.
+    pub fn system(&self, threads: usize) -> Result<System> {
+        let layout = Layout { overlap: 0, ..self.layout(&Cutting::default().sites, None)? };
+        let rows = Matrix::check_shape(layout.unknowns, layout.unknowns, layout.nonzeros as usize)?;
+
+        // Each patch is made twice, first for its rows' lengths, so that they need not all be held.
+        let (mut starts, mut rhs) = (Scratch::<u64>::new(rows + 1)?, Scratch::<f64>::new(rows)?);
+        let outputs = Mutex::new((&mut starts[1..], &mut rhs[..]));
+        parallel::map(threads, layout.block_ids(), |block| {
+            let (patch, values) = (self.patch(&layout, block), self.rhs(&layout, block));
+            let (lengths, rhs) = &mut *outputs.lock().expect("no thread panics");
+            for (point, (&id, &value)) in patch.ids.iter().zip(&*values).enumerate() {
+                (lengths[id as usize], rhs[id as usize]) = (patch.row(point).0.len() as u64, value);
+            }
+        });
+        (0..rows).for_each(|row| starts[row + 1] += starts[row]);
+
+        let (mut columns, mut values) = (Scratch::new(starts[rows] as usize)?, Scratch::new(starts[rows] as usize)?);
+        let outputs = Mutex::new((&mut columns[..], &mut values[..]));
+        parallel::map(threads, layout.block_ids(), |block| {
+            let patch = self.patch(&layout, block);
+            let (columns, values) = &mut *outputs.lock().expect("no thread panics");
+            for (point, &id) in patch.ids[..patch.own_rows()].iter().enumerate() {
+                let (points, entries) = patch.row(point);
+                for (at, (&point, &value)) in (starts[id as usize] as usize..).zip(points.iter().zip(entries)) {
+                    (columns[at], values[at]) = (patch.ids[point as usize] as u32, value);
+                }
+            }
+        });
+        let matrix = Matrix::compressed(starts.freeze(), columns.freeze(), values.freeze(), threads)?;
+        System::new(matrix, Vector::new(rhs.freeze().into(), threads)?, threads)
+    }
+}
