@@ -160,7 +160,7 @@ impl std::fmt::Debug for Credentials {
 
 /// AES-128 first: it is the cheapest where there are AES instructions, and every stored byte passes through it.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
-fn provider() -> CryptoProvider {
+pub fn provider() -> CryptoProvider {
     let cipher_suites =
         vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256, ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
     CryptoProvider { cipher_suites, ..ring::default_provider() }

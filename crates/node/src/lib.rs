@@ -10,7 +10,7 @@ mod runtime;
 mod storage;
 mod transport;
 
-pub use credentials::Credentials;
+pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
-pub use runtime::{Handle, NodeOptions, start, start_embedded, tune_allocator};
+pub use runtime::{Handle, NodeOptions, start, start_embedded, tune_allocator, wake_promptly};
 pub use storage::MAX_BLOB_BYTES;

@@ -43,7 +43,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             id,
             site: "local".into(),
             machine: "local".into(),
-            api: String::new(),
+            api: format!("embedded:{id}"),
             speed: 1.0,
             copies: 1,
             checkpoint_interval: CHECKPOINT_INTERVAL,

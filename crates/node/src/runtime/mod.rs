@@ -16,3 +16,4 @@ pub use embedded::start_embedded;
 pub use handle::Handle;
 pub(crate) use memory::large_buffer;
 pub use memory::tune_allocator;
+pub use scheduling::wake_promptly;

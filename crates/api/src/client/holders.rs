@@ -1,0 +1,129 @@
+//! Asking whichever worker holds a block of a dataset.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use freewheel_model::{BlockId, Hash, Layout, Slab};
+
+use super::{Call, Client, escaped};
+use crate::{
+    Error, ErrorKind, Result, blocking, hedge,
+    json::{Extent, GetIds, Hashed, Pinned, Place},
+};
+
+pub(super) struct Holders {
+    client: Client,
+    layout: Arc<Layout>,
+    pinned: Pinned,
+    /// By site. A site is asked only when one of its blocks is wanted, so one that is cut off spoils no other's.
+    places: Vec<tokio::sync::Mutex<Option<Arc<Vec<Place>>>>>,
+    /// Workers that have let us down are asked last.
+    suspects: Mutex<BTreeSet<String>>,
+}
+
+impl Client {
+    pub(super) async fn places(&self, dataset: u64, site: &str) -> Result<Vec<Place>> {
+        self.ask(Call::get(format!("/v1/datasets/{dataset}/sites/{}", escaped(site)))).await
+    }
+}
+
+impl Holders {
+    pub fn new(client: &Client, layout: &Arc<Layout>, pinned: Pinned) -> Result<Self> {
+        if pinned.blocks.len() != layout.blocks.len() {
+            return Err(Error::conflict(format!("dataset {} is not of this model", pinned.dataset)));
+        }
+        let places = layout.sites.iter().map(|_| Default::default()).collect();
+        Ok(Self { client: client.clone(), layout: layout.clone(), pinned, places, suspects: Mutex::default() })
+    }
+
+    pub fn pinned(&self) -> &Pinned {
+        &self.pinned
+    }
+
+    /// The block's bytes, which have the pinned hash.
+    pub async fn bytes(&self, block: BlockId) -> Result<Bytes> {
+        let hash = self.pinned.blob(block).hash;
+        let call = Call::get(self.path(block)).query(Hashed { hash }).bulk(Bytes::new());
+        self.ask(block, &call, move |bytes| (Hash::of(&bytes) == hash).then_some(bytes)).await
+    }
+
+    /// The row numbers of a block, if this dataset is a model's rows.
+    pub async fn ids(&self, block: BlockId, extent: Extent) -> Result<Slab<u64>> {
+        let (layout, info) = (self.layout.clone(), self.layout.block(block).clone());
+        if let (Some(grid), Some(tile), Extent::Own) = (layout.grid, info.tile, extent) {
+            let line = move |row| grid.top(row, tile.columns.start)..grid.top(row, tile.columns.end);
+            return blocking(move || Ok(tile.rows.flat_map(line).collect())).await;
+        }
+        let call = Call::get(self.path(block) + "/ids").query(GetIds { hash: self.pinned.blob(block).hash, extent });
+        let fit = move |ids: &Slab<u64>| ids.len() >= info.rows as usize && ids.iter().all(|&id| id < layout.unknowns);
+        self.ask(block, &call.bulk(Bytes::new()), move |bytes| Slab::from_bytes(bytes).filter(&fit)).await
+    }
+
+    /// Makes a call of the block's holders until one gives an answer that is accepted.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        block: BlockId,
+        call: &Call,
+        accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        let (mut patience, mut stale) = (self.client.patience(), None);
+        loop {
+            let places = self.places_near(block, stale).await?;
+            let holders = self.holders(block, &places);
+            let attempts = holders.iter().map(|api| self.ask_one(api, call, accept.clone()));
+            match hedge::first_success(attempts.collect()).await {
+                Ok((api, answer)) => {
+                    let outrun = holders.iter().take_while(|holder| *holder != api).cloned();
+                    self.suspects.lock().expect("no holder of the lock panics").extend(outrun);
+                    return Ok(answer);
+                }
+                Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {
+                    let site = self.layout.site_of(block);
+                    patience
+                        .endure(Error::unavailable(format!("block {block}, at {site}, cannot be read: {error}")))
+                        .await?;
+                }
+                Err(error) => return Err(error),
+            }
+            stale = Some(places);
+        }
+    }
+
+    async fn ask_one<'a, T: Send + 'static>(
+        &self,
+        api: &'a str,
+        call: &Call,
+        accept: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
+    ) -> Result<(&'a str, T)> {
+        let (bytes, wrong) = (self.client.bytes_from(api, call).await?, format!("{api} gave the wrong bytes"));
+        Ok((api, blocking(move || accept(bytes).ok_or(Error::unavailable(wrong))).await?))
+    }
+
+    fn holders(&self, block: BlockId, places: &[Place]) -> Vec<String> {
+        let copies = places.iter().filter(|place| place.block == block.0).flat_map(|place| &place.copies);
+        let right = copies.filter(|copy| copy.hash == self.pinned.blob(block).hash);
+        let mut holders: Vec<_> = right.map(|copy| copy.api.clone()).collect();
+        let (suspects, turn) = (self.suspects.lock().expect("no holder of the lock panics"), block.index());
+        let first = turn.checked_rem(holders.len()).unwrap_or(0);
+        holders.rotate_left(first);
+        holders.sort_by_key(|api| suspects.contains(api));
+        holders
+    }
+
+    /// The places at the block's site: any but those known to be stale.
+    async fn places_near(&self, block: BlockId, stale: Option<Arc<Vec<Place>>>) -> Result<Arc<Vec<Place>>> {
+        let mut known = self.places[usize::from(self.layout.block(block).site)].lock().await;
+        if let Some(places) = known.as_ref().filter(|known| !stale.is_some_and(|stale| Arc::ptr_eq(known, &stale))) {
+            return Ok(places.clone());
+        }
+        let places = self.client.places(self.pinned.dataset, self.layout.site_of(block)).await?;
+        Ok(known.insert(Arc::new(places)).clone())
+    }
+
+    fn path(&self, block: BlockId) -> String {
+        format!("/v1/datasets/{}/blocks/{block}", self.pinned.dataset)
+    }
+}

@@ -1,0 +1,244 @@
+//! A client that goes on through faults. Every request is safe to repeat, so it asks the next worker until one answers.
+
+mod holders;
+mod load;
+mod read;
+mod submit;
+mod transport;
+mod upload;
+mod verify;
+mod watch;
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use axum::http::Method;
+use freewheel_model::Layout;
+use freewheel_node::Handle;
+pub use load::{Cut, Source};
+pub use read::Reader;
+use serde::de::DeserializeOwned;
+pub use submit::Vectors;
+pub(crate) use submit::fresh_key;
+use tokio::time::{Instant, sleep};
+pub use transport::Access;
+use transport::{Call, Transport};
+
+use crate::{
+    Error, Result,
+    json::{Cluster, Job, Model},
+    server::{Gateway, router},
+};
+
+const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Client {
+    shared: Arc<Shared>,
+    patience: Duration,
+}
+
+struct Shared {
+    transport: Transport,
+    endpoints: Vec<String>,
+    /// Counts the endpoints given up on, and so picks the one in use.
+    failovers: AtomicUsize,
+}
+
+/// Told how many blocks are done, and how many there are.
+#[derive(Clone)]
+pub struct Progress(Arc<dyn Fn(usize, usize) + Send + Sync>);
+
+impl Progress {
+    pub fn new(report: impl Fn(usize, usize) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(report))
+    }
+}
+
+impl Default for Progress {
+    fn default() -> Self {
+        Self::new(|_, _| {})
+    }
+}
+
+impl Client {
+    /// `endpoints` are workers' addresses, such as `https://10.1.0.5:7401`, the nearest first.
+    pub fn new(endpoints: Vec<String>, access: &Access) -> Self {
+        let url = |api: &String| format!("https://{}", api.trim().trim_start_matches("https://").trim_end_matches('/'));
+        Self::over(Transport::tls(access), endpoints.iter().map(url).collect())
+    }
+
+    /// A client of workers in this process, which stop when it and its clones are dropped.
+    pub fn embedded(workers: Vec<Handle>) -> Self {
+        let endpoints: Vec<_> = workers.iter().map(|worker| worker.config().api.clone()).collect();
+        let routers = endpoints.iter().cloned().zip(workers.into_iter().map(|worker| router(Gateway::new(worker))));
+        Self::over(Transport::Embedded(routers.collect()), endpoints)
+    }
+
+    fn over(transport: Transport, endpoints: Vec<String>) -> Self {
+        assert!(!endpoints.is_empty(), "a client has a worker to ask");
+        Self { shared: Arc::new(Shared { transport, endpoints, failovers: 0.into() }), patience: DEFAULT_PATIENCE }
+    }
+
+    /// How long to go on trying when nothing gets through.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    pub fn endpoints(&self) -> &[String] {
+        &self.shared.endpoints
+    }
+
+    pub async fn cluster(&self) -> Result<Cluster> {
+        self.ask(Call::get("/v1/cluster")).await
+    }
+
+    pub async fn models(&self) -> Result<Vec<Model>> {
+        self.ask(Call::get("/v1/models")).await
+    }
+
+    /// By name or number.
+    pub async fn model(&self, name: &str) -> Result<Model> {
+        self.ask(Call::get(format!("/v1/models/{}", escaped(name)))).await
+    }
+
+    pub async fn layout(&self, model: u64) -> Result<Arc<Layout>> {
+        let layout: Layout = self.ask(Call::get(format!("/v1/models/{model}/layout"))).await?;
+        layout.validate()?;
+        Ok(Arc::new(layout))
+    }
+
+    pub async fn delete_model(&self, name: &str) -> Result<Model> {
+        // By number, so that a repeat cannot delete a later model of the same name.
+        let model = self.model(name).await?;
+        self.delete(format!("/v1/models/{}", model.id)).await.map(|()| model)
+    }
+
+    pub async fn jobs(&self) -> Result<Vec<Job>> {
+        self.ask(Call::get("/v1/jobs")).await
+    }
+
+    pub async fn status(&self, job: u64) -> Result<Job> {
+        self.ask(Call::get(format!("/v1/jobs/{job}"))).await
+    }
+
+    pub async fn cancel(&self, job: u64) -> Result<Job> {
+        self.ask(Call::new(Method::POST, format!("/v1/jobs/{job}/cancel"))).await
+    }
+
+    pub async fn delete_job(&self, job: u64) -> Result<Job> {
+        let job = self.status(job).await?;
+        self.delete(format!("/v1/jobs/{}", job.id)).await.map(|()| job)
+    }
+
+    /// Waits until the worker at this address has handed over its work and data.
+    pub async fn drain(&self, api: &str) -> Result<()> {
+        let (call, mut patience) = (Call::new(Method::POST, "/v1/drain"), self.patience());
+        loop {
+            match self.json_from(api, &call).await {
+                Err(error) => patience.endure(error).await?,
+                drained => return drained,
+            }
+        }
+    }
+
+    /// Deletes something that was there a moment ago. If it is not now, an earlier try took effect.
+    async fn delete(&self, path: String) -> Result<()> {
+        match self.ask(Call::new(Method::DELETE, path)).await {
+            Err(Error { kind: crate::ErrorKind::NotFound, .. }) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
+        let mut patience = self.patience();
+        loop {
+            match self.ask_once(&call).await {
+                Err(error) => patience.endure(error).await?,
+                answer => return answer,
+            }
+        }
+    }
+
+    /// Asks the endpoint in use, and turns to the next if this one is of no help.
+    async fn ask_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
+        let endpoint = self.endpoint();
+        self.json_from(endpoint.api, call).await.inspect_err(|error| endpoint.blame(error))
+    }
+
+    fn endpoint(&self) -> Endpoint<'_> {
+        let Shared { endpoints, failovers, .. } = &*self.shared;
+        let turn = failovers.load(Relaxed);
+        Endpoint { api: &endpoints[turn % endpoints.len()], turn, failovers }
+    }
+
+    fn patience(&self) -> Patience {
+        Patience::new(self.patience)
+    }
+}
+
+struct Endpoint<'a> {
+    api: &'a str,
+    turn: usize,
+    failovers: &'a AtomicUsize,
+}
+
+impl Endpoint<'_> {
+    /// Many requests that fail together move on by one endpoint.
+    fn blame(&self, error: &Error) {
+        if error.is_passing() {
+            self.failovers.fetch_max(self.turn + 1, Relaxed);
+        }
+    }
+}
+
+struct Patience {
+    limit: Duration,
+    since: Instant,
+    pause: Duration,
+}
+
+impl Patience {
+    const FIRST_PAUSE: Duration = Duration::from_millis(2);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+    fn new(limit: Duration) -> Self {
+        Self { limit, since: Instant::now(), pause: Self::FIRST_PAUSE }
+    }
+
+    /// Something got through.
+    fn renew(&mut self) {
+        *self = Self::new(self.limit);
+    }
+
+    /// Pauses before another try, or gives the error back if there is to be none.
+    async fn endure(&mut self, error: Error) -> Result<()> {
+        if !error.is_passing() {
+            return Err(error);
+        }
+        if self.since.elapsed() >= self.limit {
+            return Err(Error::unavailable(format!(
+                "gave up after {:.0} s: {error}",
+                self.since.elapsed().as_secs_f64()
+            )));
+        }
+        sleep(self.pause).await;
+        self.pause = (self.pause * 2).min(Self::LONGEST_PAUSE);
+        Ok(())
+    }
+}
+
+fn escaped(segment: &str) -> impl std::fmt::Display {
+    percent_encoding::utf8_percent_encode(segment, percent_encoding::NON_ALPHANUMERIC)
+}
+
+/// How many blocks a client works on at once, and so holds in memory.
+fn blocks_at_once() -> usize {
+    std::thread::available_parallelism().map_or(4, usize::from).clamp(4, 32)
+}

@@ -1,0 +1,129 @@
+//! Reading a stored vector block by block. Each block must have its hash, and the hashes the certificate's.
+
+use std::{
+    ops::Range,
+    sync::{Arc, Mutex},
+};
+
+use freewheel_model::{BlockId, Hash, Layout, Slab, VectorWriter};
+use futures::{StreamExt, stream};
+
+use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
+use crate::{
+    Error, Result, blocking,
+    json::{Extent, Job, Pinned, StoredVector, Which},
+};
+
+/// One of a job's vectors, wherever its blocks lie.
+pub struct Reader {
+    pub(super) job: Job,
+    pub(super) certified: bool,
+    pub(super) layout: Arc<Layout>,
+    pub(super) values: Holders,
+    pub(super) rows: Holders,
+    pub(super) rhs: Pinned,
+}
+
+/// Takes positions within the range that is being read, and their values.
+type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
+
+impl Client {
+    pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
+        let StoredVector { job, certified, hash, values, rows, rhs } =
+            self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
+        let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
+        if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
+            return Err(Error::conflict(format!(
+                "the stored vector of job {} is not the one that it reported",
+                job.id
+            )));
+        }
+        if rhs.blocks.len() != rows.blocks.len() {
+            return Err(Error::conflict(format!("the right-hand side of job {} is not of its model", job.id)));
+        }
+        let layout = self.layout(job.model).await?;
+        let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
+        Ok(Reader { job, certified, layout, values, rows, rhs })
+    }
+}
+
+impl Reader {
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn is_certified(&self) -> bool {
+        self.certified
+    }
+
+    pub fn snapshot(&self) -> u64 {
+        self.values.pinned().dataset
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash::of_list(&self.values.pinned().blocks)
+    }
+
+    pub fn check_range(&self, range: &Range<u64>) -> Result<()> {
+        let unknowns = self.layout.unknowns;
+        let fits = range.start <= range.end && range.end <= unknowns;
+        if fits { Ok(()) } else { Err(Error::invalid(format!("rows {range:?} are not within 0..{unknowns}"))) }
+    }
+
+    /// For a range that fits in memory.
+    pub async fn values(&self, range: Range<u64>) -> Result<Vec<f64>> {
+        self.check_range(&range)?;
+        let window = Arc::new(Mutex::new(vec![f64::NAN; (range.end - range.start) as usize]));
+        let shared = window.clone();
+        let sink = move |positions: &[u64], values: &[f64]| {
+            let mut window = shared.lock().expect("no holder of the lock panics");
+            positions.iter().zip(values).for_each(|(&at, &value)| window[at as usize] = value);
+            Ok(())
+        };
+        self.read(range, Arc::new(sink), &Progress::default()).await?;
+        Ok(std::mem::take(&mut *window.lock().expect("no holder of the lock panics")))
+    }
+
+    /// Fills a file of the range's length, and finishes it.
+    pub async fn save(&self, range: Range<u64>, file: VectorWriter, progress: &Progress) -> Result<()> {
+        self.check_range(&range)?;
+        let file = Arc::new(file);
+        let shared = file.clone();
+        self.read(range, Arc::new(move |positions, values| Ok(shared.write(positions, values)?)), progress).await?;
+        blocking(|| Ok(Arc::into_inner(file).expect("every block is written").finish()?)).await
+    }
+
+    async fn read(&self, range: Range<u64>, sink: Sink, progress: &Progress) -> Result<()> {
+        let meets = |&block: &BlockId| {
+            let span = &self.layout.block(block).span;
+            span.start.max(range.start) < span.end.min(range.end)
+        };
+        let mut blocks: Vec<_> = self.layout.block_ids().filter(meets).collect();
+        // Spreads the reads over sites and workers.
+        blocks.sort_by_key(|block| block.0.reverse_bits());
+        let reads: Vec<_> = blocks.iter().map(|&block| self.read_block(block, range.clone(), sink.clone())).collect();
+        let (mut reads, mut done, mut rows) = (stream::iter(reads).buffer_unordered(blocks_at_once()), 0, 0);
+        while let Some(read) = reads.next().await {
+            (done, rows) = (done + 1, rows + read?);
+            progress.0(done, blocks.len());
+        }
+        if rows != range.end - range.start {
+            return Err(Error::conflict(format!("the model's blocks do not cover rows {range:?} exactly once")));
+        }
+        Ok(())
+    }
+
+    /// Returns how many of the range's rows the block had.
+    async fn read_block(&self, block: BlockId, range: Range<u64>, sink: Sink) -> Result<u64> {
+        let (bytes, ids) = tokio::try_join!(self.values.bytes(block), self.rows.ids(block, Extent::Own))?;
+        blocking(move || {
+            let values = Slab::<f64>::from_bytes(bytes).filter(|values| values.len() == ids.len());
+            let values = values.ok_or_else(|| Error::conflict(format!("block {block} does not fit its rows")))?;
+            // A block's own rows are in order.
+            let within = ids.partition_point(|&id| id < range.start)..ids.partition_point(|&id| id < range.end);
+            let positions: Vec<_> = ids[within.clone()].iter().map(|id| id - range.start).collect();
+            sink(&positions, &values[within]).map(|()| positions.len() as u64)
+        })
+        .await
+    }
+}

@@ -1,0 +1,99 @@
+//! Submitting a job, with its vectors if they come from the client. Every try carries the same key.
+
+use std::sync::Arc;
+
+use freewheel_model::{BlockId, Slab, Vector};
+
+use super::{Call, Client, Progress, holders::Holders, upload::Parcel};
+use crate::{
+    ErrorKind, Result, blocking,
+    json::{BeginUpload, Extent, Job, News, Pinned, Submission, Uploading},
+};
+
+/// The vectors to upload with a job.
+#[derive(Clone, Default)]
+pub struct Vectors {
+    pub rhs: Option<Vector>,
+    pub x0: Option<Vector>,
+}
+
+/// How often an upload is begun again because the coordinator that knew of it has gone.
+pub(super) const UPLOAD_TRIES: usize = 5;
+
+pub(crate) fn fresh_key() -> String {
+    let random = || getrandom::u64().expect("the system has random numbers");
+    format!("{:016x}{:016x}", random(), random())
+}
+
+impl Client {
+    /// Returns once the job is acknowledged.
+    pub async fn submit(&self, submission: Submission, vectors: &Vectors) -> Result<Job> {
+        self.submit_by(submission, vectors, async |submission| self.ask(Call::post("/v1/jobs", submission)).await).await
+    }
+
+    /// Submits and [watches](Self::watch) in one call, which saves a trip between sites.
+    pub async fn run(
+        &self,
+        submission: Submission,
+        vectors: &Vectors,
+        live: bool,
+        mut listen: impl FnMut(&News),
+    ) -> Result<Job> {
+        let path = format!("/v1/jobs?watch=true&live={live}");
+        let send = async |submission: &Submission| self.follow(Call::post(&path, submission), live, &mut listen).await;
+        self.submit_by(submission, vectors, send).await
+    }
+
+    async fn submit_by(
+        &self,
+        mut submission: Submission,
+        vectors: &Vectors,
+        mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
+    ) -> Result<Job> {
+        let key = submission.key.get_or_insert_with(fresh_key).clone();
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let outcome = match self.attach(&mut submission, &key, vectors).await {
+                Ok(()) => send(&submission).await,
+                Err(error) => Err(error),
+            };
+            match outcome {
+                Err(error) if error.kind == ErrorKind::UploadExpired && tries < UPLOAD_TRIES => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Uploads the vectors, and has the submission refer to them.
+    async fn attach(&self, submission: &mut Submission, key: &str, vectors: &Vectors) -> Result<()> {
+        if vectors.rhs.is_none() && vectors.x0.is_none() {
+            return Ok(());
+        }
+        let begin = BeginUpload { model: submission.model.clone(), key: key.into() };
+        let uploading: Uploading = self.ask(Call::post("/v1/uploads", &begin)).await?;
+        let layout = self.layout(uploading.model).await?;
+        let rows = Arc::new(Holders::new(self, &layout, uploading.rows)?);
+
+        let upload = async |vector: &Option<Vector>, dataset, extent| -> Result<Option<Pinned>> {
+            let Some(vector) = vector.clone() else { return Ok(None) };
+            vector.check_len(layout.unknowns)?;
+            let holders = rows.clone();
+            let make = move |block: BlockId| {
+                let (holders, vector) = (holders.clone(), vector.clone());
+                async move {
+                    let ids: Slab<u64> = holders.ids(block, extent).await?;
+                    blocking(move || Ok(vector.gather(&ids).bytes().clone())).await
+                }
+            };
+            let mut parcel = Parcel::vector(self, &layout, dataset, rows.pinned().clone(), extent, make);
+            parcel.deliver(&Progress::default()).await.map(Some)
+        };
+        (submission.rhs, submission.x0) = tokio::try_join!(
+            upload(&vectors.rhs, uploading.rhs, Extent::Stored),
+            upload(&vectors.x0, uploading.x0, Extent::Own)
+        )?;
+        submission.model = uploading.model.to_string();
+        Ok(())
+    }
+}

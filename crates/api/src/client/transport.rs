@@ -1,0 +1,226 @@
+//! One request to one worker: over TLS, or by a function call if the worker is in this process.
+
+use std::{collections::BTreeMap, error::Error as _, fs, path::Path, sync::Arc, time::Duration};
+
+use axum::{
+    Router,
+    body::Body,
+    http::{self, Method, header},
+};
+use bytes::Bytes;
+use freewheel_node::{Credentials, MAX_BLOB_BYTES};
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{self, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{sleep, timeout};
+use tower::ServiceExt;
+
+use crate::{Client, Error, Result, json::Failure};
+
+/// A worker that is slow to answer is asked whether it lives, and given up on if it does not say so.
+const PROBE_INTERVAL: Duration = Duration::from_millis(700);
+const PROBE_LIMIT: Duration = Duration::from_secs(2);
+/// A probe may have to queue behind blocks on a slow link.
+const BULK_PROBE_LIMIT: Duration = Duration::from_secs(8);
+const ANSWER_LIMIT: Duration = Duration::from_secs(300);
+
+/// All that a client needs to get in: whom to trust, and the token.
+#[derive(Clone)]
+pub struct Access {
+    tls: Arc<ClientConfig>,
+    token: String,
+}
+
+impl Access {
+    /// Reads `authority.pem` and `token` from a credentials folder.
+    pub fn load(folder: &Path) -> Result<Self> {
+        let unreadable = |file: &str, why: &dyn std::fmt::Display| {
+            let path = folder.join(file);
+            Error::invalid(format!("{}: {why}; name the folder that `freewheel authority` made", path.display()))
+        };
+        let token = fs::read_to_string(folder.join("token")).map_err(|why| unreadable("token", &why))?;
+        let authority = CertificateDer::from_pem_file(folder.join("authority.pem"));
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(authority.map_err(|why| unreadable("authority.pem", &why))?)
+            .map_err(|why| unreadable("authority.pem", &why))?;
+        let tls = ClientConfig::builder_with_provider(Arc::new(freewheel_node::tls_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("ring has the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self { tls: Arc::new(tls), token: token.trim().into() })
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+}
+
+impl From<&Credentials> for Access {
+    fn from(credentials: &Credentials) -> Self {
+        Self { tls: credentials.client(), token: credentials.token().into() }
+    }
+}
+
+pub(super) enum Transport {
+    Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String },
+    Embedded(BTreeMap<String, Router>),
+}
+
+impl Transport {
+    pub fn tls(access: &Access) -> Self {
+        let mut tcp = HttpConnector::new();
+        tcp.enforce_http(false);
+        tcp.set_nodelay(true);
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(ClientConfig::clone(&access.tls))
+            .https_only()
+            .with_server_name_resolver(FixedServerNameResolver::new(Credentials::server_name()))
+            .enable_http1()
+            .wrap_connector(tcp);
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(Duration::from_secs(20))
+            .build(connector);
+        Self::Tls { pool: Box::new(pool), authorization: format!("Bearer {}", access.token) }
+    }
+}
+
+/// A request that can be sent any number of times.
+#[derive(Clone)]
+pub(super) struct Call {
+    method: Method,
+    path: String,
+    body: Bytes,
+    content_type: &'static str,
+    probe_limit: Duration,
+}
+
+impl Call {
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            body: Bytes::new(),
+            content_type: "application/json",
+            probe_limit: PROBE_LIMIT,
+        }
+    }
+
+    pub fn get(path: impl Into<String>) -> Self {
+        Self::new(Method::GET, path)
+    }
+
+    pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
+        Self {
+            body: serde_json::to_vec(body).expect("requests have a JSON form").into(),
+            ..Self::new(Method::POST, path)
+        }
+    }
+
+    pub fn query(self, query: impl Serialize) -> Self {
+        Self {
+            path: format!("{}?{}", self.path, serde_urlencoded::to_string(query).expect("queries are flat")),
+            ..self
+        }
+    }
+
+    /// For a request or an answer the size of a block.
+    pub fn bulk(self, body: Bytes) -> Self {
+        Self { body, content_type: "application/octet-stream", probe_limit: BULK_PROBE_LIMIT, ..self }
+    }
+}
+
+impl Client {
+    /// One try at one worker.
+    pub(super) async fn bytes_from(&self, api: &str, call: &Call) -> Result<Bytes> {
+        self.while_alive(api, call, async { read_all(api, self.send(api, call).await?).await }).await
+    }
+
+    pub(super) async fn json_from<T: DeserializeOwned>(&self, api: &str, call: &Call) -> Result<T> {
+        parse(&self.bytes_from(api, call).await?)
+    }
+
+    pub(super) async fn stream_from(&self, api: &str, call: &Call) -> Result<Body> {
+        self.while_alive(api, call, self.send(api, call)).await
+    }
+
+    /// Whether the process at this address answers at all.
+    pub async fn probe(&self, api: &str, limit: Duration) -> Result<()> {
+        let health = async { read_all(api, self.send(api, &Call::get("/v1/health")).await?).await };
+        timeout(limit, health).await.unwrap_or_else(|_| Err(silent(api))).map(drop)
+    }
+
+    /// No one time limit suits a status, a load and a block on a slow link. A paused process is what matters.
+    async fn while_alive<T>(&self, api: &str, call: &Call, answer: impl Future<Output = Result<T>>) -> Result<T> {
+        let death = async {
+            loop {
+                sleep(PROBE_INTERVAL).await;
+                if let Err(error) = self.probe(api, call.probe_limit).await {
+                    return error;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = timeout(ANSWER_LIMIT, answer) => answer.unwrap_or_else(|_| Err(silent(api))),
+            error = death => Err(error),
+        }
+    }
+
+    async fn send(&self, api: &str, call: &Call) -> Result<Body> {
+        let request = http::Request::builder().method(&call.method).header(header::CONTENT_TYPE, call.content_type);
+        let (body, malformed) = (Body::from(call.body.clone()), |why| Error::invalid(format!("{api}: {why}")));
+        let response = match &self.shared.transport {
+            Transport::Tls { pool, authorization } => {
+                let request = request.uri(format!("{api}{}", call.path)).header(header::AUTHORIZATION, authorization);
+                let response = pool.request(request.body(body).map_err(malformed)?).await;
+                response.map_err(|error| unreachable(api, &error))?.map(Body::new)
+            }
+            Transport::Embedded(routers) => {
+                let request = request.uri(&call.path).extension(self.clone()).body(body).map_err(malformed)?;
+                let Ok(response) = routers.get(api).ok_or_else(|| silent(api))?.clone().oneshot(request).await;
+                response
+            }
+        };
+        let status = response.status();
+        if status.is_success() {
+            return Ok(response.into_body());
+        }
+        let failure = serde_json::from_slice::<Failure>(&read_all(api, response.into_body()).await?);
+        Err(failure.map_or_else(|_| Error::unavailable(format!("{api} answered {status}")), |failure| failure.error))
+    }
+}
+
+pub(super) fn parse<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let unreadable =
+        |why| Error::conflict(format!("an answer cannot be read ({why}); is the cluster of another version?"));
+    serde_json::from_slice(bytes).map_err(unreadable)
+}
+
+async fn read_all(api: &str, body: Body) -> Result<Bytes> {
+    let bytes = axum::body::to_bytes(body, MAX_BLOB_BYTES).await;
+    bytes.map_err(|error| Error::unavailable(format!("{api} broke off its answer: {error}")))
+}
+
+pub(super) fn silent(api: &str) -> Error {
+    Error::unavailable(format!("{api} does not answer"))
+}
+
+fn unreachable(api: &str, error: &legacy::Error) -> Error {
+    let cause = std::iter::successors(error.source(), |cause| (*cause).source()).last();
+    let cause = cause.map_or_else(|| error.to_string(), ToString::to_string);
+    if cause.contains("invalid peer certificate") {
+        let advice = format!("{api} belongs to another authority ({cause}); use that cluster's credentials");
+        return Error::new(crate::ErrorKind::Unauthorized, advice);
+    }
+    Error::unavailable(format!("{api} cannot be reached: {cause}"))
+}

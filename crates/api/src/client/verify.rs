@@ -1,0 +1,77 @@
+//! Recomputing a residual from what is stored. Blocks are checked where they lie, and only their borders travel.
+
+use std::collections::BTreeMap;
+
+use axum::http::Method;
+use bytes::Bytes;
+use freewheel_certificate::Tally;
+use freewheel_model::BlockId;
+use futures::{StreamExt, stream};
+
+use super::{Call, Progress, Reader, blocks_at_once};
+use crate::{
+    Error, Result,
+    json::{Check, Checked, Verification},
+};
+
+type Borders = BTreeMap<BlockId, Bytes>;
+
+impl Reader {
+    pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
+        let blocks = self.layout.blocks.len();
+        let (mut borders, mut tally) = (vec![Borders::new(); blocks], Tally::default());
+        let (mut done, void) = (0, |why: &dyn std::fmt::Display| Error::conflict(format!("the check is void: {why}")));
+
+        for with_borders in [false, true] {
+            let given = std::mem::replace(&mut borders, vec![Borders::new(); blocks]);
+            let mut given: Vec<_> = self.layout.block_ids().zip(given).collect();
+            given.sort_by_key(|(block, _)| block.0.reverse_bits());
+            let checks: Vec<_> =
+                given.into_iter().map(|(block, it)| self.check(block, with_borders.then_some(it))).collect();
+            let mut checks = stream::iter(checks).buffer_unordered(blocks_at_once());
+            while let Some(checked) = checks.next().await {
+                match checked? {
+                    (from, Checked::Borders(sent)) => {
+                        for (to, border) in sent {
+                            borders
+                                .get_mut(to.index())
+                                .ok_or_else(|| void(&"a border has no block"))?
+                                .insert(from, border);
+                        }
+                    }
+                    (_, Checked::Tally(part)) => tally.merge(&part).map_err(|why| void(&why))?,
+                }
+                done += 1;
+                progress.0(done / 2, blocks);
+            }
+        }
+
+        let residual = tally.residual(&self.rows.pinned().blocks, &self.rhs.blocks).map_err(|why| void(&why))?;
+        if !residual.is_finite() {
+            return Err(void(&"the residual is not finite"));
+        }
+        let (job, snapshot) = (&self.job, self.snapshot());
+        let latest = job.report.map(|report| (report.snapshot, report.residual.relative_residual));
+        let mut reports = job.history.iter().map(|it| (it.snapshot, it.relative_residual)).chain(latest);
+        let reported = reports.find(|&(number, _)| number == snapshot).map(|(_, relative)| relative);
+        // Each block's sums are the same to the bit, but they may be merged in another order.
+        let agrees = reported.is_none_or(|reported| (residual.relative() - reported).abs() <= 1e-9 * reported);
+        let passes = !self.certified || residual.certify(job.tolerance()).is_some();
+        Ok(Verification {
+            job: job.id,
+            snapshot,
+            verified: agrees && passes && residual.vector_hash == self.hash(),
+            residual: residual.into(),
+            reported_relative_residual: reported,
+            limit: job.tolerance().limit(residual.rhs_norm),
+        })
+    }
+
+    async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
+        let (rows, rhs, values) =
+            (self.rows.pinned().blob(block), self.rhs.blob(block), self.values.pinned().blob(block));
+        let check = postcard::to_stdvec(&Check { rows, rhs, values, borders }).expect("a check has a binary form");
+        let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
+        Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
+    }
+}

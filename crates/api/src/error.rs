@@ -1,0 +1,101 @@
+//! One error for both ends: what the server sends is what the client returns.
+
+use axum::{
+    Json,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use freewheel_protocol::Refusal;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: ErrorKind,
+    /// What happened, and what to do.
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum ErrorKind {
+    Invalid,
+    Unauthorized,
+    NotFound,
+    Conflict,
+    UploadExpired,
+    /// The request may have taken effect, or may yet. It is safe to repeat.
+    Unavailable,
+    Storage,
+}
+
+/// The body of every response that is not a success.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Failure {
+    pub error: Error,
+}
+
+impl Error {
+    pub fn new(kind: ErrorKind, message: impl ToString) -> Self {
+        Self { kind, message: message.to_string() }
+    }
+
+    pub fn invalid(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Invalid, message)
+    }
+
+    pub fn not_found(message: impl ToString) -> Self {
+        Self::new(ErrorKind::NotFound, message)
+    }
+
+    pub fn conflict(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Conflict, message)
+    }
+
+    pub fn unavailable(message: impl ToString) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    /// Whether asking again, perhaps of another worker, may help.
+    pub fn is_passing(&self) -> bool {
+        self.kind == ErrorKind::Unavailable
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Self {
+        let kind = match refusal {
+            Refusal::Invalid(_) => ErrorKind::Invalid,
+            Refusal::NotFound(_) => ErrorKind::NotFound,
+            Refusal::Conflict(_) => ErrorKind::Conflict,
+            Refusal::Storage(_) => ErrorKind::Storage,
+            Refusal::UploadExpired => ErrorKind::UploadExpired,
+            Refusal::Unavailable => ErrorKind::Unavailable,
+        };
+        Self::new(kind, refusal)
+    }
+}
+
+impl From<freewheel_model::Error> for Error {
+    fn from(error: freewheel_model::Error) -> Self {
+        Self::invalid(error)
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let status = match self.kind {
+            ErrorKind::Invalid => StatusCode::BAD_REQUEST,
+            ErrorKind::Unauthorized => StatusCode::UNAUTHORIZED,
+            ErrorKind::NotFound => StatusCode::NOT_FOUND,
+            ErrorKind::Conflict => StatusCode::CONFLICT,
+            ErrorKind::UploadExpired => StatusCode::GONE,
+            ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::Storage => StatusCode::INSUFFICIENT_STORAGE,
+        };
+        (status, Json(Failure { error: self })).into_response()
+    }
+}

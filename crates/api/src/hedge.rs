@@ -1,0 +1,24 @@
+//! Hedged requests (Dean and Barroso 2013): a holder that is paused must not hold up a read.
+
+use std::time::Duration;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+
+use crate::{Error, Result};
+
+const HEAD_START: Duration = Duration::from_millis(700);
+
+/// Starts each attempt when the one before has failed or had its head start, and returns the first success.
+pub(crate) async fn first_success<T>(attempts: Vec<impl Future<Output = Result<T>>>) -> Result<T> {
+    let (mut waiting, mut running) = (attempts.into_iter(), FuturesUnordered::new());
+    let mut failure = Error::unavailable("no worker that can be reached has a copy");
+    loop {
+        running.extend(waiting.next());
+        match tokio::time::timeout(HEAD_START, running.next()).await {
+            Ok(Some(Ok(value))) => return Ok(value),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
+}

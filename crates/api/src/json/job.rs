@@ -1,0 +1,258 @@
+//! Jobs, from the submission to the certificate.
+
+use freewheel_certificate as certificate;
+use freewheel_iteration::Method;
+use freewheel_model::Hash;
+use freewheel_protocol::{self as protocol, JobRecord};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Estimate, Pinned};
+
+/// A job to run. Only the model must be given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Submission {
+    /// The name or number of a stored model.
+    pub model: String,
+    /// Submitting again with the same key gives the same job, so give one if you may retry.
+    pub key: Option<String>,
+    /// For a gallery model: take this night's right-hand side.
+    pub night: Option<u32>,
+    /// Take the right-hand side of this gallery model, which must have the same matrix.
+    pub gallery: Option<String>,
+    /// Take a right-hand side that was uploaded under the same key.
+    pub rhs: Option<Pinned>,
+    /// Start from the result of this job.
+    pub from_job: Option<u64>,
+    /// Start from a vector that was uploaded under the same key.
+    pub x0: Option<Pinned>,
+    /// Certify `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`. The default is 1e-8.
+    pub rtol: Option<f64>,
+    /// The default is 0.
+    pub atol: Option<f64>,
+    pub time_limit_s: Option<f64>,
+    /// Use this method and no other.
+    #[schema(value_type = Option<String>)]
+    pub method: Option<Method>,
+    /// Store the vector of every reported snapshot, so that the reports can be checked too.
+    #[serde(default)]
+    pub audit: bool,
+}
+
+/// A job as it was committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Job {
+    pub id: u64,
+    /// Rises with every committed change.
+    pub version: u64,
+    pub key: String,
+    pub model: u64,
+    pub state: JobState,
+    /// Whether the report is a certificate. True exactly when the job has converged.
+    pub certified: bool,
+    /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
+    pub message: Option<String>,
+    /// While paused, the blocks of which no copy can be reached.
+    pub missing_blocks: Vec<u32>,
+    #[schema(value_type = String)]
+    pub method: Method,
+    /// Seconds spent running, as of this version.
+    pub elapsed_s: f64,
+    pub rtol: f64,
+    pub atol: f64,
+    pub time_limit_s: Option<f64>,
+    /// The latest report. Its fields are absent until there is one.
+    #[serde(flatten)]
+    pub report: Option<Report>,
+    pub best_relative_residual: Option<f64>,
+    /// Earlier reports, thinned as they grow many.
+    pub history: Vec<Milestone>,
+    pub events: Vec<Event>,
+    /// The number of the best snapshot that is stored. It is not certified.
+    pub checkpoint: Option<u64>,
+    /// Under audit, the snapshots whose vectors are stored.
+    pub audited: Vec<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum JobState {
+    Queued,
+    Running,
+    Paused,
+    Converged,
+    NotCertified,
+    Cancelled,
+}
+
+/// What one consistent snapshot showed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Report {
+    /// Higher in every later report.
+    pub snapshot: u64,
+    #[serde(flatten)]
+    pub residual: Residual,
+    /// The mean over blocks.
+    pub sweeps: f64,
+    /// The share of the workers' computing that has gone to snapshots.
+    pub detection_share: f64,
+    /// Seconds into the job at which the snapshot was called.
+    pub called_s: f64,
+    /// When its residual was known.
+    pub tallied_s: f64,
+    /// When its vector was stored, if it was kept.
+    pub stored_s: Option<f64>,
+}
+
+/// The residual `b − A x` of one consistent vector.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Residual {
+    pub unknowns: u64,
+    /// `‖b − A x‖₂`.
+    pub absolute_residual: f64,
+    /// `‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0.
+    pub relative_residual: f64,
+    pub rhs_norm: f64,
+    /// How far the exact absolute residual, or one computed in float64 in any order, can be from ours.
+    pub rounding_bound: f64,
+    pub worst_row: u64,
+    pub worst_residual: f64,
+    /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
+    pub budget_error: f64,
+    #[schema(value_type = String)]
+    pub matrix_hash: Hash,
+    #[schema(value_type = String)]
+    pub rhs_hash: Hash,
+    #[schema(value_type = String)]
+    pub vector_hash: Hash,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Milestone {
+    pub snapshot: u64,
+    pub elapsed_s: f64,
+    pub relative_residual: f64,
+}
+
+/// A takeover, a change of method or the like.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Event {
+    pub elapsed_s: f64,
+    pub text: String,
+}
+
+/// What a watcher hears.
+#[derive(Clone, Debug)]
+pub enum News {
+    Job(Box<Job>),
+    Estimate(Estimate),
+}
+
+/// A residual computed afresh from what is stored.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    pub job: u64,
+    pub snapshot: u64,
+    /// A result must meet the job's tolerance, rounding included. Any other snapshot must agree with its report.
+    pub verified: bool,
+    pub residual: Residual,
+    /// What the job said of this snapshot, if it still remembers.
+    pub reported_relative_residual: Option<f64>,
+    /// The largest absolute residual that meets the job's tolerance.
+    pub limit: f64,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Converged | Self::NotCertified | Self::Cancelled)
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Queued => "queued",
+            Self::Running => "running",
+            Self::Paused => "paused",
+            Self::Converged => "converged",
+            Self::NotCertified => "not certified",
+            Self::Cancelled => "cancelled",
+        }
+    }
+}
+
+impl Job {
+    pub fn tolerance(&self) -> certificate::Tolerance {
+        certificate::Tolerance { relative: self.rtol, absolute: self.atol }
+    }
+}
+
+impl From<&JobRecord> for Job {
+    fn from(record: &JobRecord) -> Self {
+        let milestone = |&protocol::Milestone { snapshot, elapsed_s, relative_residual }| Milestone {
+            snapshot: snapshot.0,
+            elapsed_s,
+            relative_residual,
+        };
+        let event = |event: &protocol::Event| Event { elapsed_s: event.elapsed_s, text: event.text.clone() };
+        Self {
+            id: record.id.0,
+            version: record.version,
+            key: record.key.clone(),
+            model: record.model.0,
+            state: record.state.into(),
+            certified: record.certificate.is_some(),
+            message: record.message.clone(),
+            missing_blocks: record.missing_blocks.iter().map(|block| block.0).collect(),
+            method: record.method,
+            elapsed_s: record.elapsed_s,
+            rtol: record.options.tolerance.relative,
+            atol: record.options.tolerance.absolute,
+            time_limit_s: record.options.time_limit_s,
+            report: record.report.map(Report::from),
+            best_relative_residual: record.best.map(|best| best.residual.relative()),
+            history: record.history.iter().map(milestone).collect(),
+            events: record.events.iter().map(event).collect(),
+            checkpoint: record.checkpoint.map(|checkpoint| checkpoint.vector.id.0),
+            audited: record.audited.iter().map(|dataset| dataset.id.0).collect(),
+        }
+    }
+}
+
+impl From<protocol::JobState> for JobState {
+    fn from(state: protocol::JobState) -> Self {
+        match state {
+            protocol::JobState::Queued => Self::Queued,
+            protocol::JobState::Running => Self::Running,
+            protocol::JobState::Paused => Self::Paused,
+            protocol::JobState::Converged => Self::Converged,
+            protocol::JobState::NotCertified => Self::NotCertified,
+            protocol::JobState::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
+impl From<protocol::Report> for Report {
+    fn from(report: protocol::Report) -> Self {
+        let protocol::Report { snapshot, residual, called_s, tallied_s, stored_s, sweeps, detection_share, .. } =
+            report;
+        Self { snapshot: snapshot.0, residual: residual.into(), sweeps, detection_share, called_s, tallied_s, stored_s }
+    }
+}
+
+impl From<certificate::Residual> for Residual {
+    fn from(residual: certificate::Residual) -> Self {
+        Self {
+            unknowns: residual.rows,
+            absolute_residual: residual.norm,
+            relative_residual: residual.relative(),
+            rhs_norm: residual.rhs_norm,
+            rounding_bound: residual.rounding_bound,
+            worst_row: residual.worst_row,
+            worst_residual: residual.worst_residual,
+            budget_error: residual.imbalance,
+            matrix_hash: residual.matrix_hash,
+            rhs_hash: residual.rhs_hash,
+            vector_hash: residual.vector_hash,
+        }
+    }
+}

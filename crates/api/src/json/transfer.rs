@@ -1,0 +1,191 @@
+//! What it takes to move blocks straight between a client and the workers that hold them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use freewheel_certificate::Tally;
+use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Job;
+
+/// A dataset, and the BLAKE3 hash of each of its blocks. No other bytes count as a copy.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pinned {
+    pub dataset: u64,
+    #[schema(value_type = Vec<String>)]
+    pub blocks: Vec<Hash>,
+}
+
+/// Which of a job's vectors is meant. By default it is the certified result, and nothing else.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// A snapshot that was stored under audit, or as a checkpoint.
+    pub snapshot: Option<u64>,
+    /// If the job has no result, take its best stored snapshot.
+    pub uncertified: Option<bool>,
+}
+
+/// A stored vector, and the equations that it belongs to.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StoredVector {
+    pub job: Job,
+    pub certified: bool,
+    /// The hash of its blocks' hashes. For a result, this is the certificate's `vector_hash`.
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    /// The dataset has the number of its snapshot.
+    pub values: Pinned,
+    pub rows: Pinned,
+    pub rhs: Pinned,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BeginLoad {
+    pub name: String,
+    #[schema(value_type = Object)]
+    pub layout: Layout,
+    /// If given, the workers generate the blocks, and none is uploaded.
+    pub gallery: Option<String>,
+}
+
+/// The datasets to which a model's blocks should be sent.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Loading {
+    pub model: u64,
+    pub rows: u64,
+    pub rhs: u64,
+}
+
+/// What was uploaded: both, or for a gallery model neither.
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct FinishLoad {
+    pub rows: Option<Pinned>,
+    pub rhs: Option<Pinned>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BeginUpload {
+    pub model: String,
+    /// The key under which the job will be submitted.
+    pub key: String,
+}
+
+/// The datasets to which a job's vectors should be sent, and the rows that they must fit.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Uploading {
+    pub model: u64,
+    pub rows: Pinned,
+    pub rhs: u64,
+    pub x0: u64,
+}
+
+/// Where one block of a dataset is, or should go.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Place {
+    pub block: u32,
+    /// The API to upload it to.
+    pub home: Option<String>,
+    /// The worker that should get the second copy.
+    #[schema(value_type = Option<String>)]
+    pub mirror: Option<WorkerId>,
+    pub copies: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Holder {
+    #[schema(value_type = String)]
+    pub hash: Hash,
+    pub machine: String,
+    pub api: String,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Hashed {
+    #[schema(value_type = String)]
+    #[param(value_type = String)]
+    pub hash: Hash,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PutRows {
+    /// The hash of a layout that this worker has been sent.
+    #[param(value_type = String)]
+    pub layout: Hash,
+    #[param(value_type = Option<String>)]
+    pub mirror: Option<WorkerId>,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct PutVector {
+    #[param(inline)]
+    pub extent: Extent,
+    /// The dataset of the model's rows.
+    pub rows: u64,
+    /// The hash of this block of them.
+    #[param(value_type = String)]
+    pub rows_hash: Hash,
+    #[param(value_type = Option<String>)]
+    pub mirror: Option<WorkerId>,
+}
+
+/// A guess or a result covers a block's own rows. A right-hand side covers its stored rows, overlap included.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema, PartialEq, Eq)]
+#[serde(rename_all = "kebab-case")]
+pub enum Extent {
+    Own,
+    Stored,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct GetIds {
+    #[param(value_type = String)]
+    pub hash: Hash,
+    #[param(inline)]
+    pub extent: Extent,
+}
+
+/// One block's part in a verification. In postcard, since JSON has no NaN.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Check {
+    pub rows: BlobName,
+    pub rhs: BlobName,
+    pub values: BlobName,
+    /// Without its neighbours' borders a block answers with its own. With them, it answers with its tally.
+    pub borders: Option<BTreeMap<BlockId, Bytes>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Checked {
+    Borders(Vec<(BlockId, Bytes)>),
+    Tally(Box<Tally>),
+}
+
+impl Pinned {
+    pub(crate) fn blob(&self, block: BlockId) -> BlobName {
+        BlobName { dataset: DatasetId(self.dataset), block, hash: self.blocks[block.index()] }
+    }
+}
+
+impl From<Pinned> for Upload {
+    fn from(pinned: Pinned) -> Self {
+        Self { dataset: DatasetId(pinned.dataset), manifest: pinned.blocks.into() }
+    }
+}
+
+impl From<Location> for Place {
+    fn from(Location { block, home, mirror, copies }: Location) -> Self {
+        let copies = copies.into_iter().map(|(hash, holder)| Holder { hash, machine: holder.machine, api: holder.api });
+        Self { block: block.0, home: home.map(|home| home.api), mirror, copies: copies.collect() }
+    }
+}

@@ -1,0 +1,20 @@
+//! The HTTP API that every worker serves, and its client.
+//!
+//! The server's routes are thin: each is one request to the protocol, or one linearizable read. Whatever takes many
+//! steps, such as loading, fetching or verifying, is the [`Client`]'s work, and the routes that offer it in one call
+//! run a client of their own. An [embedded](Client::embedded) client calls the same routes with no sockets between.
+
+mod client;
+mod error;
+mod hedge;
+pub mod json;
+mod server;
+
+pub use client::{Access, Client, Cut, Progress, Reader, Source, Vectors};
+pub use error::{Error, ErrorKind, Result};
+pub use server::{Server, openapi};
+
+/// Runs arithmetic or file access off the runtime's thread.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(|_| Error::unavailable("the process is stopping"))?
+}

@@ -1,0 +1,190 @@
+//! Routes that move single blocks to and from this worker. Nothing is stored before it has been checked.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, Query, State},
+};
+use bytes::Bytes;
+use freewheel_certificate::{Equations, Frozen};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab};
+use freewheel_node::MAX_BLOB_BYTES;
+use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
+use utoipa_axum::routes;
+
+use super::{
+    Gateway, Routes, Worker,
+    gateway::{RowIds, ask},
+};
+use crate::{
+    Error, Result, blocking,
+    json::{Check, Checked, Extent, GetIds, Hashed, Place, PutRows, PutVector},
+};
+
+/// A client that stalls in mid-block must give up its turn.
+const BODY_LIMIT: Duration = Duration::from_secs(120);
+
+type BlockPath = Path<(u64, u32)>;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(places))
+        .routes(routes!(offer_layout))
+        .routes(routes!(put_rows))
+        .routes(routes!(put_vector))
+        .routes(routes!(block))
+        .routes(routes!(ids))
+        .routes(routes!(check))
+}
+
+fn name((dataset, block): (u64, u32), hash: Hash) -> BlobName {
+    BlobName { dataset: DatasetId(dataset), block: BlockId(block), hash }
+}
+
+async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
+    match tokio::time::timeout(BODY_LIMIT, axum::body::to_bytes(body, max_bytes)).await {
+        Ok(Ok(bytes)) => Ok(bytes),
+        Ok(Err(_)) => Err(Error::invalid(format!("the body was cut short, or is longer than {max_bytes} bytes"))),
+        Err(_) => Err(Error::unavailable("the body took too long to arrive")),
+    }
+}
+
+/// Where a site's blocks of a dataset are, or should go.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/sites/{site}", tag = "transfer",
+    params(("dataset" = u64, Path), ("site" = String, Path)), responses((status = 200, body = Vec<Place>)))]
+async fn places(State(gateway): Worker, Path((dataset, site)): Path<(u64, String)>) -> Result<Json<Vec<Place>>> {
+    ask!(gateway, Request::Locate { site, dataset: DatasetId(dataset) },
+        Reply::Locations(locations) => Json(locations.into_iter().map(Place::from).collect()))
+}
+
+/// Tells this worker a layout, so that it can check the rows that follow. Answers with the hash of the body.
+#[utoipa::path(post, path = "/v1/layouts", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Hashed)))]
+async fn offer_layout(State(gateway): Worker, body: Bytes) -> Result<Json<Hashed>> {
+    let layout: Layout = serde_json::from_slice(&body).map_err(Error::invalid)?;
+    layout.validate()?;
+    let hash = Hash::of(&body);
+    gateway.offered_layouts.insert(hash, Arc::new(layout));
+    Ok(Json(Hashed { hash }))
+}
+
+/// Stores one block's rows on this worker.
+#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/rows", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), PutRows),
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
+async fn put_rows(
+    State(gateway): Worker,
+    Path(at): BlockPath,
+    Query(put): Query<PutRows>,
+    body: Body,
+) -> Result<Json<Hashed>> {
+    let _turn = gateway.turns.acquire().await;
+    let bytes = receive(body, MAX_BLOB_BYTES).await?;
+    let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
+    let encoded = bytes.clone();
+    let (hash, ids) = blocking(move || {
+        let patch = Patch::decode(encoded.clone())?;
+        patch.fits(&layout)?;
+        if patch.block.0 != at.1 {
+            return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
+        }
+        Ok((Hash::of(&encoded), RowIds::of(&patch)))
+    })
+    .await?;
+    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
+    gateway.row_ids.insert(hash, ids);
+    Ok(Json(Hashed { hash }))
+}
+
+/// Stores one block of a vector on this worker, as little-endian float64 in the order of the block's `ids`.
+#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/values", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), PutVector),
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
+async fn put_vector(
+    State(gateway): Worker,
+    Path(at): BlockPath,
+    Query(put): Query<PutVector>,
+    body: Body,
+) -> Result<Json<Hashed>> {
+    let _turn = gateway.turns.acquire().await;
+    let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
+    let bytes = receive(body, ids.bytes().len()).await?;
+    let values = Slab::<f64>::from_bytes(bytes.clone()).filter(|values| values.len() == ids.len());
+    let values = values.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?;
+    let hash = blocking(move || match values.iter().position(|value| !value.is_finite()) {
+        Some(bad) => {
+            Err(Error::invalid(format!("the value for row {} is {}; all must be finite", ids[bad], values[bad])))
+        }
+        None => Ok(Hash::of(values.bytes())),
+    })
+    .await?;
+    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
+    Ok(Json(Hashed { hash }))
+}
+
+/// One block as it is on this worker's disk.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/blocks/{block}", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn block(State(gateway): Worker, Path(at): BlockPath, Query(Hashed { hash }): Query<Hashed>) -> Result<Bytes> {
+    let _turn = gateway.turns.acquire().await;
+    Ok(gateway.handle.load(name(at, hash)).await?)
+}
+
+/// The row numbers of a block of a model's rows, as little-endian uint64.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/blocks/{block}/ids", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), GetIds),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn ids(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetIds>) -> Result<Bytes> {
+    let _turn = gateway.turns.acquire().await;
+    Ok(row_ids(&gateway, name(at, get.hash), get.extent).await?.bytes().clone())
+}
+
+async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {
+    let read = async {
+        let bytes = gateway.blob(rows).await?;
+        blocking(|| Ok(RowIds::of(&Patch::decode(bytes)?))).await
+    };
+    let ids = gateway.row_ids.get_or_insert_async(&rows.hash, read).await?;
+    Ok(match extent {
+        Extent::Own => Slab::from_bytes(ids.stored.bytes().slice(..ids.own * size_of::<u64>())).expect("whole numbers"),
+        Extent::Stored => ids.stored,
+    })
+}
+
+impl RowIds {
+    /// A copy, so that the rest of the patch can be freed.
+    fn of(patch: &Patch) -> Self {
+        Self { stored: patch.ids[..patch.stored_rows()].to_vec().into(), own: patch.own_rows() }
+    }
+}
+
+/// One block's part in a verification. The bodies are binary, and private to a release of Freewheel.
+#[utoipa::path(post, path = "/v1/checks", tag = "transfer",
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
+    let _turn = gateway.turns.acquire().await;
+    let check: Check = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
+    let (rows, rhs, values) =
+        tokio::try_join!(gateway.blob(check.rows), gateway.blob(check.rhs), gateway.blob(check.values))?;
+    blocking(move || {
+        let patch = Arc::new(Patch::decode(rows)?);
+        let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
+        let vector = |bytes, len| Slab::<f64>::from_bytes(bytes).filter(|it| it.len() == len).ok_or_else(misfit);
+        let (rhs, values) = (vector(rhs, patch.stored_rows())?, vector(values, patch.own_rows())?);
+        let frozen =
+            Frozen::new(Equations { patch, patch_hash: check.rows.hash, rhs, rhs_hash: check.rhs.hash }, values);
+        let checked = match check.borders {
+            None => Checked::Borders(frozen.borders().map(|(to, border)| (to, border.bytes().clone())).collect()),
+            Some(borders) => {
+                let borders = borders.into_iter().filter_map(|(from, bytes)| Some((from, Slab::from_bytes(bytes)?)));
+                Checked::Tally(Box::new(frozen.tally(&BTreeMap::from_iter(borders)).map_err(Error::invalid)?))
+            }
+        };
+        postcard::to_stdvec(&checked).map_err(Error::invalid)
+    })
+    .await
+}

@@ -1,0 +1,68 @@
+//! Routes about the cluster, and about the worker that answers.
+
+use std::time::Duration;
+
+use axum::{Json, extract::State};
+use freewheel_protocol::{Reply, Request, SiteView};
+use futures::future::join_all;
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::{
+    Gateway, Routes, Worker,
+    gateway::{PATIENCE, ask},
+};
+use crate::{Error, Result, json::Cluster};
+
+/// A site that takes longer is shown without its workers.
+const SITE_PATIENCE: Duration = Duration::from_millis(1500);
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(cluster)).routes(routes!(health)).routes(routes!(drain)).routes(routes!(description))
+}
+
+/// The sites and workers as they are now.
+#[utoipa::path(get, path = "/v1/cluster", tag = "cluster", responses((status = 200, body = Cluster)))]
+async fn cluster(State(gateway): Worker) -> Result<Json<Cluster>> {
+    Ok(Json(survey(&gateway).await?))
+}
+
+pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
+    let view = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view)?;
+    let workers_at = async |site: &SiteView| match gateway
+        .handle
+        .request(Request::Workers { site: site.name.clone() }, SITE_PATIENCE)
+        .await
+    {
+        Ok(Reply::Workers(workers)) => workers,
+        _ => Vec::new(),
+    };
+    let workers = join_all(view.sites.iter().map(workers_at).collect::<Vec<_>>()).await.concat();
+    Ok(Cluster::new(view, workers))
+}
+
+/// Answers if this process is running. Needs no token.
+#[utoipa::path(get, path = "/v1/health", tag = "cluster", security(()), responses((status = 200, body = String)))]
+async fn health() -> Json<&'static str> {
+    Json("running")
+}
+
+/// Has this worker hand over its work and data, and then exit.
+#[utoipa::path(post, path = "/v1/drain", tag = "cluster", responses((status = 200, description = "Drained")))]
+async fn drain(State(gateway): Worker) -> Result<Json<()>> {
+    // In a task of its own, so that it finishes whether or not anybody waits.
+    let drained = tokio::spawn(async move {
+        gateway.handle.drain().await;
+        gateway.drained.notify_one();
+    });
+    match timeout(PATIENCE, drained).await {
+        Ok(Ok(())) => Ok(Json(())),
+        _ => Err(Error::unavailable("still draining; its site needs two other machines to take its data")),
+    }
+}
+
+/// This description.
+#[utoipa::path(get, path = "/v1/openapi.json", tag = "cluster", responses((status = 200, body = Object)))]
+async fn description() -> Json<utoipa::openapi::OpenApi> {
+    Json(super::openapi())
+}

@@ -1,0 +1,143 @@
+//! The routes' way to their worker, with a memory of things that never change.
+//!
+//! A trip between sites takes as long as a sweep or two, so nothing immutable is read twice.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use freewheel_model::{Hash, Layout, Slab};
+use freewheel_node::Handle;
+use freewheel_protocol::{
+    BlobName, Catalog, Dataset, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
+};
+use quick_cache::sync::Cache;
+use tokio::sync::{Notify, Semaphore};
+
+use crate::{Error, Result, hedge, json::Pinned};
+
+/// How long a route waits for the cluster before it answers "unavailable".
+pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
+
+/// Asks the protocol, and takes apart the one reply that the request can have.
+macro_rules! ask {
+    ($gateway:expr, $request:expr, $reply:pat => $value:expr) => {
+        match $gateway.request($request).await {
+            Ok($reply) => Ok($value),
+            Ok(_) => Err($crate::Error::unavailable("a worker answered another question; is it of another version?")),
+            Err(error) => Err(error),
+        }
+    };
+}
+pub(super) use ask;
+
+pub(crate) struct Gateway {
+    pub(super) handle: Handle,
+    /// Bounds how many blocks are in memory on behalf of clients.
+    pub(super) turns: Semaphore,
+    /// The same for ranges of results. Apart, since a range waits for blocks.
+    pub(super) windows: Semaphore,
+    pub(super) drained: Notify,
+    /// By name and by number. A model may since have been deleted, but its number is never used again.
+    pub(super) models: Cache<String, Arc<ModelRecord>>,
+    /// Those of models that are being loaded, and so are not in the catalog yet.
+    pub(super) offered_layouts: Cache<Hash, Arc<Layout>>,
+    pub(super) row_ids: Cache<Hash, RowIds>,
+    layouts: Cache<ModelId, Arc<Layout>>,
+    manifests: Cache<Hash, Manifest>,
+}
+
+/// The row numbers of a block's stored rows, its own first.
+#[derive(Clone)]
+pub(super) struct RowIds {
+    pub stored: Slab<u64>,
+    pub own: usize,
+}
+
+impl Gateway {
+    pub(crate) fn new(handle: Handle) -> Arc<Self> {
+        Arc::new(Self {
+            handle,
+            turns: Semaphore::new(4),
+            windows: Semaphore::new(2),
+            drained: Notify::new(),
+            models: Cache::new(256),
+            offered_layouts: Cache::new(8),
+            row_ids: Cache::new(16),
+            layouts: Cache::new(8),
+            manifests: Cache::new(32),
+        })
+    }
+
+    pub(super) async fn request(&self, request: Request) -> Result<Reply> {
+        Ok(self.handle.request(request, PATIENCE).await?)
+    }
+
+    /// A linearizable read of the keys with this prefix.
+    pub(super) async fn read(&self, prefix: impl Into<String>) -> Result<Catalog> {
+        let read = tokio::time::timeout(PATIENCE, self.handle.read(vec![prefix.into()])).await;
+        read.unwrap_or(Err(Refusal::Unavailable)).map_err(|refusal| match refusal {
+            Refusal::Unavailable => Error::unavailable("no majority of etcd answers, and an old answer might be wrong"),
+            refusal => refusal.into(),
+        })
+    }
+
+    pub(super) async fn job(&self, id: u64) -> Result<Arc<JobRecord>> {
+        let job = self.read(keys::job(JobId(id))).await?.jobs.remove(&JobId(id));
+        job.ok_or_else(|| Error::not_found(format!("there is no job {id}")))
+    }
+
+    /// Reads the model with this name, or else this number.
+    pub(super) async fn model(&self, name: &str) -> Result<Arc<ModelRecord>> {
+        let models = self.read(keys::MODELS).await?.models;
+        let named = models.values().find(|model| model.name == name);
+        let Some(model) = named.or_else(|| models.get(&ModelId(name.parse().ok()?))) else {
+            self.models.remove(name);
+            return Err(Error::not_found(format!("there is no model {name:?}; load it first")));
+        };
+        self.remember(model);
+        Ok(model.clone())
+    }
+
+    /// The model that had this name when we last looked.
+    pub(super) async fn remembered_model(&self, name: &str) -> Result<Arc<ModelRecord>> {
+        match self.models.get(name) {
+            Some(model) => Ok(model),
+            None => self.model(name).await,
+        }
+    }
+
+    pub(super) fn remember(&self, model: &Arc<ModelRecord>) {
+        self.models.insert(model.id.to_string(), model.clone());
+        self.models.insert(model.name.clone(), model.clone());
+    }
+
+    pub(super) async fn layout(&self, model: ModelId) -> Result<Arc<Layout>> {
+        let read = async {
+            let layout = self.read(keys::layout(model)).await?.layouts.remove(&model);
+            layout.ok_or_else(|| Error::not_found(format!("model {model} has been deleted")))
+        };
+        self.layouts.get_or_insert_async(&model, read).await
+    }
+
+    pub(super) async fn pinned(&self, Dataset { id, hash }: Dataset) -> Result<Pinned> {
+        let read = async {
+            let manifest = self.read(keys::manifest(id)).await?.manifests.remove(&id);
+            let manifest = manifest.filter(|manifest| Hash::of_list(&**manifest) == hash);
+            manifest.ok_or_else(|| Error::unavailable(format!("dataset {id} has just been replaced or deleted")))
+        };
+        Ok(Pinned { dataset: id.0, blocks: self.manifests.get_or_insert_async(&hash, read).await?.to_vec() })
+    }
+
+    /// A blob from this worker's disk, or else from another at its site.
+    pub(super) async fn blob(&self, name: BlobName) -> Result<Bytes> {
+        if let Ok(bytes) = self.handle.load(name).await {
+            return Ok(bytes);
+        }
+        let locate = Request::Locate { site: self.handle.config().site.clone(), dataset: name.dataset };
+        let locations = ask!(self, locate, Reply::Locations(locations) => locations)?;
+        let copies = locations.into_iter().filter(|location| location.block == name.block).flat_map(|at| at.copies);
+        let fetch = |holder| async move { self.handle.fetch(holder, name).await.map_err(Error::unavailable) };
+        let holders = copies.filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder.worker);
+        hedge::first_success(holders.map(fetch).collect()).await
+    }
+}

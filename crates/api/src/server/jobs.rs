@@ -1,0 +1,157 @@
+//! Routes that submit, report on and end jobs.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    extract::{Path, Query, State},
+    response::{IntoResponse, Response},
+};
+use freewheel_certificate::Tolerance;
+use freewheel_model::Gallery;
+use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Reply, Request, Rhs, keys};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Gateway, Routes, Worker, gateway::ask, watch};
+use crate::{
+    Error, ErrorKind, Result,
+    client::fresh_key,
+    json::{BeginUpload, Job, Submission, Uploading},
+};
+
+const DEFAULT_RTOL: f64 = 1e-8;
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(jobs, submit))
+        .routes(routes!(status, delete_job))
+        .routes(routes!(events))
+        .routes(routes!(cancel))
+        .routes(routes!(begin_upload))
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Watch {
+    /// Answer with the job's events, until it has ended.
+    watch: Option<bool>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Live {
+    /// Add estimates from live values to the events.
+    live: Option<bool>,
+}
+
+/// Every job, read linearizably.
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = 200, body = Vec<Job>)))]
+async fn jobs(State(gateway): Worker) -> Result<Json<Vec<Job>>> {
+    Ok(Json(gateway.read(keys::JOBS).await?.jobs.values().map(|job| Job::from(&**job)).collect()))
+}
+
+/// Submits a job. It is acknowledged once its record is agreed and its data is on two machines.
+#[utoipa::path(post, path = "/v1/jobs", tag = "jobs", params(Watch, Live),
+    responses((status = 200, content((Job = "application/json"), (String = "text/event-stream")))))]
+async fn submit(
+    State(gateway): Worker,
+    Query(Watch { watch }): Query<Watch>,
+    Query(Live { live }): Query<Live>,
+    Json(submission): Json<Submission>,
+) -> Result<Response> {
+    let acknowledged = acknowledge(gateway.clone(), submission);
+    Ok(match watch {
+        Some(true) => watch::events(gateway, acknowledged, live == Some(true)),
+        _ => Json(acknowledged.await?).into_response(),
+    })
+}
+
+async fn acknowledge(gateway: Arc<Gateway>, mut submission: Submission) -> Result<Job> {
+    submission.key.get_or_insert_with(fresh_key);
+    let submit = async |model: &ModelRecord| ask!(gateway, Request::Submit(spec(submission.clone(), model)?), Reply::Job(job) => Job::from(&*job));
+    // Usually the name still means what it did, and the only trips between sites are the commit's own.
+    if let Some(model) = gateway.models.get(&submission.model) {
+        match submit(&model).await {
+            Err(Error { kind: ErrorKind::NotFound | ErrorKind::Invalid | ErrorKind::Conflict, .. }) => {}
+            outcome => return outcome,
+        }
+    }
+    let model = gateway.model(&submission.model).await?;
+    submit(&model).await
+}
+
+fn spec(submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
+    let Submission { key, night, gallery, rhs, from_job, x0, rtol, atol, time_limit_s, method, audit, .. } = submission;
+    let tolerance = Tolerance { relative: rtol.unwrap_or(DEFAULT_RTOL), absolute: atol.unwrap_or(0.0) };
+    let tolerance = tolerance.validate().map_err(Error::invalid)?;
+    if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
+        return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
+    }
+    let generated = || {
+        let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
+        model.gallery.as_ref().ok_or(Error::invalid(advice))
+    };
+    let rhs = match (night, gallery, rhs) {
+        (None, None, None) => Rhs::Model,
+        (Some(night), None, None) => Rhs::Gallery(generated()?.on_night(night)),
+        (None, Some(name), None) => match name.parse::<Gallery>()? {
+            other if other.same_matrix(generated()?) => Rhs::Gallery(other),
+            other => return Err(Error::invalid(format!("{other} does not have the matrix of {}", generated()?))),
+        },
+        (None, None, Some(upload)) => Rhs::Uploaded(upload.into()),
+        _ => return Err(Error::invalid("give only one of night, gallery and rhs")),
+    };
+    let guess = match (from_job, x0) {
+        (None, None) => Guess::Zero,
+        (Some(job), None) => Guess::Result(JobId(job)),
+        (None, Some(upload)) => Guess::Uploaded(upload.into()),
+        _ => return Err(Error::invalid("give only one of from_job and x0")),
+    };
+    let options = JobOptions { tolerance, time_limit_s, method, audit };
+    Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options })
+}
+
+fn checked_key(key: String) -> Result<String> {
+    let fits = (1..=200).contains(&key.len()) && !key.contains(char::is_control);
+    if fits { Ok(key) } else { Err(Error::invalid("a job's key must be 1 to 200 printable characters")) }
+}
+
+/// A job's status, read linearizably.
+#[utoipa::path(get, path = "/v1/jobs/{job}", tag = "jobs", params(("job" = u64, Path)),
+    responses((status = 200, body = Job)))]
+async fn status(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>> {
+    Ok(Json(Job::from(&*gateway.job(id).await?)))
+}
+
+/// Server-sent events until the job has ended: `job` for its status and each later one, `estimate`, or `error`.
+#[utoipa::path(get, path = "/v1/jobs/{job}/events", tag = "jobs", params(("job" = u64, Path), Live),
+    responses((status = 200, content_type = "text/event-stream", body = String)))]
+async fn events(State(gateway): Worker, Path(id): Path<u64>, Query(Live { live }): Query<Live>) -> Response {
+    let reader = gateway.clone();
+    watch::events(gateway, async move { Ok(Job::from(&*reader.job(id).await?)) }, live == Some(true))
+}
+
+/// Ends a job. One that had ended already stays as it was.
+#[utoipa::path(post, path = "/v1/jobs/{job}/cancel", tag = "jobs", params(("job" = u64, Path)),
+    responses((status = 200, body = Job)))]
+async fn cancel(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>> {
+    ask!(gateway, Request::Cancel(JobId(id)), Reply::Job(job) => Json(Job::from(&*job)))
+}
+
+/// Deletes a job that has ended, and its result.
+#[utoipa::path(delete, path = "/v1/jobs/{job}", tag = "jobs", params(("job" = u64, Path)),
+    responses((status = 200, description = "Deleted")))]
+async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<()>> {
+    ask!(gateway, Request::DeleteJob(JobId(id)), Reply::Done => Json(()))
+}
+
+/// Reserves datasets for the right-hand side and the starting guess of a job.
+#[utoipa::path(post, path = "/v1/uploads", tag = "transfer", responses((status = 200, body = Uploading)))]
+async fn begin_upload(State(gateway): Worker, Json(upload): Json<BeginUpload>) -> Result<Json<Uploading>> {
+    let model = gateway.model(&upload.model).await?;
+    let rows = gateway.pinned(model.rows).await?;
+    ask!(gateway, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
+        Reply::Uploads { rhs, guess } => Json(Uploading { model: model.id.0, rows, rhs: rhs.0, x0: guess.0 }))
+}

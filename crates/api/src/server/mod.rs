@@ -1,0 +1,70 @@
+//! The routes that every worker serves. Any worker can answer for the whole cluster.
+
+mod blocks;
+mod cluster;
+mod gateway;
+mod guard;
+mod jobs;
+mod listener;
+mod models;
+mod vectors;
+mod watch;
+
+use std::sync::Arc;
+
+use axum::{Router, extract::DefaultBodyLimit, middleware};
+pub(crate) use gateway::Gateway;
+pub use listener::Server;
+use utoipa::openapi::{
+    ContentBuilder, OpenApi, Ref, ResponseBuilder,
+    security::{Http, HttpAuthScheme, SecurityRequirement, SecurityScheme},
+};
+use utoipa_axum::router::OpenApiRouter;
+
+use crate::json::Failure;
+
+/// Room for the layout or the hashes of a model with the most blocks. Routes that take a block set their own limit.
+const MAX_JSON_BYTES: usize = 8 << 20;
+
+type Routes = OpenApiRouter<Arc<Gateway>>;
+type Worker = axum::extract::State<Arc<Gateway>>;
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(
+        title = "Freewheel",
+        description = "Certified solutions of huge sparse linear systems. Every worker serves this API, and every \
+                       request is safe to repeat. See docs/api.md."
+    ),
+    components(schemas(Failure))
+)]
+struct Description;
+
+fn routes() -> Routes {
+    let parts = [cluster::routes(), models::routes(), jobs::routes(), vectors::routes(), blocks::routes()];
+    parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
+}
+
+/// Lets anybody in. Requests must carry a [`Client`](crate::Client) as an extension.
+pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
+    Router::from(routes().with_state::<()>(gateway))
+        .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(middleware::map_response(guard::errors_in_json))
+}
+
+/// The description of the API, made from the routes themselves.
+pub fn openapi() -> OpenApi {
+    let mut description = routes().into_openapi();
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    description.components.get_or_insert_default().add_security_scheme("token", bearer);
+    description.security = Some(vec![SecurityRequirement::new("token", [""; 0])]);
+
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("Failure"))).build();
+    let failure = ResponseBuilder::new().description("A refusal").content("application/json", content).build();
+    for path in description.paths.paths.values_mut() {
+        for operation in [&mut path.get, &mut path.put, &mut path.post, &mut path.delete].into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+    description
+}

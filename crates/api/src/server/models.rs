@@ -1,0 +1,89 @@
+//! Routes that load, list and delete models.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
+use freewheel_model::Layout;
+use freewheel_protocol::{MAX_BLOCKS, ModelId, Reply, Request, keys};
+use utoipa_axum::routes;
+
+use super::{Routes, Worker, gateway::ask};
+use crate::{
+    Client, Cut, Error, Progress, Result, Source,
+    json::{BeginLoad, FinishLoad, GalleryLoad, Loading, Model},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(models, load_gallery))
+        .routes(routes!(model, delete_model))
+        .routes(routes!(layout))
+        .routes(routes!(begin_load))
+        .routes(routes!(finish_load))
+}
+
+/// Every stored model.
+#[utoipa::path(get, path = "/v1/models", tag = "models", responses((status = 200, body = Vec<Model>)))]
+async fn models(State(gateway): Worker) -> Result<Json<Vec<Model>>> {
+    let models = gateway.read(keys::MODELS).await?.models;
+    Ok(Json(models.values().inspect(|model| gateway.remember(model)).map(|model| Model::from(&**model)).collect()))
+}
+
+/// Has the workers generate a gallery model, and answers when it is stored.
+#[utoipa::path(post, path = "/v1/models", tag = "models", responses((status = 200, body = Model)))]
+async fn load_gallery(Extension(client): Extension<Client>, Json(load): Json<GalleryLoad>) -> Result<Json<Model>> {
+    let (source, cut) = (Source::Gallery(load.gallery.parse()?), Cut { blocks: load.blocks, overlap: load.overlap });
+    Ok(Json(client.load(&load.name, source, cut, &Progress::default()).await?))
+}
+
+/// One model, by name or number.
+#[utoipa::path(get, path = "/v1/models/{model}", tag = "models", params(("model" = String, Path)),
+    responses((status = 200, body = Model)))]
+async fn model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<Model>> {
+    Ok(Json(Model::from(&*gateway.model(&name).await?)))
+}
+
+/// Deletes a model that no job refers to.
+#[utoipa::path(delete, path = "/v1/models/{model}", tag = "models", params(("model" = String, Path)),
+    responses((status = 200, description = "Deleted")))]
+async fn delete_model(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<()>> {
+    let model = gateway.model(&name).await?;
+    ask!(gateway, Request::DeleteModel(model.id), Reply::Done => Json(()))
+}
+
+/// How a model is cut into blocks and shared among sites.
+#[utoipa::path(get, path = "/v1/models/{model}/layout", tag = "models", params(("model" = u64, Path)),
+    responses((status = 200, body = Object)))]
+async fn layout(State(gateway): Worker, Path(model): Path<u64>) -> Result<Json<Arc<Layout>>> {
+    Ok(Json(gateway.layout(ModelId(model)).await?))
+}
+
+/// Opens a model for loading. Loading the same data under the same name restores lost blocks.
+#[utoipa::path(post, path = "/v1/loads", tag = "transfer", responses((status = 200, body = Loading)))]
+async fn begin_load(State(gateway): Worker, Json(load): Json<BeginLoad>) -> Result<Json<Loading>> {
+    let BeginLoad { name, layout, gallery } = load;
+    if !(1..=200).contains(&name.len()) || name.chars().all(|c| c.is_ascii_digit()) || name.contains(char::is_control) {
+        return Err(Error::invalid("a model's name must be 1 to 200 printable characters, and not a number"));
+    }
+    layout.validate()?;
+    if layout.blocks.len() > MAX_BLOCKS {
+        return Err(Error::invalid(format!("{} blocks are too many; use at most {MAX_BLOCKS}", layout.blocks.len())));
+    }
+    let gallery = gallery.map(|name| name.parse::<freewheel_model::Gallery>()).transpose()?;
+    gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&layout))?;
+    ask!(gateway, Request::BeginLoad { name, layout: Arc::new(layout), gallery },
+        Reply::Loading { model, rows, rhs } => Json(Loading { model: model.0, rows: rows.0, rhs: rhs.0 }))
+}
+
+/// Waits until every block is on two machines and the model is recorded. Repeat it while it is unavailable.
+#[utoipa::path(post, path = "/v1/loads/{model}/finish", tag = "transfer", params(("model" = u64, Path)),
+    responses((status = 200, body = Model)))]
+async fn finish_load(State(gateway): Worker, Path(id): Path<u64>, Json(sent): Json<FinishLoad>) -> Result<Json<Model>> {
+    let uploaded = sent.rows.zip(sent.rhs).map(|(rows, rhs)| (rows.blocks.into(), rhs.blocks.into()));
+    let model = ask!(gateway, Request::FinishLoad { model: ModelId(id), uploaded }, Reply::Model(it) => Arc::new(it))?;
+    gateway.remember(&model);
+    Ok(Json(Model::from(&*model)))
+}

@@ -1,0 +1,92 @@
+//! Routes that read a job's vectors. Only a certified result is given unless another is asked for by name.
+
+use axum::{
+    Extension, Json,
+    extract::{Path, Query, State},
+};
+use bytes::Bytes;
+use freewheel_model::Slab;
+use freewheel_protocol::{Dataset, JobRecord};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::routes;
+
+use super::{Routes, Worker};
+use crate::{
+    Client, Error, Progress, Result,
+    json::{Job, JobState, StoredVector, Verification, Which},
+};
+
+const MAX_VALUES: u64 = 8 << 20;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(vector)).routes(routes!(values)).routes(routes!(verify))
+}
+
+/// The hashes that pin a vector, for a client that reads its blocks where they lie.
+#[utoipa::path(get, path = "/v1/jobs/{job}/vector", tag = "transfer", params(("job" = u64, Path), Which),
+    responses((status = 200, body = StoredVector)))]
+async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query<Which>) -> Result<Json<StoredVector>> {
+    let job = gateway.job(id).await?;
+    let chosen = choose(&job, which)?;
+    let certificate = job.certificate.filter(|_| job.result == Some(chosen));
+    let hash = certificate.map_or(chosen.hash, |certificate| certificate.residual.vector_hash);
+    let rows = async { gateway.pinned(gateway.remembered_model(&job.model.to_string()).await?.rows).await };
+    let (values, rows, rhs) = tokio::try_join!(gateway.pinned(chosen), rows, gateway.pinned(job.rhs))?;
+    Ok(Json(StoredVector { job: Job::from(&*job), certified: certificate.is_some(), hash, values, rows, rhs }))
+}
+
+fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {
+    let (id, checkpoint) = (job.id, job.checkpoint.map(|checkpoint| checkpoint.vector));
+    if let Some(snapshot) = which.snapshot {
+        let mut stored = job.audited.iter().copied().chain(checkpoint).chain(job.result);
+        let missing = format!("snapshot {snapshot} of job {id} is not stored; a job keeps them all only under audit");
+        return stored.find(|dataset| dataset.id.0 == snapshot).ok_or(Error::not_found(missing));
+    }
+    job.result.or(checkpoint.filter(|_| which.uncertified == Some(true))).ok_or_else(|| {
+        let state = JobState::from(job.state).name();
+        Error::conflict(match checkpoint {
+            Some(_) => format!("job {id} is {state} and has no result; its best vector can be had as `uncertified`"),
+            None => format!("job {id} is {state} and has no result, nor any stored vector"),
+        })
+    })
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Rows {
+    /// The first row. The default is 0.
+    start: Option<u64>,
+    /// One past the last row. The default is the number of unknowns.
+    end: Option<u64>,
+}
+
+/// A range of the result as little-endian float64, checked against the certificate's hash. At most 8,388,608 values.
+#[utoipa::path(get, path = "/v1/jobs/{job}/values", tag = "results", params(("job" = u64, Path), Rows, Which),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn values(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+    Query(rows): Query<Rows>,
+    Query(which): Query<Which>,
+) -> Result<Bytes> {
+    let reader = client.reader(id, which).await?;
+    let range = rows.start.unwrap_or(0)..rows.end.unwrap_or(reader.layout().unknowns);
+    if range.end.saturating_sub(range.start) > MAX_VALUES {
+        return Err(Error::invalid(format!("ask for at most {MAX_VALUES} values at a time, with start and end")));
+    }
+    let _turn = gateway.windows.acquire().await;
+    Ok(Slab::from(reader.values(range).await?).bytes().clone())
+}
+
+/// Recomputes the residual from what is stored, on the workers that hold it.
+#[utoipa::path(post, path = "/v1/jobs/{job}/verify", tag = "results", params(("job" = u64, Path), Which),
+    responses((status = 200, body = Verification)))]
+async fn verify(
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+    Query(which): Query<Which>,
+) -> Result<Json<Verification>> {
+    Ok(Json(client.reader(id, which).await?.verify(&Progress::default()).await?))
+}

@@ -1,0 +1,79 @@
+//! An operator's commands.
+
+use std::{net::IpAddr, path::PathBuf};
+
+use freewheel_node::Credentials;
+use serde_json::json;
+
+use crate::{
+    connection::Connection,
+    display::{self, Output, Steps},
+    exit::{Exit, Failure, Result},
+};
+
+/// Create a cluster's certificate authority, certificates and token
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel authority credentials/ --host 10.1.0.2 --host 10.2.0.2 --host 10.3.0.2
+
+Workers need authority.pem, worker.* and token; etcd needs authority.pem and etcd.*; users need authority.pem and token.")]
+pub struct Authority {
+    /// The folder to create
+    folder: PathBuf,
+    /// An address of a member of etcd, or one at which other programs will call the API
+    #[arg(long, value_name = "IP", value_delimiter = ',')]
+    host: Vec<IpAddr>,
+}
+
+impl Authority {
+    pub fn run(self, output: Output) -> Result {
+        Credentials::create(&self.folder, &self.host)?;
+        let folder = self.folder.to_string_lossy();
+        output.result(&json!({ "credentials": folder }), || display::done(format!("Created credentials in {folder}.")));
+        Ok(Exit::Done)
+    }
+}
+
+/// Show the sites and workers, with their measured speeds
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel workers\n  freewheel workers --json | jq '.sites[].short_of_copies'")]
+pub struct Workers {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Workers {
+    pub async fn run(self, output: Output) -> Result {
+        let cluster = self.connection.client()?.cluster().await?;
+        output.result(&cluster, || display::cluster(&cluster));
+        Ok(Exit::Done)
+    }
+}
+
+/// Have a machine's workers hand over their work and data, and exit
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel drain node17\n  freewheel drain 10.1.0.5:7700 --patience 600")]
+pub struct Drain {
+    /// A machine's name, or one worker's address
+    worker: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Drain {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let mut workers = client.cluster().await?.workers;
+        workers.retain(|worker| worker.alive && [&worker.machine, &worker.id, &worker.api].contains(&&self.worker));
+        if workers.is_empty() {
+            return Err(Failure::bad_input(format!("no live worker is {}; see `freewheel workers`", self.worker)));
+        }
+        let steps = Steps::new("draining");
+        futures::future::try_join_all(workers.iter().map(|worker| client.drain(&worker.api))).await?;
+        drop(steps);
+        let drained: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
+        output.result(&json!({ "drained": drained }), || display::done(format!("Drained {}.", self.worker)));
+        Ok(Exit::Done)
+    }
+}

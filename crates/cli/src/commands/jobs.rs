@@ -1,0 +1,254 @@
+//! Commands about jobs.
+
+use std::{path::PathBuf, time::Instant};
+
+use freewheel_api::{
+    Vectors,
+    json::{Estimate, Job, News, Submission},
+};
+use serde::Serialize;
+use serde_json::json;
+
+use super::options::{JobOptions, gallery_named, open_vector};
+use crate::{
+    connection::Connection,
+    display::{self, Descent, Output},
+    exit::{Exit, Result},
+};
+
+#[derive(Serialize)]
+pub struct TimedJob {
+    #[serde(flatten)]
+    pub job: Job,
+    /// From the start of the command to its answer.
+    pub wall_s: f64,
+}
+
+impl TimedJob {
+    pub fn since(started: Instant, job: Job) -> Self {
+        Self { job, wall_s: started.elapsed().as_secs_f64() }
+    }
+}
+
+/// Shows a job's news until its end, which is left to the caller.
+struct Follower {
+    output: Output,
+    descent: Option<Descent>,
+}
+
+impl Follower {
+    fn new(output: Output) -> Self {
+        Self { output, descent: (!output.json).then(Descent::new) }
+    }
+
+    fn wants_estimates(&self) -> bool {
+        self.descent.as_ref().is_some_and(Descent::is_shown)
+    }
+
+    fn hear(&mut self, news: &News) {
+        match (&mut self.descent, news) {
+            (Some(descent), news) => descent.hear(news),
+            (None, News::Job(job)) if job.state.has_ended() => {}
+            (None, News::Job(job)) => self.output.line_of_json(job),
+            (None, News::Estimate(estimate)) => self.output.line_of_json(&json!({ "estimate": estimate })),
+        }
+    }
+}
+
+/// Submit a job on a stored model
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel submit basin --wait
+  freewheel submit basin --night 2 --from-job 17 --wait     Start from last night's heads
+  freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
+
+With --wait the exit status is 0 if certified and 3 if not. Ctrl-C stops the waiting, not the job.")]
+pub struct Submit {
+    /// The model's name or number
+    model: String,
+    /// For a gallery model: this night's recharge and pumping
+    #[arg(long, value_name = "N", conflicts_with = "rhs")]
+    night: Option<u32>,
+    /// Another right-hand side: a file, or a gallery model with the same matrix
+    #[arg(long, value_name = "FILE")]
+    rhs: Option<PathBuf>,
+    #[command(flatten)]
+    job: JobOptions,
+    /// Start from this job's result
+    #[arg(long, value_name = "JOB", conflicts_with = "x0")]
+    from_job: Option<u64>,
+    /// Submitting again with the same key gives the same job
+    #[arg(long)]
+    key: Option<String>,
+    /// Store the vector of every reported snapshot, so that the reports can be checked too
+    #[arg(long)]
+    audit: bool,
+    /// Follow the job to its end
+    #[arg(long)]
+    wait: bool,
+    /// With --wait and --json, also print estimates from live values
+    #[arg(long, requires = "wait")]
+    live: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Submit {
+    pub async fn run(self, output: Output) -> Result {
+        let Self { model, night, rhs, job, from_job, key, audit, wait, live, connection } = self;
+        let (started, client) = (Instant::now(), connection.client()?);
+        let gallery = rhs.as_deref().map(gallery_named).transpose()?.flatten().map(|gallery| gallery.to_string());
+        let rhs = rhs.filter(|_| gallery.is_none());
+        let submission = Submission { key, night, gallery, from_job, audit, ..job.submission(&model)? };
+        let mut vectors = Vectors::default();
+        if rhs.is_some() || job.x0.is_some() {
+            let unknowns = client.model(&model).await?.unknowns;
+            vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(job.x0, unknowns).await? };
+        }
+
+        if !wait {
+            let job = client.submit(submission, &vectors).await?;
+            let (id, state) = (job.id, job.state.name());
+            output
+                .result(&job, || display::done(format!("Job {id} is {state}. Follow it with `freewheel watch {id}`.")));
+            return Ok(Exit::Done);
+        }
+        let mut follower = Follower::new(output);
+        let job =
+            client.run(submission, &vectors, live || follower.wants_estimates(), |news| follower.hear(news)).await?;
+        drop(follower);
+        let timed = TimedJob::since(started, job);
+        output.result(&timed, || display::status(&timed.job, Some(timed.wall_s)));
+        Ok(Exit::after(&timed.job))
+    }
+}
+
+/// Show a job's latest report, or its certificate
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel status 17\n  freewheel status 17 --json | jq .relative_residual")]
+pub struct Status {
+    /// The job's number
+    job: u64,
+    /// Add an estimate from live values
+    #[arg(long)]
+    live: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+#[derive(Serialize)]
+struct LiveJob<'a> {
+    #[serde(flatten)]
+    job: &'a Job,
+    estimate: Option<Estimate>,
+}
+
+impl Status {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let job = client.status(self.job).await?;
+        let text = || display::status(&job, None) + &display::events(&job);
+        if self.live {
+            let estimate = client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id);
+            output.result(&LiveJob { job: &job, estimate }, || text() + &display::estimate(estimate));
+        } else {
+            output.result(&job, text);
+        }
+        Ok(Exit::Done)
+    }
+}
+
+/// Follow a job to its end
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel watch 17
+  freewheel watch 17 --json | jq '[.snapshot, .relative_residual]'
+
+The exit status is 0 if certified and 3 if not.")]
+pub struct Watch {
+    /// The job's number
+    job: u64,
+    /// With --json, also print estimates from live values
+    #[arg(long)]
+    live: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Watch {
+    pub async fn run(self, output: Output) -> Result {
+        let (client, mut follower) = (self.connection.client()?, Follower::new(output));
+        let job = client.watch(self.job, self.live || follower.wants_estimates(), |news| follower.hear(news)).await?;
+        drop(follower);
+        output.result(&job, || display::status(&job, None));
+        Ok(Exit::after(&job))
+    }
+}
+
+/// List the jobs
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel jobs\n  freewheel jobs --json | jq '.[] | select(.certified) | .id'")]
+pub struct Jobs {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Jobs {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let names = async { if output.json { Ok(Vec::new()) } else { client.models().await } };
+        let (jobs, models) = tokio::try_join!(client.jobs(), names)?;
+        output.result(&jobs, || display::jobs(&jobs, &models));
+        Ok(Exit::Done)
+    }
+}
+
+/// End a job that is queued, running or paused
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel cancel 17")]
+pub struct Cancel {
+    /// The job's number
+    job: u64,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Cancel {
+    pub async fn run(self, output: Output) -> Result {
+        let job = self.connection.client()?.cancel(self.job).await?;
+        output.result(&job, || display::done(format!("Job {} has ended: {}.", job.id, job.state.name())));
+        Ok(Exit::Done)
+    }
+}
+
+/// Delete a job that has ended, or a model that has no jobs
+#[derive(clap::Args)]
+#[command(
+    after_help = "Examples:\n  freewheel delete --job 17\n  freewheel delete --model basin",
+    group = clap::ArgGroup::new("what").required(true)
+)]
+pub struct Delete {
+    /// The job's number. Its result goes too
+    #[arg(long, group = "what")]
+    job: Option<u64>,
+    /// The model's name or number
+    #[arg(long, group = "what")]
+    model: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Delete {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        if let Some(id) = self.job {
+            output.result(&client.delete_job(id).await?, || display::done(format!("Deleted job {id}.")));
+        }
+        if let Some(name) = self.model {
+            output.result(&client.delete_model(&name).await?, || display::done(format!("Deleted model {name}.")));
+        }
+        Ok(Exit::Done)
+    }
+}

@@ -1,0 +1,85 @@
+//! The commands. Each is its arguments, its help, and a `run`.
+
+mod cluster;
+mod jobs;
+mod models;
+mod options;
+mod results;
+mod solve;
+mod worker;
+
+use clap::CommandFactory;
+
+use crate::{
+    display::Output,
+    exit::{Exit, Result},
+    local_cluster,
+};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Solve(solve::Solve),
+    Load(models::Load),
+    Models(models::Models),
+    Submit(jobs::Submit),
+    Status(jobs::Status),
+    Watch(jobs::Watch),
+    Jobs(jobs::Jobs),
+    Cancel(jobs::Cancel),
+    Delete(jobs::Delete),
+    Fetch(results::Fetch),
+    Verify(results::Verify),
+    Gallery(models::Export),
+    /// Start or stop a whole cluster on this machine
+    #[command(subcommand, after_help = "Examples:\n  freewheel cluster up\n  freewheel cluster down")]
+    Cluster(local_cluster::Command),
+    Authority(cluster::Authority),
+    Worker(worker::Worker),
+    Workers(cluster::Workers),
+    Drain(cluster::Drain),
+    /// Print a script that completes these commands in a shell
+    #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
+    Completions {
+        shell: clap_complete::Shell,
+    },
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Result {
+        match self {
+            Self::Solve(command) => command.run(output).await,
+            Self::Load(command) => command.run(output).await,
+            Self::Models(command) => command.run(output).await,
+            Self::Submit(command) => command.run(output).await,
+            Self::Status(command) => command.run(output).await,
+            Self::Watch(command) => command.run(output).await,
+            Self::Jobs(command) => command.run(output).await,
+            Self::Cancel(command) => command.run(output).await,
+            Self::Delete(command) => command.run(output).await,
+            Self::Fetch(command) => command.run(output).await,
+            Self::Verify(command) => command.run(output).await,
+            Self::Gallery(command) => command.run(output).await,
+            Self::Cluster(command) => command.run(output).await,
+            Self::Authority(command) => command.run(output),
+            Self::Worker(command) => command.run(output).await,
+            Self::Workers(command) => command.run(output).await,
+            Self::Drain(command) => command.run(output).await,
+            Self::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut crate::Cli::command(), "freewheel", &mut script);
+                let script = String::from_utf8_lossy(&script);
+                output.result(&script, || script.to_string());
+                Ok(Exit::Done)
+            }
+        }
+    }
+}
+
+/// Off the main thread, so that Ctrl-C is heard meanwhile.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.expect("nothing cancels it")
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}

@@ -1,0 +1,91 @@
+//! Arguments that `solve` shares with `load` and `submit`.
+
+use std::path::{Path, PathBuf};
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use freewheel_api::{Cut, Source, json::Submission};
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_model::{Gallery, System, Vector};
+
+use super::{blocking, cores};
+use crate::exit::{Failure, Result};
+
+#[derive(clap::Args)]
+pub struct InputOptions {
+    /// A folder with A.npz and b.npy; a Matrix Market, SciPy or PETSc file; or a gallery name like basin:side=500
+    pub input: PathBuf,
+    /// The right-hand side (.npy or .mtx), if it does not come with the matrix
+    #[arg(long, value_name = "FILE")]
+    pub rhs: Option<PathBuf>,
+    /// How many blocks to cut it into [default: to suit its size and the workers]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    blocks: Option<u32>,
+    /// How many layers of its neighbours' rows each block keeps [default: to suit the blocks]
+    #[arg(long, value_name = "N")]
+    overlap: Option<u32>,
+}
+
+impl InputOptions {
+    pub async fn open(&self) -> Result<Source> {
+        if let Some(gallery) = gallery_named(&self.input)? {
+            return Ok(Source::Gallery(gallery));
+        }
+        let (input, rhs) = (self.input.clone(), self.rhs.clone());
+        blocking(move || Ok(Source::System(System::open(input, rhs.as_deref(), cores())?))).await
+    }
+
+    pub fn cut(&self) -> Cut {
+        Cut { blocks: self.blocks, overlap: self.overlap }
+    }
+}
+
+/// A word is taken for a gallery name if it has the look of one and no file has it.
+pub fn gallery_named(path: &Path) -> Result<Option<Gallery>> {
+    let name = path.to_string_lossy();
+    let word = name.split(':').next().unwrap_or_default();
+    if path.exists() || !word.chars().all(|c| c.is_ascii_lowercase() || c == '-') {
+        return Ok(None);
+    }
+    let neither = |why| Failure::bad_input(format!("there is no file or folder {name}, and as a gallery name: {why}"));
+    name.parse().map(Some).map_err(|why| if name.contains(':') { Failure::from(why) } else { neither(why) })
+}
+
+pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<Vector>> {
+    let Some(path) = path else { return Ok(None) };
+    blocking(move || Ok(Some(Vector::open_for(path, unknowns)?))).await
+}
+
+#[derive(clap::Args)]
+pub struct JobOptions {
+    /// Certify ‖b − Ax‖₂ ≤ max(rtol · ‖b‖₂, atol)
+    #[arg(long, value_name = "R", default_value = "1e-8", allow_hyphen_values = true)]
+    rtol: f64,
+    /// The absolute tolerance
+    #[arg(long, value_name = "T", default_value = "0", allow_hyphen_values = true)]
+    atol: f64,
+    /// A starting guess (.npy or .mtx)
+    #[arg(long, value_name = "FILE")]
+    pub x0: Option<PathBuf>,
+    /// End as not certified after running this long
+    #[arg(long, value_name = "SECONDS", allow_hyphen_values = true)]
+    time_limit: Option<f64>,
+    /// Use this method and no other [default: the boldest that works]
+    #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
+    method: Option<Method>,
+}
+
+impl JobOptions {
+    /// Checked here as well as by the server, so that a slip shows before any work is done.
+    pub fn submission(&self, model: &str) -> Result<Submission> {
+        let Self { rtol, atol, time_limit, method, .. } = *self;
+        Tolerance { relative: rtol, absolute: atol }.validate().map_err(Failure::bad_input)?;
+        if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
+            return Err(Failure::bad_input(format!(
+                "--time-limit is {limit}, but must be a positive number of seconds"
+            )));
+        }
+        let (rtol, atol) = (Some(rtol), Some(atol));
+        Ok(Submission { model: model.into(), rtol, atol, time_limit_s: time_limit, method, ..Submission::default() })
+    }
+}

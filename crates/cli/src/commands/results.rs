@@ -1,0 +1,128 @@
+//! Commands that read and check results.
+
+use std::path::PathBuf;
+
+use freewheel_api::{ErrorKind, Reader, json::Which};
+use freewheel_model::VectorWriter;
+use serde_json::json;
+
+use crate::{
+    connection::Connection,
+    display::{self, Output, Steps, count},
+    exit::{Exit, Failure, Result},
+};
+
+#[derive(clap::Args)]
+struct Choice {
+    /// The job's number
+    job: u64,
+    /// Take this snapshot, stored under --audit, in place of the result
+    #[arg(long, value_name = "N", conflicts_with = "uncertified")]
+    snapshot: Option<u64>,
+    /// If the job has no result, take its best stored snapshot
+    #[arg(long)]
+    uncertified: bool,
+}
+
+impl Choice {
+    async fn reader(&self, connection: &Connection) -> Result<Reader> {
+        let which = Which { snapshot: self.snapshot, uncertified: Some(self.uncertified) };
+        connection.client()?.reader(self.job, which).await.map_err(|error| match error.kind {
+            ErrorKind::Conflict => Failure { exit: Exit::NotCertified, error },
+            _ => error.into(),
+        })
+    }
+}
+
+/// Read a certified result, or a range of it
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel fetch 17 --out heads.npy
+  freewheel fetch 17 --range 1000:1008          Prints rows 1000 to 1007
+  freewheel fetch 18 --uncertified --out best.npy
+
+Every block is checked against the certificate's hash. The file appears whole or not at all.")]
+pub struct Fetch {
+    #[command(flatten)]
+    choice: Choice,
+    /// Only these rows, counting from 0 and without END. Either may be left out
+    #[arg(long, value_name = "START:END", value_parser = rows)]
+    range: Option<(u64, Option<u64>)>,
+    /// Where to write the values [default: print them]
+    #[arg(long, value_name = "X.NPY")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+fn rows(text: &str) -> std::result::Result<(u64, Option<u64>), &'static str> {
+    const ADVICE: &str = "write it as START:END, such as 0:1000";
+    let bound = |text: &str| (!text.is_empty()).then(|| text.parse().map_err(|_| ADVICE)).transpose();
+    let (start, end) = text.split_once(':').ok_or(ADVICE)?;
+    Ok((bound(start)?.unwrap_or(0), bound(end)?))
+}
+
+impl Fetch {
+    const MOST_PRINTED: u64 = 1_000_000;
+
+    pub async fn run(self, output: Output) -> Result {
+        let reader = self.choice.reader(&self.connection).await?;
+        let (start, end) = self.range.unwrap_or_default();
+        let range = start..end.unwrap_or(reader.layout().unknowns);
+        reader.check_range(&range)?;
+        let (length, certified, snapshot) = (range.end - start, reader.is_certified(), reader.snapshot());
+        let mut fetched = json!({
+            "job": self.choice.job, "snapshot": snapshot, "certified": certified, "vector_hash": reader.hash(),
+            "start": start, "end": range.end,
+        });
+        if !certified {
+            display::warn(format!("snapshot {snapshot} is not a certified result"));
+        }
+        match self.out {
+            Some(path) => {
+                reader.save(range, VectorWriter::create(&path, length)?, &Steps::new("fetching").progress()).await?;
+                fetched["out"] = path.to_string_lossy().into();
+                output.result(&fetched, || {
+                    display::done(format!("Wrote {} values to {}.", count(length), path.display()))
+                });
+            }
+            None if length > Self::MOST_PRINTED => {
+                let length = count(length);
+                return Err(Failure::bad_input(format!(
+                    "{length} values are too many to print; give --out or --range"
+                )));
+            }
+            None => {
+                let values = reader.values(range).await?;
+                fetched["values"] = json!(values);
+                output.result(&fetched, || values.iter().map(|value| format!("{value:?}\n")).collect());
+            }
+        }
+        Ok(Exit::Done)
+    }
+}
+
+/// Recompute a result's residual from what is stored, on the workers that hold it
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel verify 17
+  freewheel verify 17 --snapshot 21             Checks a report of a job that ran with --audit
+
+The exit status is 0 if it is verified and 3 if not.")]
+pub struct Verify {
+    #[command(flatten)]
+    choice: Choice,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Verify {
+    pub async fn run(self, output: Output) -> Result {
+        let reader = self.choice.reader(&self.connection).await?;
+        let verification = reader.verify(&Steps::new("verifying").progress()).await?;
+        output.result(&verification, || display::verification(&verification, reader.is_certified()));
+        Ok(if verification.verified { Exit::Done } else { Exit::NotCertified })
+    }
+}

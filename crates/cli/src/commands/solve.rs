@@ -1,0 +1,74 @@
+//! Solving on one machine: a cluster's load, submit and fetch, on workers that are threads of this process.
+
+use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
+
+use freewheel_api::{Client, Source, Vectors, json::Which};
+use freewheel_model::{VectorWriter, default_blocks};
+use tracing::level_filters::LevelFilter;
+
+use super::{
+    cores,
+    jobs::TimedJob,
+    options::{InputOptions, JobOptions, open_vector},
+};
+use crate::{
+    display::{self, Output, Steps},
+    exit::{Exit, Result},
+    logs,
+};
+
+/// Solve a system on this machine, with no service
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel solve my_system/ --out x.npy             The folder has A.npz and b.npy
+  freewheel solve A.mtx --rhs b.mtx --rtol 1e-10
+  freewheel solve basin:side=500 --json
+
+Exit status: 0 certified, 2 bad input, 3 not certified.")]
+pub struct Solve {
+    #[command(flatten)]
+    input: InputOptions,
+    #[command(flatten)]
+    job: JobOptions,
+    /// How many workers [default: one a core, or fewer for a small system]
+    #[arg(long, value_name = "N")]
+    workers: Option<usize>,
+    /// Where to write the result, if it is certified
+    #[arg(long, value_name = "X.NPY")]
+    out: Option<PathBuf>,
+}
+
+impl Solve {
+    pub async fn run(self, output: Output) -> Result {
+        const MODEL: &str = "system";
+        logs::start(logs::Format::Text, LevelFilter::ERROR);
+        let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
+        let steps = Steps::new("reading");
+        let source = self.input.open().await?;
+        let (unknowns, cut) = (source.unknowns(), self.input.cut());
+        let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
+        let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
+        let file = self.out.as_ref().map(|path| VectorWriter::create(path, unknowns)).transpose()?;
+
+        let blocks = cut.blocks.unwrap_or_else(|| default_blocks(unknowns, cores()));
+        let workers = freewheel_node::start_embedded(self.workers.unwrap_or(cores().min(blocks as usize)))?;
+        // The process ends with this command, which is quicker than stopping each worker.
+        let client = ManuallyDrop::new(Client::embedded(workers));
+        client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
+        drop(steps);
+
+        let mut descent = display::Descent::new();
+        let job = client.run(submission, &vectors, descent.is_shown(), |news| descent.hear(news)).await?;
+        drop(descent);
+
+        if let Some(file) = file.filter(|_| job.certified) {
+            let reader = client.reader(job.id, Which::default()).await?;
+            reader.save(0..unknowns, file, &Steps::new("writing").progress()).await?;
+        }
+        let written = self.out.filter(|_| job.certified).map(|path| ("written to", path.display().to_string()));
+        let timed = TimedJob::since(started, job);
+        output.result(&timed, || display::verdict(&timed.job, Some(timed.wall_s), written));
+        Ok(Exit::after(&timed.job))
+    }
+}

@@ -1,0 +1,135 @@
+//! Running one worker of a cluster.
+
+use std::{
+    fs,
+    net::{SocketAddr, ToSocketAddrs},
+    path::PathBuf,
+    time::Duration,
+};
+
+use freewheel_api::Server;
+use freewheel_node::{Credentials, NodeOptions};
+use serde_json::json;
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    time::timeout,
+};
+use tracing::level_filters::LevelFilter;
+
+use crate::{
+    connection::seconds,
+    display::Output,
+    exit::{Context, Exit, Failure, Result},
+    logs,
+};
+
+/// Run one worker: one for each core that is to be used
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel worker --site north --data /var/lib/freewheel/0 --credentials /etc/freewheel \\
+      --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
+
+On SIGTERM it hands over its work and data before it exits. On SIGINT it stops at once, which is safe too.
+FREEWHEEL_LOG=debug makes it say more.")]
+pub struct Worker {
+    /// Workers at one site share a fast network
+    #[arg(long, env = "FREEWHEEL_SITE")]
+    site: String,
+    /// Workers that can fail together share this name [default: the host's]
+    #[arg(long, env = "FREEWHEEL_MACHINE")]
+    machine: Option<String>,
+    /// A folder for this worker alone, on a local disk
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// Where it listens for other workers
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7700", value_parser = address)]
+    listen: SocketAddr,
+    /// Where they reach it, if that differs
+    #[arg(long, value_name = "IP:PORT", value_parser = address)]
+    advertise: Option<SocketAddr>,
+    /// Where it listens for clients. They read and write blocks directly, so they must reach every worker
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7701", value_parser = address)]
+    api_listen: SocketAddr,
+    /// etcd's members, that of this site first
+    #[arg(long, env = "FREEWHEEL_ETCD", value_name = "IP:PORT,..", required = true, value_delimiter = ',', value_parser = address)]
+    etcd: Vec<SocketAddr>,
+    /// Begins every key in etcd, so that clusters can share it
+    #[arg(long, default_value = "freewheel/")]
+    prefix: String,
+    /// The folder that `freewheel authority` made
+    #[arg(long, env = "FREEWHEEL_CREDENTIALS", value_name = "DIR")]
+    credentials: PathBuf,
+    /// The least time between a job's checkpoints
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = seconds)]
+    checkpoint_interval: Duration,
+    /// How long to spend on handing over after SIGTERM
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
+    drain_limit: Duration,
+    /// How to write logs, which go to standard error
+    #[arg(long, value_name = "FORMAT", default_value = "text")]
+    log_format: logs::Format,
+}
+
+/// Of everything that counts as stored.
+const COPIES: usize = 2;
+
+fn address(text: &str) -> std::result::Result<SocketAddr, String> {
+    let mut found =
+        text.trim_start_matches("https://").trim_end_matches('/').to_socket_addrs().map_err(|why| why.to_string())?;
+    found.next().ok_or_else(|| "that name has no address".into())
+}
+
+impl Worker {
+    pub async fn run(self, output: Output) -> Result {
+        let Self { site, machine, data, listen, advertise, api_listen, etcd, prefix, checkpoint_interval, .. } = self;
+        logs::start(self.log_format, LevelFilter::INFO);
+        let credentials = Credentials::load(&self.credentials)?;
+        let host_name =
+            || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
+        let machine = machine.map_or_else(host_name, Ok)?.trim().to_owned();
+
+        let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
+        let mut api = listener.local_addr().trying_to("find the API's port")?;
+        if api.ip().is_unspecified() {
+            api.set_ip(advertise.unwrap_or(listen).ip());
+        }
+        let options = NodeOptions {
+            listen,
+            advertise,
+            site,
+            machine,
+            api: format!("https://{api}"),
+            folder: data,
+            credentials: credentials.clone(),
+            etcd,
+            prefix,
+            copies: COPIES,
+            checkpoint_interval,
+        };
+        let worker = std::mem::ManuallyDrop::new(freewheel_node::start(options).await?);
+
+        // This thread serves the API, and a submitted job should not wait for a sweep to end.
+        freewheel_node::wake_promptly();
+        let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
+        let (server, config) = (Server::new((*worker).clone(), &credentials), worker.config());
+        let ready = json!({ "id": config.id, "site": config.site, "machine": config.machine, "api": config.api });
+        output.result(&ready, || {
+            format!("Worker {} is ready at {}, with its API at {}\n", config.id, config.site, config.api)
+        });
+        let drain = async {
+            terminate.recv().await;
+            tracing::info!("draining, on SIGTERM");
+            timeout(self.drain_limit, worker.drain()).await
+        };
+        tokio::select! {
+            biased;
+            error = worker.failed() => Err(error.into()),
+            () = server.serve(listener) => Ok(Exit::Done),
+            drained = drain => drained.map(|()| Exit::Done).map_err(|_| {
+                Failure::failed("stopped before everything was handed over; keep the data folder until copies are whole")
+            }),
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! Tables of models, jobs and workers.
+
+use console::style;
+use freewheel_api::json::{Cluster, Job, Model, Site, Worker};
+
+use super::{count, many, reports::coloured, seconds, table::table};
+
+pub fn models(models: &[Model]) -> String {
+    if models.is_empty() {
+        return "There are no models. Store one with `freewheel load`.\n".into();
+    }
+    let row = |model: &Model| {
+        let source = model.gallery.clone().unwrap_or_else(|| format!("matrix {:.12}", model.matrix_hash));
+        let [unknowns, nonzeros, blocks] = [model.unknowns, model.nonzeros, model.blocks.into()].map(count);
+        [model.id.to_string(), model.name.clone(), unknowns, nonzeros, blocks, source]
+    };
+    table([">MODEL", "NAME", ">UNKNOWNS", ">NONZEROS", ">BLOCKS", "SOURCE"], models.iter().map(row))
+}
+
+pub fn jobs(jobs: &[Job], models: &[Model]) -> String {
+    if jobs.is_empty() {
+        return "There are no jobs. Start one with `freewheel submit`.\n".into();
+    }
+    let row = |job: &Job| {
+        let model = models.iter().find(|model| model.id == job.model);
+        [
+            job.id.to_string(),
+            model.map_or_else(|| job.model.to_string(), |model| model.name.clone()),
+            coloured(job.state, job.state.name()),
+            job.report.map_or("-".into(), |report| format!("{:.2e}", report.residual.relative_residual)),
+            seconds(job.elapsed_s),
+            job.method.to_string(),
+            job.message.clone().unwrap_or_default(),
+        ]
+    };
+    table([">JOB", "MODEL", "STATE", ">RESIDUAL", ">TIME", "METHOD", ""], jobs.iter().map(row))
+}
+
+pub fn cluster(cluster: &Cluster) -> String {
+    let fastest = cluster.workers.iter().map(|worker| worker.speed).fold(f64::MIN_POSITIVE, f64::max);
+    let whole = cluster.sites.iter().map(|site| site.speed).sum::<f64>().max(f64::MIN_POSITIVE);
+    let site = |site: &Site| {
+        let condition = match site {
+            Site { reachable: false, .. } => style("out of reach".into()).red(),
+            Site { machines: ..2, .. } => style("needs two machines to store anything".into()).yellow(),
+            Site { short_of_copies: 0, .. } => style("every copy in place".into()).green(),
+            _ => style(format!("{} short of a copy", many(site.short_of_copies, "blob"))).yellow(),
+        };
+        let share = format!("{:.0}%", 100.0 * site.speed / whole);
+        [site.name.clone(), site.workers.to_string(), site.machines.to_string(), share, condition.to_string()]
+    };
+    let worker = |worker: &Worker| {
+        let notes = [
+            (worker.id == cluster.coordinator).then(|| style("coordinator").cyan()),
+            cluster.sites.iter().any(|site| site.lead == worker.id).then(|| style("site lead").cyan()),
+            (!worker.alive).then(|| style("silent").red()),
+            worker.draining.then(|| style("draining").yellow()),
+            worker.trouble.as_deref().map(|trouble| style(trouble).red()),
+        ];
+        let notes: Vec<_> = notes.iter().flatten().map(ToString::to_string).collect();
+        let speed = worker.speed / fastest;
+        let gauge = style(format!("{:<10}", "■".repeat((10.0 * speed).round().max(1.0) as usize))).blue();
+        let [blocks, sweeps] = [worker.blocks.len() as u64, worker.sweeps].map(count);
+        let Worker { site, machine, id, .. } = worker.clone();
+        [site, machine, id, format!("{gauge} {speed:.2}"), blocks, sweeps, notes.join(", ")]
+    };
+    table(["SITE", ">WORKERS", ">MACHINES", ">SPEED", ""], cluster.sites.iter().map(site))
+        + "\n"
+        + &table(["SITE", "MACHINE", "WORKER", "SPEED", ">BLOCKS", ">SWEEPS", ""], cluster.workers.iter().map(worker))
+}

@@ -1,0 +1,78 @@
+//! What people see. Colour and progress bars appear only on a terminal.
+
+mod lists;
+mod progress;
+mod reports;
+mod table;
+
+use std::{
+    fmt::Display,
+    io::{Write, stderr, stdout},
+};
+
+use console::style;
+pub use lists::{cluster, jobs, models};
+pub use progress::{Descent, Steps};
+pub use reports::{estimate, events, status, verdict, verification};
+use serde::Serialize;
+
+use crate::exit::Failure;
+
+/// Standard output. A reader that has gone away, such as `head`, is no error.
+#[derive(Clone, Copy)]
+pub struct Output {
+    pub json: bool,
+}
+
+impl Output {
+    pub fn result(self, value: &impl Serialize, text: impl FnOnce() -> String) {
+        if self.json { self.line_of_json(value) } else { print(&text()) }
+    }
+
+    pub fn line_of_json(self, value: &impl Serialize) {
+        print(&(serde_json::to_string(value).expect("results have a JSON form") + "\n"));
+    }
+
+    pub fn failure(self, Failure { error, .. }: &Failure) {
+        writeln!(stderr(), "{} {error}", style("error:").for_stderr().red().bold()).ok();
+        if self.json {
+            self.line_of_json(&serde_json::json!({ "error": error }));
+        }
+    }
+}
+
+fn print(text: &str) {
+    let mut out = stdout().lock();
+    out.write_all(text.as_bytes()).and_then(|()| out.flush()).ok();
+}
+
+pub fn warn(text: impl Display) {
+    writeln!(stderr(), "{} {text}", style("warning:").for_stderr().yellow().bold()).ok();
+}
+
+pub fn done(text: impl Display) -> String {
+    format!("{} {text}\n", style("✓").green().bold())
+}
+
+pub fn hint(text: impl Display) -> String {
+    format!("  {}\n", style(text).dim())
+}
+
+/// 1,234,567
+pub fn count(number: u64) -> String {
+    indicatif::HumanCount(number).to_string()
+}
+
+pub fn many(number: impl Into<u64>, noun: &str) -> String {
+    let number = number.into();
+    format!("{} {noun}{}", count(number), if number == 1 { "" } else { "s" })
+}
+
+pub fn seconds(seconds: f64) -> String {
+    match seconds {
+        ..0.9995 => format!("{:.0} ms", seconds * 1e3),
+        ..10.0 => format!("{seconds:.2} s"),
+        ..120.0 => format!("{seconds:.1} s"),
+        _ => format!("{} min {} s", seconds as u64 / 60, seconds as u64 % 60),
+    }
+}

@@ -1,0 +1,142 @@
+//! Progress on standard error. It is cleared when it is dropped.
+
+use std::time::Duration;
+
+use console::style;
+use freewheel_api::{
+    Progress,
+    json::{Estimate, Event, Job, JobState, News},
+};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::seconds;
+
+const SPINNER: &str = "{spinner:.cyan} {prefix:.bold} {elapsed:.dim}";
+const BLOCKS: &str = "{spinner:.cyan} {prefix:.bold} {bar:30.cyan/black.bright} {pos}/{len} {elapsed:.dim}";
+const DIGITS: &str = "{spinner:.cyan} {prefix:.bold} {bar:24.cyan/black.bright} {wide_msg}";
+
+fn look(template: &str) -> ProgressStyle {
+    ProgressStyle::with_template(template).expect("a valid template").progress_chars("━╸━").tick_chars("⠋⠙⠹⠸⠼⠴⠦⠧⠇⠏ ")
+}
+
+fn bar(template: &str, prefix: &'static str) -> ProgressBar {
+    let bar = ProgressBar::no_length().with_style(look(template)).with_prefix(prefix);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(Duration::from_millis(80));
+    }
+    bar
+}
+
+/// A spinner, which becomes a bar if its step comes to count things.
+pub struct Steps(ProgressBar);
+
+impl Steps {
+    pub fn new(step: &'static str) -> Self {
+        Self(bar(SPINNER, step))
+    }
+
+    pub fn begin(&self, step: &'static str) -> Progress {
+        self.0.set_prefix(step);
+        self.progress()
+    }
+
+    pub fn progress(&self) -> Progress {
+        let bar = self.0.clone();
+        Progress::new(move |done, all| show(&bar, done, all))
+    }
+
+    pub fn show(&self, done: usize, all: usize) {
+        show(&self.0, done, all);
+    }
+}
+
+fn show(bar: &ProgressBar, done: usize, all: usize) {
+    if bar.length().is_none() {
+        bar.set_length(all as u64);
+        bar.set_style(look(BLOCKS));
+    }
+    bar.set_position(done as u64);
+}
+
+impl Drop for Steps {
+    fn drop(&mut self) {
+        self.0.finish_and_clear();
+    }
+}
+
+/// A job's way down to its tolerance, measured in digits of the residual.
+pub struct Descent {
+    bar: ProgressBar,
+    job: Option<Box<Job>>,
+    estimate: Option<Estimate>,
+}
+
+impl Descent {
+    const STEPS: f64 = 1000.0;
+
+    pub fn new() -> Self {
+        let bar = bar(DIGITS, "submitting");
+        bar.set_length(Self::STEPS as u64);
+        Self { bar, job: None, estimate: None }
+    }
+
+    pub fn is_shown(&self) -> bool {
+        !self.bar.is_hidden()
+    }
+
+    pub fn hear(&mut self, news: &News) {
+        match news {
+            News::Estimate(estimate) => self.estimate = Some(*estimate),
+            News::Job(job) => {
+                let is_new = |event: &&Event| self.job.as_ref().is_none_or(|before| !before.events.contains(event));
+                for event in job.events.iter().filter(is_new) {
+                    self.say(&format!("at {}: {}", seconds(event.elapsed_s), event.text));
+                }
+                let before = self.job.replace(job.clone()).and_then(|before| before.message);
+                if let Some(message) = job.message.as_ref().filter(|_| job.message != before && !job.state.has_ended())
+                {
+                    self.say(message);
+                }
+            }
+        }
+        self.draw();
+    }
+
+    /// Also where no bar is shown: a paused job must say what to do.
+    fn say(&self, text: &str) {
+        use std::io::Write;
+        self.bar.suspend(|| writeln!(std::io::stderr(), "{} {text}", style("•").for_stderr().yellow()).ok());
+    }
+
+    fn draw(&self) {
+        let Some(job) = &self.job else { return };
+        let reported = job.report.map(|report| report.residual.relative_residual);
+        let estimated = self.estimate.and_then(|estimate| estimate.estimated_relative_residual);
+        let rhs_norm = job.report.map(|report| report.residual.rhs_norm).filter(|&norm| norm > 0.0).unwrap_or(1.0);
+        let tolerance = job.tolerance().limit(rhs_norm) / rhs_norm;
+        let digits = estimated.or(reported).map_or(0.0, |residual| residual.ln() / tolerance.min(0.5).ln());
+        self.bar.set_position((digits.clamp(0.0, 1.0) * Self::STEPS) as u64);
+        self.bar.set_prefix(match (job.state, estimated.or(reported)) {
+            (JobState::Running, None) => "setting up",
+            (JobState::Running, Some(_)) => "solving",
+            (state, _) => state.name(),
+        });
+
+        let dim = |text: String| style(text).for_stderr().dim().to_string();
+        let sweeps = self.estimate.map(|estimate| estimate.sweeps).or(job.report.map(|report| report.sweeps));
+        let parts = [
+            estimated.map(|residual| format!("≈ {residual:.1e}")),
+            reported.map(|residual| format!("snapshot {residual:.1e}")),
+            Some(dim(format!("→ {tolerance:.0e}"))),
+            sweeps.map(|sweeps| dim(format!("{sweeps:.0} sweeps"))),
+            Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64()))),
+        ];
+        self.bar.set_message(parts.into_iter().flatten().collect::<Vec<_>>().join("  "));
+    }
+}
+
+impl Drop for Descent {
+    fn drop(&mut self) {
+        self.bar.finish_and_clear();
+    }
+}

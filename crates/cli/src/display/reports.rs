@@ -1,0 +1,109 @@
+//! A job's status, and its certificate.
+
+use console::style;
+use freewheel_api::json::{Estimate, Job, JobState, Residual, Verification};
+
+use super::{count, hint, seconds, table::facts};
+
+pub(super) fn coloured(state: JobState, text: impl std::fmt::Display) -> String {
+    match state {
+        JobState::Converged => style(text).green(),
+        JobState::NotCertified => style(text).red(),
+        JobState::Paused | JobState::Cancelled => style(text).yellow(),
+        JobState::Queued | JobState::Running => style(text).cyan(),
+    }
+    .bold()
+    .to_string()
+}
+
+/// For a job on a cluster, which has a number.
+pub fn status(job: &Job, wall_s: Option<f64>) -> String {
+    let next = job.certified.then(|| hint(format!("Read it with `freewheel fetch {} --out x.npy`.", job.id)));
+    describe(job, &format!("Job {} is", job.id), wall_s, None) + &next.filter(|_| wall_s.is_some()).unwrap_or_default()
+}
+
+/// For the only job that there is.
+pub fn verdict(job: &Job, wall_s: Option<f64>, more: Option<(&str, String)>) -> String {
+    describe(job, "The solution is", wall_s, more)
+}
+
+fn describe(job: &Job, subject: &str, wall_s: Option<f64>, more: Option<(&str, String)>) -> String {
+    let (mark, state) = match job.state {
+        JobState::Converged => ("✓", "certified"),
+        ended if ended.has_ended() => ("✗", ended.name()),
+        state => ("•", state.name()),
+    };
+    let time = seconds(wall_s.unwrap_or(job.elapsed_s));
+    let mut text = format!("{} {subject} {}, after {time}.\n", coloured(job.state, mark), coloured(job.state, state));
+    text.extend(job.message.iter().map(|message| format!("  {message}\n")));
+
+    let mut list = Vec::new();
+    if let Some(report) = job.report {
+        list.extend(residual(&report.residual, job.tolerance().limit(report.residual.rhs_norm)));
+        let best =
+            job.best_relative_residual.filter(|&best| best < report.residual.relative_residual && !job.certified);
+        list.extend(best.map(|best| ("best so far", format!("{best:.3e}"))));
+        let (method, sweeps, share) = (job.method, report.sweeps, 100.0 * report.detection_share);
+        list.push(("method", format!("{method}, {sweeps:.0} sweeps in {}", seconds(job.elapsed_s))));
+        list.push((
+            "snapshot",
+            format!("{}  {}", report.snapshot, aside(format!("{share:.1}% of the work went to snapshots"))),
+        ));
+        list.push(("hashes", hashes(&report.residual)));
+    }
+    text + &facts(list.into_iter().chain(more))
+}
+
+fn aside(text: String) -> impl std::fmt::Display {
+    style(format!("({text})")).dim()
+}
+
+fn residual(residual: &Residual, limit: f64) -> [(&'static str, String); 4] {
+    let Residual { absolute_residual, rounding_bound, rhs_norm, worst_row, worst_residual, budget_error, .. } =
+        residual;
+    let relative = style(format!("{:.3e}", residual.relative_residual)).bold();
+    let tolerance = if *rhs_norm > 0.0 { limit / rhs_norm } else { limit };
+    [
+        ("relative residual", format!("{relative}  {}", aside(format!("tolerance {tolerance:.1e}")))),
+        (
+            "absolute residual",
+            format!("{absolute_residual:.3e}  {}", aside(format!("± {rounding_bound:.1e} for rounding"))),
+        ),
+        (
+            "worst row",
+            format!(
+                "{worst_residual:.3e}  {}",
+                aside(format!("row {} of {}", count(*worst_row), count(residual.unknowns)))
+            ),
+        ),
+        ("budget error", format!("{budget_error:.3e}")),
+    ]
+}
+
+fn hashes(Residual { matrix_hash, rhs_hash, vector_hash, .. }: &Residual) -> String {
+    format!("A {matrix_hash:.12}  b {rhs_hash:.12}  x {vector_hash:.12}")
+}
+
+pub fn events(job: &Job) -> String {
+    let times: Vec<_> = job.events.iter().map(|event| format!("at {}", seconds(event.elapsed_s))).collect();
+    facts(times.iter().map(String::as_str).zip(job.events.iter().map(|event| event.text.clone())))
+}
+
+pub fn estimate(estimate: Option<Estimate>) -> String {
+    facts(estimate.and_then(|Estimate { sweeps, estimated_relative_residual, .. }| {
+        let caveat = aside("from live values: not certified".into());
+        Some(("estimate", format!("{:.1e} after {sweeps:.0} sweeps  {caveat}", estimated_relative_residual?)))
+    }))
+}
+
+pub fn verification(verification: &Verification, is_result: bool) -> String {
+    let Verification { job, snapshot, verified, limit, .. } = *verification;
+    let subject =
+        if is_result { format!("The result of job {job}") } else { format!("Snapshot {snapshot} of job {job}") };
+    let headline = match (verified, is_result) {
+        (true, true) => super::done(format!("{subject} meets its tolerance, recomputed from what is stored.")),
+        (true, false) => super::done(format!("{subject} is as it was reported. It is not a certified result.")),
+        (false, _) => format!("{} {subject} is not what the job reported.\n", style("✗").red().bold()),
+    };
+    headline + &facts(residual(&verification.residual, limit)) + &facts([("hashes", hashes(&verification.residual))])
+}

@@ -1,0 +1,177 @@
+//! A whole cluster on this machine: etcd and workers as separate processes, with real sockets, TLS and disks.
+
+mod plan;
+mod process;
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    time::{Duration, Instant},
+};
+
+use freewheel_node::Credentials;
+use plan::Plan;
+use process::Process;
+use serde_json::json;
+use tokio::time::sleep;
+
+use crate::{
+    connection::{Address, home},
+    display::{self, Output, Steps, many},
+    exit::{Context, Exit, Failure, Result},
+};
+
+const START_LIMIT: Duration = Duration::from_secs(90);
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    Up(Up),
+    Down(Down),
+}
+
+impl Command {
+    pub async fn run(self, output: Output) -> Result {
+        match self {
+            Self::Up(command) => command.run(output).await,
+            Self::Down(command) => command.run(output).await,
+        }
+    }
+}
+
+/// Start etcd and workers, each its own process, and remember how to reach them
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel cluster up
+  freewheel cluster up --sites 3 --workers 12 --dir /scratch/freewheel
+
+On a folder that has been used before, it starts whatever is not running, with its models and jobs.
+Every worker is told that it has a machine to itself, so two copies here are no safer than this machine's disk.")]
+pub struct Up {
+    /// Where to keep data, credentials and logs [default: ~/.freewheel/cluster]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// How many sites, each with a member of etcd [default: 3]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=9))]
+    sites: Option<u16>,
+    /// How many workers in all [default: 2 a site]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(2..=1000))]
+    workers: Option<u16>,
+    /// The first of the ports to use, all on loopback [default: some that are free]
+    #[arg(long)]
+    port: Option<u16>,
+}
+
+impl Up {
+    async fn run(self, output: Output) -> Result {
+        let folder = self.dir.unwrap_or_else(|| home().join("cluster"));
+        let folder = fs::create_dir_all(&folder).and_then(|()| folder.canonicalize()).trying_to("create the folder")?;
+        let plan = Plan::load_or_make(&folder, self.sites, self.workers, self.port)?;
+        let address = Address { api: plan.apis(), credentials: folder.join("credentials") };
+        let credentials = match address.credentials.exists() {
+            true => Credentials::load(&address.credentials)?,
+            false => Credentials::create(&address.credentials, &[])?,
+        };
+
+        let steps = Steps::new("starting");
+        let (etcd, freewheel) = (find_etcd()?, env::current_exe().trying_to("find this program")?);
+        let mut newcomers = Newcomers(Vec::new());
+        for member in &plan.members {
+            let process = Process::new(&folder, &member.name);
+            newcomers.start(&process, &etcd, member.arguments(&plan.members, &process.data(), &credentials, false))?;
+        }
+        for worker in &plan.workers {
+            let process = Process::new(&folder, &worker.machine);
+            newcomers.start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))?;
+        }
+        wait_for_workers(&address, &plan, &newcomers.0, &steps).await?;
+        newcomers.0.clear();
+        drop(steps);
+
+        address.remember()?;
+        let (sites, workers) = (many(plan.members.len() as u64, "site"), many(plan.workers.len() as u64, "worker"));
+        output.result(&json!({ "dir": folder, "api": address.api, "credentials": address.credentials }), || {
+            display::done(format!("The cluster is up: {workers} at {sites}, in {}.", folder.display()))
+                + &display::hint("Try `freewheel load basin:side=300`, and then `freewheel submit basin --wait`.")
+        });
+        Ok(Exit::Done)
+    }
+}
+
+/// The processes that this command started. They are killed if it fails or is interrupted.
+struct Newcomers(Vec<Process>);
+
+impl Newcomers {
+    fn start(&mut self, process: &Process, program: &Path, arguments: Vec<String>) -> Result<()> {
+        if !process.is_running() {
+            process.start(program, arguments)?;
+            self.0.push(process.clone());
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Newcomers {
+    fn drop(&mut self) {
+        self.0.iter().for_each(Process::kill);
+    }
+}
+
+async fn wait_for_workers(address: &Address, plan: &Plan, started: &[Process], steps: &Steps) -> Result<()> {
+    let (client, since) = (address.client()?.with_patience(Duration::ZERO), Instant::now());
+    loop {
+        let workers = client.cluster().await.map(|cluster| cluster.workers).unwrap_or_default();
+        let joined = workers.iter().filter(|worker| worker.alive && address.api.contains(&worker.api)).count();
+        steps.show(joined, plan.workers.len());
+        if let Some(process) = started.iter().find(|process| !process.is_running()) {
+            return Err(Failure::failed(process.last_words()));
+        } else if joined == plan.workers.len() {
+            return Ok(());
+        } else if since.elapsed() > START_LIMIT {
+            return Err(Failure::failed(format!("only {joined} workers joined; see the logs in the cluster's folder")));
+        }
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// On the path, or where `make tools` puts it.
+fn find_etcd() -> Result<PathBuf> {
+    let checkout = env::current_exe().ok().and_then(|program| Some(program.ancestors().nth(3)?.join(".tools/usr/bin")));
+    let path = env::var_os("PATH").unwrap_or_default();
+    let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
+    found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))
+}
+
+/// Stop the processes. Models and jobs stay in the folder, for the next `cluster up`
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  freewheel cluster down\n  freewheel cluster down --dir /scratch/freewheel")]
+pub struct Down {
+    /// The cluster's folder [default: that of the last `cluster up`]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+}
+
+impl Down {
+    async fn run(self, output: Output) -> Result {
+        let current = Address::remembered().and_then(|address| Some(address.credentials.parent()?.to_owned()));
+        let folder = self.dir.or(current.clone()).unwrap_or_else(|| home().join("cluster"));
+        let folder = folder.canonicalize().unwrap_or(folder);
+        let no_cluster = || Failure::bad_input(format!("there is no cluster in {}; give --dir", folder.display()));
+        let plan = Plan::load(&folder)?.ok_or_else(no_cluster)?;
+
+        // Whatever was acknowledged is synced, so there is nothing to wait for, and nobody to hand over to.
+        let names = plan.workers.iter().map(|worker| &worker.machine).chain(plan.members.iter().map(|it| &it.name));
+        let running: Vec<_> = names.map(|name| Process::new(&folder, name)).filter(Process::is_running).collect();
+        running.iter().for_each(Process::kill);
+        for process in &running {
+            process.ended().await?;
+        }
+        if current.as_ref() == Some(&folder) {
+            Address::forget()?;
+        }
+        output.result(&json!({ "dir": folder, "stopped": running.len() }), || {
+            display::done(format!("The cluster is down. Its data stays in {}.", folder.display()))
+        });
+        Ok(Exit::Done)
+    }
+}

@@ -1,0 +1,82 @@
+//! A process that outlives the command which started it, known by a folder with its data, its log and its id.
+
+use std::{
+    fs, io,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+    time::Duration,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::time::{sleep, timeout};
+
+use crate::exit::{Context, Result};
+
+const END_LIMIT: Duration = Duration::from_secs(30);
+
+#[derive(Clone)]
+pub struct Process {
+    folder: PathBuf,
+}
+
+impl Process {
+    pub fn new(cluster: &Path, name: &str) -> Self {
+        Self { folder: cluster.join(name) }
+    }
+
+    pub fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
+
+    pub fn start(&self, program: &Path, arguments: Vec<String>) -> Result<()> {
+        let start = || -> io::Result<()> {
+            fs::create_dir_all(&self.folder)?;
+            let log = fs::File::options().create(true).append(true).open(self.folder.join("log"))?;
+            let mut command = Command::new(program);
+            // In a group of its own, it does not hear the terminal's Ctrl-C.
+            command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+            fs::write(self.folder.join("pid"), command.spawn()?.id().to_string())
+        };
+        start().trying_to(format_args!("start {} in {}", program.display(), self.folder.display()))
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.id().is_some()
+    }
+
+    pub fn kill(&self) {
+        if let Some(id) = self.id() {
+            kill_process(id, Signal::KILL).ok();
+        }
+    }
+
+    /// Returns once its last thread has gone, and with it the ports and the lock on the folder.
+    pub async fn ended(&self) -> Result<()> {
+        let threads = || Some(fs::read_dir(format!("/proc/{}/task", self.recorded_id()?)).ok()?.count());
+        let ended = async {
+            while self.is_running() || threads().is_some_and(|threads| threads > 1) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(END_LIMIT, ended).await.trying_to(format_args!("stop the process of {}", self.folder.display()))
+    }
+
+    pub fn last_words(&self) -> String {
+        let path = self.folder.join("log");
+        let log = fs::read_to_string(&path).unwrap_or_default();
+        format!("a process ended at once, and {} says: {}", path.display(), log.lines().last().unwrap_or("nothing"))
+    }
+
+    /// Ids are used again, so it is ours only if its command line names our folder.
+    fn id(&self) -> Option<Pid> {
+        let id = self.recorded_id()?;
+        let command = fs::read(format!("/proc/{id}/cmdline")).ok()?;
+        let ours = String::from_utf8_lossy(&command).contains(&format!("={}\0", self.data().display()));
+        Pid::from_raw(id).filter(|_| ours)
+    }
+
+    fn recorded_id(&self) -> Option<i32> {
+        fs::read_to_string(self.folder.join("pid")).ok()?.parse().ok().filter(|&id| id > 0)
+    }
+}

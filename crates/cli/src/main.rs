@@ -1,0 +1,55 @@
+//! The `freewheel` command. Results go to standard output, and progress to standard error.
+
+mod commands;
+mod connection;
+mod display;
+mod exit;
+mod local_cluster;
+mod logs;
+
+use clap::Parser;
+use commands::Command;
+use display::Output;
+use exit::{Exit, Failure};
+
+const AFTER_HELP: &str = "\
+Examples:
+  freewheel solve basin:side=200 --out heads.npy     On this machine, with no service
+  freewheel cluster up                               Or start a small cluster,
+  freewheel load basin:side=500 --name basin         store a model once,
+  freewheel submit basin --night 1 --wait            and solve it night after night
+
+Exit status: 0 done or certified, 1 failed, 2 bad input, 3 not certified.";
+
+/// Solves huge sparse linear systems without waiting for the slowest machine, and proves when the answer is good.
+#[derive(Parser)]
+#[command(name = "freewheel", version, after_help = AFTER_HELP, max_term_width = 110)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    /// Print results as JSON, one value a line
+    #[arg(long, global = true, display_order = 900)]
+    json: bool,
+}
+
+fn main() {
+    freewheel_node::tune_allocator();
+    let Cli { command, json } = Cli::parse();
+    let output = Output { json };
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.enable_all().thread_name("api").build().expect("a runtime can start");
+    let outcome = runtime.block_on(async {
+        // Dropping the command removes any file that it had half written.
+        tokio::select! {
+            biased;
+            Ok(()) = tokio::signal::ctrl_c() => Ok(Exit::Interrupted),
+            outcome = command.run(output) => outcome,
+        }
+    });
+    let exit = outcome.unwrap_or_else(|failure: Failure| {
+        output.failure(&failure);
+        failure.exit
+    });
+    // Without waiting for threads to finish work that nobody wants, or for gigabytes to be freed one by one.
+    std::process::exit(exit as i32);
+}
