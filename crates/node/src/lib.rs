@@ -6,6 +6,8 @@
 mod credentials;
 mod error;
 pub mod etcd;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod runtime;
 mod storage;
 mod transport;

@@ -7,11 +7,18 @@
 mod gateway;
 mod leadership;
 mod member;
-mod messages;
+pub(crate) mod messages;
 #[cfg(test)]
 mod tests;
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
@@ -29,6 +36,8 @@ pub(crate) struct Etcd {
     gateway: Arc<Gateway>,
     prefix: String,
     identity: Hash,
+    /// The latest that an answer has shown.
+    revision: AtomicU64,
     leadership: Leadership,
 }
 
@@ -60,9 +69,16 @@ impl Etcd {
             failures += 1;
             tokio::time::sleep(JOIN_GAP).await;
         };
+        let revision = response.header.revision.into();
         let found = response.entries(&prefix).next().and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok());
         let identity = found.filter(|&found| expected.is_none_or(|expected| expected == found));
-        Ok(Self { gateway, prefix, identity: identity.ok_or(Error::StoreReplaced)?, leadership: Leadership::default() })
+        Ok(Self {
+            gateway,
+            prefix,
+            identity: identity.ok_or(Error::StoreReplaced)?,
+            revision,
+            leadership: Leadership::default(),
+        })
     }
 
     pub fn identity(&self) -> Hash {
@@ -71,6 +87,7 @@ impl Etcd {
 
     /// `None` if the outcome is unknown.
     pub async fn transact(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
+        let known = self.revision.load(Relaxed);
         let repeat = if transaction.writes.is_empty() { Repeat::Harmless } else { Repeat::Never };
         let response: TxnResponse = match self.gateway.call("kv/txn", &self.translate(transaction), repeat).await {
             Ok(response) => response,
@@ -86,6 +103,12 @@ impl Etcd {
         if !held && !entries.next().is_some_and(is_ours) {
             return Err(Error::StoreReplaced);
         }
+        if revision < known {
+            // A member that was paused can do this for a moment. One restored from a backup does it for long.
+            tracing::warn!("etcd has gone back from revision {known} to {revision}, so its answer is ignored");
+            return Ok(None);
+        }
+        self.revision.fetch_max(revision, Relaxed);
         if held
             && transaction.writes.iter().any(|(key, _)| key.starts_with(keys::MODELS) || key.starts_with(keys::JOBS))
         {

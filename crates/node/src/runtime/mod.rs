@@ -14,6 +14,6 @@ mod speed;
 pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;
 pub use handle::Handle;
-pub(crate) use memory::large_buffer;
+
 pub use memory::tune_allocator;
 pub use scheduling::wake_promptly;

@@ -12,7 +12,7 @@ use freewheel_model::{BlockId, Hash};
 use freewheel_protocol::{BlobName, DatasetId};
 
 use super::{Folder, MAX_BLOB_BYTES};
-use crate::{Result, error::Context, runtime::large_buffer};
+use crate::{Result, error::Context};
 
 /// Hashed while it is still in the processor's cache.
 const READ_CHUNK_BYTES: usize = 256 << 10;
@@ -122,7 +122,7 @@ fn read(path: &Path, hash: Hash) -> io::Result<Bytes> {
     let corrupt = || io::Error::new(ErrorKind::InvalidData, "it does not match its hash");
     let mut file = File::open(path)?;
     let length = usize::try_from(file.metadata()?.len()).ok().filter(|&length| length <= MAX_BLOB_BYTES);
-    let (mut bytes, mut hasher) = (large_buffer(length.ok_or_else(corrupt)?), blake3::Hasher::new());
+    let (mut bytes, mut hasher) = (vec![0; length.ok_or_else(corrupt)?], blake3::Hasher::new());
     for chunk in bytes.chunks_mut(READ_CHUNK_BYTES) {
         file.read_exact(chunk)?;
         hasher.update(chunk);

@@ -21,10 +21,7 @@ use super::{
     Outbound, Transport,
     wire::{self, Purpose, invalid, read_message, write_message},
 };
-use crate::{
-    runtime::large_buffer,
-    storage::{MAX_BLOB_BYTES, verified},
-};
+use crate::storage::{MAX_BLOB_BYTES, verified};
 
 /// For each peer, so that one which has stalled holds up only its own blobs.
 const TRANSFERS_PER_PEER: usize = 4;
@@ -182,7 +179,7 @@ impl Transport {
             return Err(invalid(format!("a blob of {length} bytes is over the limit")));
         }
         let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
-        let mut bytes = large_buffer(length);
+        let mut bytes = vec![0; length];
         for chunk in bytes.chunks_mut(CHUNK_BYTES) {
             timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
             yield_now().await;

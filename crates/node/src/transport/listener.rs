@@ -3,8 +3,8 @@
 use std::{collections::VecDeque, io, sync::Arc, time::Duration};
 
 use tokio::{
-    io::AsyncWriteExt,
-    net::{TcpListener, TcpStream},
+    io::{AsyncRead, AsyncWrite, AsyncWriteExt},
+    net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
     task::AbortHandle,
     time::{sleep, timeout},
@@ -16,13 +16,21 @@ use super::{
     socket::{self, HANDSHAKE_TIMEOUT, Inbound},
     wire::{Hello, Purpose},
 };
+use crate::Credentials;
 
 /// Callers that have yet to show a certificate. The oldest makes way, so silent ones cannot keep a peer out.
 const MAX_STRANGERS: usize = 1024;
+const BACKLOG: u32 = 4096;
 const MAX_PEER_CONNECTIONS: usize = 8192;
 
 impl Transport {
-    pub(super) async fn listen(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
+    pub fn listen(self: &Arc<Self>, socket: TcpSocket, credentials: &Credentials) -> io::Result<()> {
+        socket::allow_many_connections();
+        tokio::spawn(self.clone().accept(socket.listen(BACKLOG)?, credentials.peer_server().into()));
+        Ok(())
+    }
+
+    async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
         let seats = Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS));
         let mut strangers = VecDeque::<AbortHandle>::new();
         loop {
@@ -54,14 +62,23 @@ impl Transport {
         })?;
         let seat = seats.try_acquire_owned().map_err(io::Error::other)?;
         tokio::spawn(async move {
-            let ended = match hello.purpose {
-                Purpose::Frames => self.receive_frames(hello.from, stream).await,
-                Purpose::Blobs => self.serve_blobs(stream).await,
-            };
+            let ended = self.serve(&hello, stream).await;
             tracing::debug!("the connection from {} has ended: {ended:?}", hello.from);
             drop(seat);
         });
         Ok(())
+    }
+
+    async fn serve(&self, hello: &Hello, stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        match hello.purpose {
+            Purpose::Frames => self.receive_frames(hello.from, stream).await,
+            Purpose::Blobs => self.serve_blobs(stream).await,
+        }
+    }
+
+    #[cfg(feature = "fuzzing")]
+    pub async fn serve_unencrypted(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
+        self.serve(&Hello::answer(&mut stream, self.cluster).await?, stream).await
     }
 
     async fn greet(&self, stream: TcpStream, acceptor: TlsAcceptor) -> io::Result<(Inbound, Hello)> {

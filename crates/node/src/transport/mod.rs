@@ -20,7 +20,7 @@ use std::{
 use freewheel_model::Hash;
 use freewheel_protocol::{Input, WorkerId};
 pub use socket::{Outbound, bind, dial};
-use tokio::{net::TcpSocket, sync::mpsc};
+use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 use wire::{Hello, Purpose};
 
@@ -38,18 +38,16 @@ pub struct Transport {
 }
 
 impl Transport {
-    pub fn start(
+    pub fn new(
         me: WorkerId,
         cluster: Hash,
         credentials: &Credentials,
-        socket: TcpSocket,
+
         shelf: Arc<Shelf>,
         worker: mpsc::Sender<Input>,
-    ) -> io::Result<Arc<Self>> {
+    ) -> Arc<Self> {
         let (connector, outboxes, transfers) = (credentials.client().into(), Mutex::default(), blobs::Transfers::new());
-        let transport = Arc::new(Self { me, cluster, connector, shelf, worker, outboxes, transfers });
-        tokio::spawn(transport.clone().listen(socket::listen(socket)?, credentials.peer_server().into()));
-        Ok(transport)
+        Arc::new(Self { me, cluster, connector, shelf, worker, outboxes, transfers })
     }
 
     /// Does not wait for the answer to its hello, which would cost a round trip.

@@ -7,7 +7,7 @@ use std::{io, net::SocketAddr, time::Duration};
 use rustls::pki_types::ServerName;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpSocket, TcpStream},
     task::JoinSet,
     time::{interval, timeout},
 };
@@ -18,7 +18,6 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(4);
 const ATTEMPT_GAP: Duration = Duration::from_millis(500);
 /// Time for three retransmissions on a short path. A long one gets some round trips more.
 const SILENCE_TIMEOUT: Duration = Duration::from_millis(1500);
-const BACKLOG: u32 = 4096;
 
 pub type Outbound = tokio_rustls::client::TlsStream<TcpStream>;
 pub type Inbound = tokio_rustls::server::TlsStream<TcpStream>;
@@ -30,8 +29,16 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
-pub fn listen(socket: TcpSocket) -> io::Result<TcpListener> {
-    socket.listen(BACKLOG)
+/// The usual limit of 1,024 open files is too few for the lead of a large site.
+pub fn allow_many_connections() {
+    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
+    // SAFETY: both calls are given a pointer to an `rlimit` that outlives them.
+    unsafe {
+        if libc::getrlimit(libc::RLIMIT_NOFILE, &raw mut limit) == 0 {
+            limit.rlim_cur = limit.rlim_max;
+            libc::setrlimit(libc::RLIMIT_NOFILE, &raw const limit);
+        }
+    }
 }
 
 pub async fn dial(connector: &TlsConnector, address: SocketAddr, name: ServerName<'static>) -> io::Result<Outbound> {

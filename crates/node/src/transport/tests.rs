@@ -42,11 +42,9 @@ impl Peer {
     fn of(credentials: &Credentials, cluster: Hash, address: WorkerId) -> Self {
         let (socket, (worker, frames)) = (bind(address.0).unwrap(), mpsc::channel(8));
         let (id, shelf) = (WorkerId(socket.local_addr().unwrap()), Shelf::in_memory(mpsc::unbounded_channel().0));
-        Self {
-            id,
-            transport: Transport::start(id, cluster, credentials, socket, shelf.into(), worker).unwrap(),
-            frames,
-        }
+        let transport = Transport::new(id, cluster, credentials, shelf.into(), worker);
+        transport.listen(socket, credentials).unwrap();
+        Self { id, transport, frames }
     }
 
     async fn next(&mut self) -> Input {

@@ -1,0 +1,36 @@
+//! Ways in for the fuzzer, to the parsers that otherwise sit behind TLS.
+
+use std::sync::{Arc, LazyLock};
+
+use freewheel_model::Hash;
+use freewheel_protocol::WorkerId;
+use tokio::sync::mpsc;
+
+use crate::{Credentials, etcd, storage::Shelf, transport::Transport};
+
+/// The identity that a hello must carry.
+pub const CLUSTER: Hash = Hash([0; 32]);
+
+/// Serves a connection on which a certified peer sends these bytes. Returns how many frames and blobs were taken in.
+pub fn connection(bytes: &[u8]) -> usize {
+    static CREDENTIALS: LazyLock<Credentials> = LazyLock::new(|| {
+        let folder = std::env::temp_dir().join(format!("freewheel-fuzzing-{}", std::process::id()));
+        let credentials = Credentials::create(&folder, &[]).expect("the temporary folder can be written");
+        std::fs::remove_dir_all(folder).ok();
+        credentials
+    });
+    let (worker, frames) = mpsc::channel(bytes.len() + 1);
+    let shelf = Arc::new(Shelf::in_memory(mpsc::unbounded_channel().0));
+    let transport = Transport::new(WorkerId(([0; 4], 0).into()), CLUSTER, &CREDENTIALS, shelf.clone(), worker);
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().expect("a runtime can start");
+    runtime.block_on(transport.serve_unencrypted(tokio::io::join(bytes, tokio::io::sink()))).ok();
+    frames.len() + shelf.holdings().len()
+}
+
+/// Reads these bytes as each kind of answer from etcd.
+pub fn etcd_answer(bytes: &[u8]) {
+    use etcd::messages::{MemberList, Status, TxnResponse};
+    serde_json::from_slice::<TxnResponse>(bytes).map(|response| response.entries("/").count()).ok();
+    serde_json::from_slice::<Status>(bytes).ok();
+    serde_json::from_slice::<MemberList>(bytes).ok();
+}
