@@ -1,10 +1,24 @@
 //! Workers, snapshots, placement and recovery, as state machines that do no I/O and read no clock.
+//!
+//! A [`Worker`] plays up to three roles, each in a folder of its own:
+//!
+//! | Role | Played by | Does |
+//! | --- | --- | --- |
+//! | `host` | every worker | runs units, freezes and tallies blocks, keeps blobs |
+//! | `lead` | one at each site | judges who is alive, places units and copies, relays the slow links |
+//! | `coordinator` | one of the leads | admits jobs, calls snapshots, writes the [`Catalog`] |
+//!
+//! The roles tell each other states, never commands (`notice`), and all messages travel newest first (`post`). The
+//! runtime and the simulator drive the very same code, through [`Input`] and [`Output`].
 
 mod catalog;
+mod coordinator;
 mod driver;
 mod host;
 mod ids;
+mod lead;
 mod memory_store;
+mod notice;
 mod post;
 mod request;
 mod worker;

@@ -7,7 +7,12 @@ use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, JobId, JobOptions, ModelId, SnapshotNumber};
+use crate::{DatasetId, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
+
+/// A record is written whole at every change, so its lists are bounded.
+const MOST_MILESTONES: usize = 128;
+const MOST_EVENTS: usize = 32;
+const MOST_AUDITED: usize = 256;
 
 /// The hash of each block of a dataset. It *pins* the dataset: no other bytes count as a copy.
 pub type Manifest = Arc<[Hash]>;
@@ -122,6 +127,56 @@ pub struct Checkpoint {
 }
 
 impl JobRecord {
+    pub(crate) fn queued(id: JobId, spec: &JobSpec, rhs: Dataset, method: Method) -> Self {
+        Self {
+            id,
+            version: 1,
+            key: spec.key.clone(),
+            model: spec.model,
+            rhs,
+            rhs_gallery: None,
+            guess: None,
+            options: spec.options,
+            state: JobState::Queued,
+            message: None,
+            missing_blocks: Vec::new(),
+            method,
+            elapsed_s: 0.0,
+            report: None,
+            best: None,
+            history: Vec::new(),
+            events: Vec::new(),
+            checkpoint: None,
+            audited: Vec::new(),
+            certificate: None,
+            result: None,
+        }
+    }
+
+    pub(crate) fn add_report(&mut self, report: Report, audited: Option<Dataset>) {
+        assert!(self.report.is_none_or(|last| last.snapshot < report.snapshot), "snapshot numbers only rise");
+        self.report = Some(report);
+        if self.best.is_none_or(|best| report.residual.norm < best.residual.norm) {
+            self.best = Some(report);
+        }
+        if self.history.len() == MOST_MILESTONES {
+            self.history = self.history.iter().step_by(2).copied().collect();
+        }
+        let Report { snapshot, called_s: elapsed_s, residual, .. } = report;
+        self.history.push(Milestone { snapshot, elapsed_s, relative_residual: residual.relative() });
+        self.audited.extend(audited);
+        self.audited.drain(..self.audited.len().saturating_sub(MOST_AUDITED));
+    }
+
+    pub(crate) fn add_event(&mut self, event: Event) {
+        self.events.push(event);
+        self.events.drain(..self.events.len().saturating_sub(MOST_EVENTS));
+    }
+
+    pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
+        (self.state, self.message, self.missing_blocks) = (state, message, Vec::new());
+    }
+
     /// The datasets that must be kept for this job's sake.
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
         let guess = self.guess.filter(|_| !self.state.has_ended());

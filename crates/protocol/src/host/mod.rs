@@ -1,7 +1,292 @@
-pub struct Task;
-pub struct Computed;
-impl Task {
-    pub fn run(self) -> Computed {
-        Computed
+//! The role that every worker has: running the units and keeping the blobs that its lead gives it.
+//!
+//! A host waits for nobody. If its lead falls silent, it carries on with its last briefing.
+
+mod cut;
+mod resident;
+mod schedule;
+mod shelf;
+mod task;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_certificate::Tally;
+use freewheel_iteration::UnitId;
+use freewheel_model::BlockId;
+use resident::Resident;
+use shelf::Shelf;
+pub use task::{Computed, Task};
+use task::{Done, Work};
+
+use crate::{
+    BlobName, Config, DatasetId, Input, Output, SnapshotNumber, Time,
+    notice::{Briefing, Notice, Profile, Progress, Pulse, Recipe, Tallied},
+    post::{Mailbox, Post},
+    worker::{Holder, Outputs},
+};
+
+/// The lead plans anew for every change of profile, so a speed must change by this factor to be mentioned.
+const NOTABLE_SPEED_CHANGE: f64 = 1.2;
+/// How long upper tiers may run ahead of the blocks that share their worker.
+const MOST_CREDIT_S: f64 = 0.05;
+
+pub(crate) struct Host {
+    machine: String,
+    api: String,
+    speed: f64,
+    drain: Drain,
+    briefing: Arc<Briefing>,
+    residents: BTreeMap<UnitId, Resident>,
+    shelf: Shelf,
+    /// What came of each recipe, and when.
+    made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
+    unsaved: Vec<(BlobName, bytes::Bytes, Option<crate::WorkerId>)>,
+    computing: Option<Computing>,
+    /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
+    credit_s: f64,
+    /// The fields that belong to the worker and not to any block.
+    effort: Progress,
+    steps: u64,
+    /// The lead that it last reported to, and whether there is more to report.
+    reported_to: Option<Holder>,
+    changed: bool,
+    wake: Option<Time>,
+}
+
+struct Computing {
+    since: Time,
+    /// Cleared if the unit is taken away meanwhile.
+    unit: Option<UnitId>,
+    snapshot: Option<SnapshotNumber>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Drain {
+    No,
+    Asked,
+    Done,
+}
+
+impl Host {
+    pub fn new(config: &Config, holdings: Vec<BlobName>) -> Self {
+        Self {
+            machine: config.machine.clone(),
+            api: config.api.clone(),
+            speed: config.speed,
+            drain: Drain::No,
+            briefing: Arc::default(),
+            residents: BTreeMap::new(),
+            shelf: Shelf::new(holdings),
+            made: BTreeMap::new(),
+            unsaved: Vec::new(),
+            computing: None,
+            credit_s: 0.0,
+            effort: Progress::default(),
+            steps: 0,
+            reported_to: None,
+            changed: true,
+            wake: None,
+        }
+    }
+
+    pub fn is_busy(&self) -> bool {
+        self.briefing.work.running
+    }
+
+    pub fn next_wake(&self) -> Option<Time> {
+        self.wake
+    }
+
+    /// What the driver has to say about the disk and the machine.
+    pub fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Saved(name) => self.shelf.handle_saved(name),
+            Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
+            Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
+            Input::Lost(name) => self.shelf.handle_lost(name),
+            Input::Speed(speed) if (speed / self.speed).max(self.speed / speed) > NOTABLE_SPEED_CHANGE => {
+                self.speed = speed
+            }
+            Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
+            _ => return,
+        }
+        self.changed = true;
+    }
+
+    pub fn brief(&mut self, briefing: Arc<Briefing>, post: &mut Post, mailbox: &mut Mailbox) {
+        let (former, run) = (self.briefing.work.run, briefing.work.run);
+        if Arc::ptr_eq(&briefing, &self.briefing) || run.map(|run| run.rank()) < former.map(|run| run.rank()) {
+            return;
+        }
+        let same_setup = run.map(|run| run.setup) == former.map(|run| run.setup);
+        self.residents.retain(|id, _| same_setup && briefing.duties.contains_key(id));
+        if let Some(computing) = &mut self.computing {
+            computing.unit.take_if(|unit| !self.residents.contains_key(unit));
+        }
+        if let Some(run) = run {
+            mailbox.advance_to(run.setup);
+            for (&id, &duty) in &briefing.duties {
+                self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run.setup)).duty = duty;
+            }
+            if run.run != self.effort.run {
+                self.effort = Progress::of(run.run);
+            }
+        }
+        let snapshot = briefing.work.snapshot.map(|order| order.number);
+        if snapshot.is_some() && snapshot != self.briefing.work.snapshot.map(|order| order.number) {
+            self.effort.snapshot_s = 0.0;
+        }
+        self.made.retain(|(dataset, _), _| !briefing.live.is_dead(dataset.0));
+        post.discard_dead(&briefing.live);
+        (self.briefing, self.changed) = (briefing, true);
+    }
+
+    pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailbox: &mut Mailbox) {
+        let computing = self.computing.take().expect("a task was outstanding");
+        let took = now.saturating_sub(computing.since);
+        self.account(&done, computing.unit, took.as_secs_f64());
+        match (done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
+            (Done::Made(make, made), _) => {
+                self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));
+                if let Some((name, bytes)) = made {
+                    if matches!(make.recipe, Recipe::Rhs(_)) {
+                        self.shelf.handle_loaded(name, bytes.clone());
+                    }
+                    self.unsaved.push((name, bytes, make.mirror));
+                }
+            }
+            (_, None) => {}
+            (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(begun, mailbox),
+            (Done::Begun(Err(reason)), Some(resident)) => {
+                resident.progress = Progress::default();
+                resident.failure = Some((self.effort.run, format!("{} cannot start: {reason}", resident.id)));
+                self.changed = true;
+            }
+            (Done::Stepped(unit, step, updates), Some(resident)) => {
+                resident.unit = Some(unit);
+                resident.handle_step(step, took, updates, mailbox);
+            }
+            (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
+                resident.unit = Some(unit);
+                resident.handle_frozen(snapshot, frozen, mailbox);
+                self.changed = true;
+            }
+            (Done::Tallied(tally), Some(resident)) => {
+                if let Some(cut) = resident.cut.as_mut().filter(|cut| Some(cut.snapshot) == computing.snapshot) {
+                    (cut.tally, self.changed) = (tally.ok(), true);
+                }
+            }
+        }
+    }
+
+    fn account(&mut self, done: &Done, unit: Option<UnitId>, seconds: f64) {
+        self.effort.busy_s += seconds;
+        match done {
+            Done::Stepped(..) if unit.is_some_and(|unit| unit.block().is_some()) => {
+                self.steps += 1;
+                self.credit_s += seconds;
+            }
+            Done::Stepped(..) | Done::Made(..) => self.credit_s -= seconds,
+            Done::Froze(..) | Done::Tallied(..) => {
+                self.effort.detection_s += seconds;
+                self.effort.snapshot_s += seconds;
+            }
+            Done::Begun(_) => {}
+        }
+        self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
+    }
+
+    pub fn poll(
+        &mut self,
+        now: Time,
+        beat: bool,
+        lead: Option<Holder>,
+        post: &mut Post,
+        mailbox: &mut Mailbox,
+        out: &mut Outputs,
+    ) {
+        for (name, bytes, mirror) in self.unsaved.drain(..) {
+            self.shelf.save(name, bytes, mirror, out);
+        }
+        if std::mem::take(&mut self.changed) | beat | (lead != self.reported_to) {
+            self.tend_storage(now, out);
+            self.reported_to = lead;
+            lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
+        }
+        self.wake = None;
+        if self.computing.is_none() {
+            match self.choose(now, &post.library, mailbox, out) {
+                Some((unit, work)) => {
+                    let snapshot = self
+                        .briefing
+                        .work
+                        .snapshot
+                        .map(|order| order.number)
+                        .filter(|_| matches!(work, Work::Tally(..)));
+                    self.computing = Some(Computing { since: now, unit, snapshot });
+                    out.push(Output::Compute(Task(work)));
+                }
+                None => self.wake = self.is_busy().then_some(now + schedule::STALE_PAUSE),
+            }
+        }
+    }
+
+    fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
+        let Briefing { live, work, copies, released, duties, .. } = &*self.briefing;
+        for resident in self.residents.values_mut() {
+            resident.cut.take_if(|cut| work.snapshot.is_none_or(|order| order.number > cut.snapshot));
+            if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), work.snapshot)
+                && order.keep
+                && order.number == cut.snapshot
+            {
+                cut.keep(now, block, resident.duty.mirror, &mut self.shelf, out);
+            }
+        }
+        self.shelf.offer(now, copies, out);
+        self.shelf.discard_dead(live, out);
+        self.shelf.keep_in_memory(|name| {
+            let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
+            let unused_guess = duties[&resident.id].guess == Some(*name) && !resident.has_begun(run.run);
+            name.dataset == run.rows || name.dataset == run.rhs || unused_guess
+        });
+        if *released && self.drain == Drain::Asked {
+            self.drain = Drain::Done;
+            out.push(Output::Drained);
+        }
+    }
+
+    fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
+        let failure = self.residents.values().find_map(|resident| resident.failure.clone());
+        let profile = Profile {
+            term: lead.term,
+            machine: self.machine.clone(),
+            api: self.api.clone(),
+            speed: self.speed,
+            draining: self.drain != Drain::No,
+            trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
+            run: self.briefing.work.run,
+            units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
+        };
+        post.tell(lead.worker, Notice::Holdings(self.shelf.on_disk().clone()));
+        post.tell(lead.worker, Notice::Profile(Arc::new(profile)));
+        if let Some(tallied) = self.tallied() {
+            post.tell(lead.worker, Notice::Tallied(tallied));
+        }
+        if beat {
+            let mut progress = self.effort;
+            self.residents.values().for_each(|resident| progress.include(&resident.progress));
+            progress.sweep_s = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
+            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps }));
+        }
+    }
+
+    /// The first level of the reduction: the sum over this worker's blocks, once it has them all.
+    fn tallied(&self) -> Option<Tallied> {
+        let (snapshot, mut tally) = (self.briefing.work.snapshot?.number, Tally::default());
+        for resident in self.residents.values().filter(|resident| resident.id.block().is_some()) {
+            let cut = resident.cut.as_ref().filter(|cut| cut.snapshot == snapshot)?;
+            tally.merge(cut.tally.as_ref()?).expect("a worker hosts each block once");
+        }
+        (!tally.frozen().is_empty()).then_some(Tallied { snapshot, tally })
     }
 }

@@ -1,5 +1,217 @@
-pub const MAX_FRAME_BYTES: usize = 128 << 10;
+//! The post: how every message travels, newest first, over links that may lose, repeat and reorder frames.
+//!
+//! There is one rule. A message goes into a [`Slot`], where it replaces any older one, and the newest message of each
+//! slot arrives sooner or later. No queue can therefore grow beyond one message a slot, however fast its producer.
 
-pub(crate) fn encode<T: serde::Serialize>(value: &T) -> bytes::Bytes {
+mod letter;
+mod link;
+mod mailbox;
+mod message;
+mod suspicion;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+pub(crate) use letter::{Lane, Letter, Stamp};
+pub use link::MAX_FRAME_BYTES;
+pub(crate) use link::Office;
+use link::{Frame, Link, Sender};
+pub(crate) use mailbox::Mailbox;
+pub(crate) use message::{Errand, Message, Slot};
+use suspicion::Suspicion;
+
+use crate::{
+    Incarnation, Output, Time, WorkerId,
+    notice::{Heard, Library, Notice, Topic},
+};
+
+pub(crate) fn encode<T: serde::Serialize>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("messages have a binary form").into()
+}
+
+/// This worker's links, and the notices that stand on them. A worker can tell things to itself too.
+pub(crate) struct Post {
+    me: WorkerId,
+    incarnation: Incarnation,
+    peers: BTreeMap<WorkerId, Peer>,
+    /// Links that may have something to send now.
+    stirred: BTreeSet<WorkerId>,
+    suspicion: Suspicion,
+    pub library: Library,
+    pub office: Office,
+    news: News,
+}
+
+#[derive(Default)]
+struct Peer {
+    link: Link,
+    told: BTreeMap<Topic, Notice>,
+    heard: Heard,
+    /// How often it has been seen to restart.
+    restarts: u32,
+}
+
+/// What has changed since the roles last looked.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct News {
+    /// Some notice other than a pulse, which can wait for the next beat.
+    pub notices: bool,
+    /// One that a lead plans by.
+    pub plans: bool,
+    /// A peer has restarted, and has lost its letters.
+    pub restart: bool,
+}
+
+impl Post {
+    pub fn new(me: WorkerId, incarnation: Incarnation) -> Self {
+        let (peers, stirred, suspicion, library, office, news) = Default::default();
+        Self { me, incarnation, peers, stirred, suspicion, library, office, news }
+    }
+
+    pub fn me(&self) -> WorkerId {
+        self.me
+    }
+
+    /// Makes a notice stand. Costs nothing if it does already.
+    pub fn tell(&mut self, to: WorkerId, notice: Notice) {
+        let (peer, topic) = (self.peers.entry(to).or_default(), notice.topic());
+        let immutable = matches!(topic, Topic::Layout(_) | Topic::Manifest(_));
+        if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
+            return;
+        }
+        peer.told.insert(topic, notice.clone());
+        if to == self.me { self.file(to, notice) } else { self.send(to, Message::Notice(notice)) }
+    }
+
+    /// Sends a message until the peer has it, or a newer one for the same slot.
+    pub fn send(&mut self, to: WorkerId, message: Message) {
+        self.peers.entry(to).or_default().link.put(message);
+        self.stirred.insert(to);
+    }
+
+    pub fn withdraw(&mut self, from: WorkerId, slot: Slot) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.link.withdraw(slot);
+        }
+    }
+
+    /// Forgets what can no longer matter to anyone.
+    pub fn discard_dead(&mut self, live: &crate::notice::Live) {
+        self.library.discard_dead(live);
+        for peer in self.peers.values_mut() {
+            peer.told.retain(|topic, _| match topic {
+                Topic::Layout(model) => !live.is_dead(model.0),
+                Topic::Manifest(dataset) => !live.is_dead(dataset.0),
+                _ => true,
+            });
+        }
+    }
+
+    pub fn heard(&self, from: WorkerId) -> Option<&Heard> {
+        self.peers.get(&from).map(|peer| &peer.heard)
+    }
+
+    pub fn all_heard(&self) -> impl Iterator<Item = (WorkerId, &Heard)> {
+        self.peers.iter().map(|(&id, peer)| (id, &peer.heard))
+    }
+
+    pub fn take_news(&mut self) -> News {
+        std::mem::take(&mut self.news)
+    }
+
+    /// Files the notices in a frame, and returns its letters and errands.
+    pub fn handle_frame(&mut self, now: Time, from: WorkerId, frame: &[u8]) -> Vec<Message> {
+        let Some(frame) = Frame::decode(frame).filter(|_| from != self.me) else { return Vec::new() };
+        let peer = self.peers.entry(from).or_default();
+        match peer.link.incarnation() {
+            Some(known) if frame.sender.incarnation < known => return Vec::new(),
+            Some(known) if frame.sender.incarnation > known => {
+                peer.link.restart();
+                peer.heard = Heard::default();
+                peer.restarts += 1;
+                peer.told.values().for_each(|notice| peer.link.put(Message::Notice(notice.clone())));
+                self.news = News { notices: true, plans: true, restart: true };
+            }
+            _ => {}
+        }
+        let arrival = peer.link.handle_frame(now, self.incarnation, frame);
+        if let Some(wait) = arrival.answered_after {
+            self.suspicion.note_answer(now, peer.link.far, wait);
+        }
+        self.stirred.insert(from);
+        let file_notice = |message| match message {
+            Message::Notice(notice) => {
+                self.file(from, notice);
+                None
+            }
+            other => Some(other),
+        };
+        arrival.messages.into_iter().filter_map(file_notice).collect()
+    }
+
+    pub fn handle_disconnection(&mut self, from: WorkerId) {
+        if let Some(peer) = self.peers.get_mut(&from) {
+            peer.link.handle_disconnection();
+            self.news.notices = true;
+            self.news.plans = true;
+        }
+    }
+
+    fn file(&mut self, from: WorkerId, notice: Notice) {
+        let topic = notice.topic();
+        self.news.notices |= !matches!(topic, Topic::Pulse | Topic::SitePulse);
+        self.news.plans |=
+            matches!(topic, Topic::Orders | Topic::Profile | Topic::Holdings | Topic::Layout(_) | Topic::Manifest(_));
+        notice.file(&mut self.peers.entry(from).or_default().heard, &mut self.library);
+    }
+
+    /// Asks a peer for a sign of life, unless it has been asked within `interval`.
+    pub fn watch(&mut self, now: Time, id: WorkerId, far: bool, interval: Time) {
+        if id != self.me {
+            let link = &mut self.peers.entry(id).or_default().link;
+            link.far = far;
+            link.ping_if_quiet(now, interval);
+            self.stirred.insert(id);
+        }
+    }
+
+    /// Sends what the links have room for. On a beat, also probes those that are owed an answer.
+    pub fn flush(&mut self, now: Time, beat: bool, out: &mut Vec<Output>) {
+        if beat {
+            let probing = self.peers.iter_mut().filter_map(|(&id, peer)| peer.link.probe_if_owed(now).then_some(id));
+            self.stirred.extend(probing);
+        }
+        let sender = Sender { incarnation: self.incarnation, office: self.office };
+        for to in std::mem::take(&mut self.stirred) {
+            let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
+            out.extend(std::iter::from_fn(|| link.poll_frame(now, sender)).map(|frame| Output::Send { to, frame }));
+        }
+    }
+
+    /// Whether a peer has owed an answer for `patience` times as long as is suspicious.
+    pub fn is_silent(&self, now: Time, id: WorkerId, patience: u32) -> bool {
+        let silent = |link: &Link| link.is_silent(now, self.suspicion.timeout(now, link.far) * patience);
+        id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
+    }
+
+    /// This worker was not listening for a while, so that much of the others' silence proves nothing.
+    pub fn forgive_silence(&mut self, lapse: Time) {
+        self.peers.values_mut().for_each(|peer| peer.link.forgive_silence(lapse));
+    }
+
+    pub fn incarnation_of(&self, id: WorkerId) -> Option<Incarnation> {
+        if id == self.me { Some(self.incarnation) } else { self.peers.get(&id)?.link.incarnation() }
+    }
+
+    pub fn office_of(&self, id: WorkerId) -> Office {
+        if id == self.me { self.office } else { self.peers.get(&id).map(|peer| peer.link.office()).unwrap_or_default() }
+    }
+
+    pub fn restarts_of(&self, id: WorkerId) -> u32 {
+        self.peers.get(&id).map_or(0, |peer| peer.restarts)
+    }
+
+    pub fn round_trip(&self, id: WorkerId) -> Time {
+        self.peers.get(&id).map(|peer| peer.link.least_round_trip()).unwrap_or_default()
+    }
 }

@@ -1,19 +1,279 @@
-use crate::{BlobName, Config, Input, Output, Time};
+//! One worker: always a host of units, perhaps its site's lead, and then perhaps the coordinator too.
 
-/// One worker. Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out
-/// the outputs, and sleeps until the next input or [`Worker::next_wake`].
-pub struct Worker;
+mod directory;
+mod errands;
+mod offices;
+mod outputs;
+mod seat;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub(crate) use directory::{Directory, Holder};
+use errands::Asked;
+pub(crate) use outputs::Outputs;
+use seat::Seat;
+
+use crate::{
+    BlobName, Config, Incarnation, Input, Output, Refusal, RequestId, Time, Transaction, TransactionId,
+    coordinator::Coordinator,
+    host::Host,
+    keys,
+    lead::Lead,
+    notice::{Bulletin, Routes},
+    post::{Errand, Letter, Mailbox, Message, Post},
+};
+
+/// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
+const IDLE_BEAT: Duration = Duration::from_millis(400);
+const BUSY_BEAT: Duration = Duration::from_millis(10);
+const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
+/// A worker that wakes this much later than it meant to was paused or starved.
+const LAPSE: Duration = Duration::from_millis(50);
+
+/// Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out the
+/// outputs, and sleeps until the next input or [`Worker::next_wake`].
+pub struct Worker(Stage);
+
+enum Stage {
+    Registering(Box<Registering>),
+    Running(Box<Running>),
+}
+
+/// A worker says nothing to its peers until the store has given it an incarnation.
+struct Registering {
+    config: Config,
+    host: Host,
+    out: Outputs,
+    attempt: Option<TransactionId>,
+    next_attempt: Time,
+    asked: Vec<(RequestId, Time, crate::Request)>,
+}
+
+struct Running {
+    config: Config,
+    incarnation: Incarnation,
+    post: Post,
+    mailbox: Mailbox,
+    out: Outputs,
+
+    host: Host,
+    lead: Option<Lead>,
+    coordinator: Option<Coordinator>,
+
+    directory: Directory,
+    lead_seat: Seat,
+    coordinator_seat: Seat,
+    next_seat_check: Time,
+    /// The latest from any lead. They stand in until a new lead has issued its own.
+    bulletin: Option<Arc<Bulletin>>,
+    routes: Option<Arc<Routes>>,
+
+    asked: BTreeMap<RequestId, Asked>,
+    unanswered: Vec<(Time, Errand)>,
+    beat: Duration,
+    last_beat: Time,
+    /// Something has happened that the roles have not yet looked at.
+    stirred: bool,
+}
 
 impl Worker {
     /// `holdings` are the blobs on its disk, each checked against its hash.
-    pub fn new(_config: Config, _holdings: Vec<BlobName>) -> Self {
-        Self
+    pub fn new(config: Config, holdings: Vec<BlobName>) -> Self {
+        let (host, (out, attempt, next_attempt, asked)) = (Host::new(&config, holdings), Default::default());
+        Self(Stage::Registering(Box::new(Registering { config, host, out, attempt, next_attempt, asked })))
     }
-    pub fn handle(&mut self, _now: Time, _input: Input) {}
-    pub fn poll(&mut self, _now: Time) -> Vec<Output> {
-        Vec::new()
+
+    pub fn handle(&mut self, now: Time, input: Input) {
+        match (&mut self.0, input) {
+            (Stage::Running(running), input) => running.handle(now, input),
+            (Stage::Registering(start), Input::Transacted(_, Some(outcome))) => {
+                let mut running = Running::new(now, start, Incarnation(outcome.revision));
+                running.directory.learn_from_store(&outcome.entries);
+                self.0 = Stage::Running(Box::new(running));
+            }
+            (Stage::Registering(start), Input::Transacted(_, None)) => {
+                (start.attempt, start.next_attempt) = (None, now + IDLE_BEAT);
+            }
+            (Stage::Registering(start), Input::Request { id, request, patience }) => {
+                start.asked.push((id, now.saturating_add(patience), request));
+            }
+            (Stage::Registering(start), input) => start.host.handle(now, input),
+        }
     }
+
+    pub fn poll(&mut self, now: Time) -> Vec<Output> {
+        match &mut self.0 {
+            Stage::Registering(start) => start.poll(now),
+            Stage::Running(running) => running.poll(now),
+        }
+    }
+
     pub fn next_wake(&self) -> Time {
-        Time::MAX
+        match &self.0 {
+            Stage::Registering(start) => start.next_attempt,
+            Stage::Running(running) => running.next_wake(),
+        }
+    }
+}
+
+impl Registering {
+    fn poll(&mut self, now: Time) -> Vec<Output> {
+        for (id, ..) in self.asked.extract_if(.., |(_, deadline, _)| now >= *deadline) {
+            self.out.push(Output::Reply(id, Err(Refusal::Unavailable)));
+        }
+        if now >= self.next_attempt {
+            self.next_attempt = now + IDLE_BEAT;
+            let Config { id, site, machine, api, .. } = &self.config;
+            let description = serde_json::json!({ "site": site, "machine": machine, "api": api }).to_string();
+            let (writes, reads) = (vec![(keys::worker(*id), Some(description.into()))], vec![keys::SEATS.into()]);
+            let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
+            self.attempt.get_or_insert_with(register);
+        }
+        std::mem::take(&mut self.out.list)
+    }
+}
+
+impl Running {
+    fn new(now: Time, start: &mut Registering, incarnation: Incarnation) -> Self {
+        let config = start.config.clone();
+        let ask = |(id, deadline, request): (_, Time, _)| (id, Asked::new(now, request, deadline.saturating_sub(now)));
+        Self {
+            incarnation,
+            post: Post::new(config.id, incarnation),
+            mailbox: Mailbox::default(),
+            out: std::mem::take(&mut start.out),
+            host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new())),
+            lead: None,
+            coordinator: None,
+            directory: Directory::default(),
+            lead_seat: Seat::new(keys::lead_seat(&config.site)),
+            coordinator_seat: Seat::new(keys::COORDINATOR_SEAT.into()),
+            next_seat_check: now,
+            bulletin: None,
+            routes: None,
+            asked: start.asked.drain(..).map(ask).collect(),
+            unanswered: Vec::new(),
+            beat: BUSY_BEAT,
+            last_beat: now,
+            stirred: true,
+            config,
+        }
+    }
+
+    fn handle(&mut self, now: Time, input: Input) {
+        match input {
+            Input::Frame { from, frame } => {
+                for message in self.post.handle_frame(now, from, &frame) {
+                    match message {
+                        Message::Letter(letter) => self.mailbox.deposit(letter, false),
+                        Message::Errand(errand) => {
+                            self.pass_on(now, *errand);
+                            self.stirred = true;
+                        }
+                        Message::Notice(_) => unreachable!("the post files notices itself"),
+                    }
+                }
+                return;
+            }
+            Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailbox),
+            Input::Disconnected(peer) => self.post.handle_disconnection(peer),
+            Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
+            Input::Request { id, request, patience } => drop(self.asked.insert(id, Asked::new(now, request, patience))),
+            other => self.host.handle(now, other),
+        }
+        self.stirred = true;
+    }
+
+    fn poll(&mut self, now: Time) -> Vec<Output> {
+        let beat = now >= self.last_beat + self.beat;
+        if beat {
+            let lapse = now - (self.last_beat + self.beat);
+            if lapse > LAPSE {
+                self.post.forgive_silence(lapse);
+            }
+            self.last_beat = now;
+        }
+        // What one role tells another on this same worker is acted on at once.
+        let mut first = true;
+        loop {
+            let (news, beat) = (self.post.take_news(), beat && first);
+            if news.restart {
+                self.mailbox.reconsider_all();
+            }
+            let lead_is_due = first && self.lead.as_ref().and_then(Lead::next_wake).is_some_and(|wake| now >= wake);
+            if std::mem::take(&mut self.stirred) | news.notices | beat | lead_is_due {
+                self.poll_roles(now, beat, news.plans);
+            } else if !first {
+                break;
+            }
+            let lead = self.directory.lead(&self.config.site);
+            self.host.poll(now, beat, lead, &mut self.post, &mut self.mailbox, &mut self.out);
+            first = false;
+        }
+        self.dispatch_letters();
+        self.post.flush(now, beat, &mut self.out.list);
+        self.beat = self.choose_beat();
+        std::mem::take(&mut self.out.list)
+    }
+
+    fn poll_roles(&mut self, now: Time, beat: bool, plans: bool) {
+        self.tend_offices(now);
+        self.follow_lead();
+        if let Some(lead) = &mut self.lead {
+            let cast = lead.cast_of();
+            lead.poll(now, beat.then_some(self.beat), plans, &self.directory, &mut self.post);
+            if lead.cast_of() != cast {
+                self.mailbox.reconsider_all();
+            }
+        }
+        self.retry_unanswered(now);
+        self.run_errands(now);
+        if let Some(coordinator) = &mut self.coordinator {
+            for errand in coordinator.poll(now, &self.directory, &mut self.post, &mut self.out) {
+                self.pass_on(now, errand);
+            }
+        }
+    }
+
+    fn follow_lead(&mut self) {
+        let Some(heard) = self.directory.lead(&self.config.site).and_then(|lead| self.post.heard(lead.worker)) else {
+            return;
+        };
+        if heard.routes.is_some() && heard.routes != self.routes {
+            self.routes = heard.routes.clone();
+            self.mailbox.reconsider_all();
+        }
+        // A briefing that was meant for an earlier start of this worker has tenures that are used up.
+        if let Some(briefing) = heard.briefing.clone().filter(|briefing| briefing.incarnation == self.incarnation) {
+            self.host.brief(briefing, &mut self.post, &mut self.mailbox);
+        }
+    }
+
+    fn dispatch_letters(&mut self) {
+        let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
+        let next_hop = |letter: &Letter| {
+            let routes = self.routes.as_ref().filter(|routes| routes.setup == letter.stamp.setup)?;
+            routes.hosts.get(&letter.to).copied().or_else(|| match &self.lead {
+                Some(lead) => Some(self.directory.lead(lead.site_of(letter.to)?)?.worker),
+                None => own_lead,
+            })
+        };
+        self.mailbox.dispatch(&mut self.post, self.lead.is_some(), next_hop);
+    }
+
+    fn choose_beat(&self) -> Duration {
+        let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
+        let vacancy = self.lead_seat.is_vacant() || (self.lead.is_some() && self.coordinator_seat.is_vacant());
+        let busy = self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy);
+        match (busy, vacancy) {
+            (true, _) => (BUSY_BEAT + BEAT_PER_MEMBER * members).min(IDLE_BEAT),
+            (false, true) => IDLE_BEAT / 4,
+            (false, false) => IDLE_BEAT,
+        }
+    }
+
+    fn next_wake(&self) -> Time {
+        let roles = [self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
+        roles.into_iter().flatten().fold(self.last_beat + self.beat, Time::min)
     }
 }

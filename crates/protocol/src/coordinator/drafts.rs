@@ -1,0 +1,161 @@
+//! Models and jobs that have been asked for and are not yet safely stored.
+//!
+//! Drafts live only in the coordinator's memory. Nothing has been promised for them, and if they are lost the client's
+//! request is simply made again.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use freewheel_model::{Gallery, Layout};
+
+use super::{
+    Coordinator,
+    sites::{Sites, name_blocks},
+};
+use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Time};
+
+/// A client is silent while it uploads, which may take hours.
+const UPLOAD_LIFETIME: Duration = Duration::from_secs(6 * 3600);
+const JOB_LIFETIME: Duration = Duration::from_secs(60);
+/// How long something must stand in a draft's way before the client is told.
+const OBSTACLE_PATIENCE: Duration = Duration::from_secs(8);
+
+#[derive(Default)]
+pub(super) struct Drafts {
+    pub loads: BTreeMap<ModelId, Load>,
+    /// By job key.
+    pub uploads: BTreeMap<String, Uploads>,
+    pub jobs: BTreeMap<JobId, JobDraft>,
+}
+
+/// A model being loaded for the first time, or again to restore lost blocks.
+pub(super) struct Load {
+    pub name: String,
+    pub layout: Arc<Layout>,
+    pub gallery: Option<Gallery>,
+    pub rows: DatasetId,
+    pub rhs: DatasetId,
+    pub manifests: BTreeMap<DatasetId, Manifest>,
+    pub wait: Wait,
+}
+
+pub(super) struct Uploads {
+    pub model: ModelId,
+    pub rhs: DatasetId,
+    pub guess: DatasetId,
+    pub asked_at: Time,
+}
+
+pub(super) struct JobDraft {
+    pub record: JobRecord,
+    /// Those of its own vectors, as far as they are known.
+    pub manifests: BTreeMap<DatasetId, Manifest>,
+    /// What must be stored before it is acknowledged.
+    pub needs: Vec<DatasetId>,
+    pub wait: Wait,
+}
+
+pub(super) struct Wait {
+    /// Receipts from before this number was given out are too old.
+    pub since: u64,
+    pub asked_at: Time,
+    obstructed_since: Option<Time>,
+}
+
+impl Wait {
+    pub fn new(now: Time, since: u64) -> Self {
+        Self { since, asked_at: now, obstructed_since: None }
+    }
+
+    /// A refusal, if these datasets have been impossible to store for long.
+    pub fn check(
+        &mut self,
+        now: Time,
+        sites: &Sites,
+        layout: &Layout,
+        needs: &[DatasetId],
+        copies: usize,
+    ) -> Result<(), Refusal> {
+        let missing = sites.missing(layout, needs);
+        let lost = || {
+            format!(
+                "no copy of {} can be reached; start the workers that held one, or load the data again",
+                name_blocks(&missing)
+            )
+        };
+        let obstacle = sites.storage_trouble(layout, copies).or_else(|| (!missing.is_empty()).then(lost));
+        (self.asked_at, self.obstructed_since) = (now, obstacle.as_ref().map(|_| self.obstructed_since.unwrap_or(now)));
+        match (obstacle, self.obstructed_since) {
+            (Some(obstacle), Some(since)) if now >= since + OBSTACLE_PATIENCE => Err(Refusal::Storage(obstacle)),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl Coordinator {
+    /// Moves into the catalog each draft that is stored, and forgets those that nobody is waiting for.
+    pub(super) fn admit_drafts(&mut self, now: Time, sites: &Sites) {
+        self.drafts.loads.retain(|_, load| now < load.wait.asked_at + UPLOAD_LIFETIME);
+        self.drafts.uploads.retain(|_, uploads| now < uploads.asked_at + UPLOAD_LIFETIME);
+        self.drafts.jobs.retain(|_, job| now < job.wait.asked_at + JOB_LIFETIME);
+        for model in Vec::from_iter(self.drafts.loads.keys().copied()) {
+            self.admit_model(model, sites);
+        }
+        for job in Vec::from_iter(self.drafts.jobs.keys().copied()) {
+            self.admit_job(job, sites);
+        }
+    }
+
+    fn admit_model(&mut self, id: ModelId, sites: &Sites) -> Option<()> {
+        let load = &self.drafts.loads[&id];
+        // An upload is whole only when the client has said what it sent.
+        if (load.gallery.is_none() && load.manifests.is_empty()) || !self.ledger.has_room_for_manifests() {
+            return None;
+        }
+        let [rows, rhs] =
+            [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
+        let (rows, rhs) = (rows?, rhs?);
+        let Load { name, layout, gallery, rows: rows_id, rhs: rhs_id, .. } = self.drafts.loads.remove(&id)?;
+        if !self.ledger.wanted.models.contains_key(&id) {
+            let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
+            let (unknowns, nonzeros, blocks) = (layout.unknowns, layout.nonzeros, layout.blocks.len() as u32);
+            let record = ModelRecord { id, name, unknowns, nonzeros, blocks, rows, rhs, gallery };
+            self.ledger.edit().models.insert(id, Arc::new(record));
+            self.ledger.edit().layouts.insert(id, layout);
+        }
+        Some(())
+    }
+
+    fn admit_job(&mut self, id: JobId, sites: &Sites) -> Option<()> {
+        let draft = self.drafts.jobs.get(&id).filter(|_| self.ledger.has_room_for_manifests())?;
+        let layout = self.ledger.wanted.layouts.get(&draft.record.model)?;
+        let receipts = draft
+            .needs
+            .iter()
+            .map(|&dataset| Some((dataset, self.receipts(sites, layout, dataset, draft.wait.since)?)));
+        let receipts: Vec<_> = receipts.collect::<Option<_>>()?;
+        let mut record = self.drafts.jobs.remove(&id)?.record;
+        for (dataset, manifest) in receipts {
+            let pinned = self.ledger.pin(dataset, manifest);
+            if dataset == record.rhs.id {
+                record.rhs = pinned;
+            }
+        }
+        self.drafts.uploads.remove(&record.key);
+        self.ledger.edit().jobs.insert(id, Arc::new(record));
+        Some(())
+    }
+
+    /// The dataset's hashes, if it is stored, and stored as it is pinned.
+    fn receipts(&self, sites: &Sites, layout: &Layout, dataset: DatasetId, since: u64) -> Option<Manifest> {
+        sites
+            .stored(layout, dataset, since)
+            .filter(|stored| self.manifest(dataset).is_none_or(|pinned| pinned == stored))
+    }
+
+    pub(super) fn manifest(&self, dataset: DatasetId) -> Option<&Manifest> {
+        let of_loads = self.drafts.loads.values().map(|load| &load.manifests);
+        let of_jobs = self.drafts.jobs.values().map(|job| &job.manifests);
+        let of_catalogs = self.ledger.possible_catalogs().map(|catalog| &catalog.manifests);
+        of_catalogs.chain(of_loads).chain(of_jobs).find_map(|manifests| manifests.get(&dataset))
+    }
+}

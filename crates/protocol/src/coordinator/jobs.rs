@@ -1,0 +1,183 @@
+//! Requests about jobs. Each is evaluated again and again until it has an answer, so each is idempotent.
+
+use std::collections::BTreeMap;
+
+use freewheel_iteration::Method;
+use freewheel_model::Hash;
+
+use super::{
+    Coordinator,
+    drafts::{JobDraft, Uploads, Wait},
+    requests::{Answer, check_name, invalid},
+    sites::Sites,
+};
+use crate::{
+    Dataset, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, Refusal, Reply, Rhs, Time, Upload,
+};
+
+impl Coordinator {
+    pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId) -> Answer {
+        check_name("a job's key", key)?;
+        self.model(model)?;
+        // The same vectors again restore any blocks of them that were lost.
+        if let Some(job) = self.job_with_key(key) {
+            let guess = job.guess.filter(|_| !job.state.has_ended()).unwrap_or(job.rhs);
+            return if job.model == model {
+                Ok(Some(Reply::Uploads { rhs: job.rhs.id, guess: guess.id }))
+            } else {
+                Err(key_is_taken(job))
+            };
+        }
+        if self.drafts.uploads.get(key).is_none_or(|uploads| uploads.model != model) {
+            let (rhs, guess) = (DatasetId(self.ledger.take_number()), DatasetId(self.ledger.take_number()));
+            self.drafts.uploads.insert(key.into(), Uploads { model, rhs, guess, asked_at: now });
+        }
+        let Uploads { rhs, guess, .. } = self.drafts.uploads[key];
+        Ok(Some(Reply::Uploads { rhs, guess }))
+    }
+
+    pub(super) fn submit(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Answer {
+        let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec).map(|()| None) };
+        let same_rhs = match &spec.rhs {
+            Rhs::Model => self.model(spec.model)?.rhs.id == job.rhs.id,
+            Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
+            Rhs::Uploaded(upload) => upload.pinned().hash == job.rhs.hash,
+        };
+        if !(same_rhs && job.model == spec.model && job.options == spec.options) {
+            return Err(key_is_taken(job));
+        }
+        let id = job.id;
+        let Some(draft) = self.drafts.jobs.get_mut(&id) else { return Ok(self.agreed_job(id, |_| true)) };
+        let verdict = draft.wait.check(now, sites, &self.ledger.wanted.layouts[&spec.model], &draft.needs, self.copies);
+        verdict.map(|()| None).inspect_err(|_| {
+            self.drafts.jobs.remove(&id);
+            self.drafts.uploads.remove(&spec.key);
+        })
+    }
+
+    fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
+        check_name("a job's key", &spec.key)?;
+        let (model, options) = (self.model(spec.model)?, spec.options);
+        options.tolerance.validate().map_err(Refusal::Invalid)?;
+        if let Some(limit) = options.time_limit_s.filter(|limit| !(limit.is_finite() && *limit > 0.0)) {
+            return Err(Refusal::Invalid(format!(
+                "the time limit is {limit}, but must be a positive number of seconds"
+            )));
+        }
+        let layout = self.ledger.wanted.layouts[&model.id].clone();
+        let mut manifests = BTreeMap::new();
+        let mut uploaded = |upload: &Upload, reserved: fn(&Uploads) -> DatasetId| {
+            let uploads = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
+            if uploads.map(reserved) != Some(upload.dataset) {
+                return Err(Refusal::UploadExpired);
+            } else if upload.manifest.len() != layout.blocks.len() {
+                return Err(Refusal::Invalid(format!(
+                    "{} hashes were given for {} blocks",
+                    upload.manifest.len(),
+                    model.blocks
+                )));
+            }
+            manifests.insert(upload.dataset, upload.manifest.clone());
+            Ok(upload.pinned())
+        };
+        let guess =
+            match &spec.guess {
+                Guess::Zero => None,
+                Guess::Uploaded(upload) => Some(uploaded(upload, |uploads| uploads.guess)?),
+                Guess::Result(earlier) => {
+                    let result = self.job(*earlier).filter(|job| job.model == model.id).and_then(|job| job.result);
+                    Some(result.ok_or_else(|| {
+                        Refusal::Invalid(format!("job {earlier} has no certified result on this model"))
+                    })?)
+                }
+            };
+        let (rhs, rhs_gallery) = match &spec.rhs {
+            Rhs::Model => (model.rhs, None),
+            Rhs::Uploaded(upload) => (uploaded(upload, |uploads| uploads.rhs)?, None),
+            Rhs::Gallery(gallery) => {
+                gallery.validate().map_err(invalid)?;
+                if !model.gallery.as_ref().is_some_and(|loaded| loaded.same_matrix(gallery)) {
+                    return Err(Refusal::Invalid(format!(
+                        "model {} does not have the matrix of {gallery}",
+                        model.name
+                    )));
+                }
+                (Dataset { id: DatasetId(self.ledger.take_number()), hash: Hash::default() }, Some(gallery.clone()))
+            }
+        };
+
+        let id = JobId(self.ledger.take_number());
+        let method = options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
+        let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        let mut needs = vec![model.rows.id, rhs.id];
+        needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
+        self.drafts.jobs.insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0) });
+        Ok(())
+    }
+
+    pub(super) fn watch(&self, id: JobId, after_version: u64) -> Answer {
+        self.job(id).ok_or_else(|| no_such_job(id))?;
+        Ok(self.agreed_job(id, |job| job.version > after_version || job.state.has_ended()))
+    }
+
+    pub(super) fn cancel(&mut self, id: JobId) -> Answer {
+        if !self.ledger.wanted.jobs.get(&id).ok_or_else(|| no_such_job(id))?.state.has_ended() {
+            self.ledger.edit_job(id).expect("it was just there").end(JobState::Cancelled, None);
+        }
+        Ok(self.agreed_job(id, |job| job.state.has_ended()))
+    }
+
+    pub(super) fn delete_job(&mut self, id: JobId) -> Answer {
+        if let Some(job) = self.job(id) {
+            if !job.state.has_ended() {
+                return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
+            }
+            self.ledger.edit().jobs.remove(&id);
+        }
+        Ok((!self.ledger.agreed.jobs.contains_key(&id)).then_some(Reply::Done))
+    }
+
+    /// A job as it is to become, acknowledged or not.
+    pub(super) fn job(&self, id: JobId) -> Option<&JobRecord> {
+        self.ledger
+            .wanted
+            .jobs
+            .get(&id)
+            .map(|job| &**job)
+            .or_else(|| self.drafts.jobs.get(&id).map(|draft| &draft.record))
+    }
+
+    pub(super) fn jobs(&self) -> impl Iterator<Item = &JobRecord> {
+        self.ledger.wanted.jobs.values().map(|job| &**job).chain(self.drafts.jobs.values().map(|draft| &draft.record))
+    }
+
+    fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
+        self.jobs().find(|job| job.key == key)
+    }
+
+    fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {
+        self.ledger
+            .agreed
+            .jobs
+            .get(&id)
+            .filter(|job| is_ready(job))
+            .map(|job| Reply::Job(Box::new(JobRecord::clone(job))))
+    }
+}
+
+impl Upload {
+    fn pinned(&self) -> Dataset {
+        Dataset { id: self.dataset, hash: Hash::of_list(self.manifest.iter()) }
+    }
+}
+
+fn no_such_job(id: JobId) -> Refusal {
+    Refusal::NotFound(format!("there is no job {id}"))
+}
+
+fn key_is_taken(job: &JobRecord) -> Refusal {
+    Refusal::Conflict(format!(
+        "the key {} belongs to job {}, which asks for something else; choose another key",
+        job.key, job.id
+    ))
+}

@@ -1,0 +1,87 @@
+//! The role of one lead in the cluster: it admits models and jobs, runs them in order, calls snapshots, and is the only
+//! writer of the catalog.
+//!
+//! It hears from the leads alone, and the iteration does not wait for it. Its successor reads the catalog, asks the
+//! leads what is running, and carries on.
+
+mod drafts;
+mod jobs;
+mod ledger;
+mod models;
+mod orders;
+mod requests;
+mod run;
+mod sites;
+mod snapshot;
+mod supervisor;
+mod timing;
+mod vigil;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use drafts::Drafts;
+use ledger::Ledger;
+use requests::Waiting;
+use run::Run;
+use sites::Sites;
+
+use crate::{
+    Catalog, Config, Incarnation, Outcome, RequestId, Term, Time, TransactionId, WorkerId,
+    notice::RunOrder,
+    post::{Errand, Post},
+    worker::{Directory, Outputs},
+};
+
+pub(crate) struct Coordinator {
+    me: WorkerId,
+    copies: usize,
+    checkpoint_interval: Duration,
+    took_office: Time,
+    /// Lower numbers were given out by earlier coordinators.
+    first_number: u64,
+    ledger: Ledger,
+    drafts: Drafts,
+    waiting: BTreeMap<(WorkerId, Incarnation, RequestId), Waiting>,
+    run: Option<Run>,
+    /// The highest-ranking run that anyone has ordered, whether or not it is still going.
+    latest_run: Option<RunOrder>,
+}
+
+impl Coordinator {
+    pub fn new(now: Time, config: &Config, term: Term, catalog: Catalog) -> Self {
+        let ledger = Ledger::new(term, catalog);
+        Self {
+            me: config.id,
+            copies: config.copies,
+            checkpoint_interval: config.checkpoint_interval,
+            took_office: now,
+            first_number: ledger.horizon(),
+            ledger,
+            drafts: Drafts::default(),
+            waiting: BTreeMap::new(),
+            run: None,
+            latest_run: None,
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.ledger.term
+    }
+
+    /// Whether it may stay in office, given a transaction's outcome if that is known to have held.
+    pub fn survives(&mut self, id: TransactionId, held: Option<&Outcome>) -> bool {
+        self.ledger.handle_outcome(id, held)
+    }
+
+    /// Returns the errands that it has answered.
+    pub fn poll(&mut self, now: Time, directory: &Directory, post: &mut Post, out: &mut Outputs) -> Vec<Errand> {
+        let sites = Sites::survey(now, directory, post);
+        let answered = self.answer_requests(now, &sites);
+        self.admit_drafts(now, &sites);
+        self.tend_run(now, &sites);
+        let drafted = self.drafts.jobs.values().flat_map(|draft| draft.record.datasets()).map(|dataset| dataset.id);
+        self.ledger.write(drafted, out);
+        self.give_orders(now, &sites, post);
+        answered
+    }
+}

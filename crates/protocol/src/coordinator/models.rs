@@ -1,0 +1,111 @@
+//! Requests about models. Each is evaluated again and again until it has an answer, so each is idempotent.
+
+use std::sync::Arc;
+
+use freewheel_model::{Gallery, Layout};
+
+use super::{
+    Coordinator,
+    drafts::{Load, Wait},
+    requests::{Answer, check_name, invalid},
+    sites::Sites,
+};
+use crate::{DatasetId, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, Time};
+
+impl Coordinator {
+    pub(super) fn begin_load(
+        &mut self,
+        now: Time,
+        name: &str,
+        layout: &Arc<Layout>,
+        gallery: &Option<Gallery>,
+        sites: &Sites,
+    ) -> Answer {
+        check_name("a model's name", name)?;
+        if layout.blocks.len() > MAX_BLOCKS {
+            return Err(Refusal::Invalid(format!("a model may have at most {MAX_BLOCKS} blocks; ask for fewer")));
+        }
+        layout.validate().map_err(invalid)?;
+        if let Some(gallery) = gallery {
+            gallery.validate().and_then(|()| gallery.fits(layout)).map_err(invalid)?;
+        }
+        if let Some(site) = layout.sites.iter().find(|site| !sites.0.contains_key(*site)) {
+            return Err(Refusal::Invalid(format!(
+                "the layout has blocks at site {site}, which has never had a worker"
+            )));
+        }
+        let is_same = |other_layout: &Layout, other_gallery| **layout == *other_layout && gallery == other_gallery;
+
+        let drafted = self.drafts.loads.iter().find(|(_, load)| load.name == name);
+        if let Some((&model, load)) = drafted.filter(|(_, load)| is_same(&load.layout, &load.gallery)) {
+            return Ok(Some(Reply::Loading { model, rows: load.rows, rhs: load.rhs }));
+        }
+        let (model, rows, rhs) = match self.ledger.wanted.models.values().find(|model| model.name == name) {
+            Some(model) if is_same(&self.ledger.wanted.layouts[&model.id], &model.gallery) => {
+                (model.id, model.rows.id, model.rhs.id)
+            }
+            Some(_) => return Err(name_is_taken(name)),
+            None => {
+                let mut number = || self.ledger.take_number();
+                (ModelId(number()), DatasetId(number()), DatasetId(number()))
+            }
+        };
+        // An unfinished load of something else under this name was abandoned, or now is.
+        self.drafts.loads.retain(|_, load| load.name != name);
+        let (name, layout, gallery, wait) =
+            (name.into(), layout.clone(), gallery.clone(), Wait::new(now, self.ledger.take_number()));
+        self.drafts.loads.insert(model, Load { name, layout, gallery, rows, rhs, manifests: Default::default(), wait });
+        Ok(Some(Reply::Loading { model, rows, rhs }))
+    }
+
+    pub(super) fn finish_load(
+        &mut self,
+        now: Time,
+        id: ModelId,
+        uploaded: &Option<(Manifest, Manifest)>,
+        sites: &Sites,
+    ) -> Answer {
+        let (name, datasets, blocks) = match (self.drafts.loads.get(&id), self.ledger.wanted.models.get(&id)) {
+            (Some(load), _) => (load.name.clone(), [load.rows, load.rhs], load.layout.blocks.len()),
+            (None, Some(model)) => (model.name.clone(), [model.rows.id, model.rhs.id], model.blocks as usize),
+            (None, None) => return Err(Refusal::UploadExpired),
+        };
+        let sent = uploaded.iter().flat_map(|(rows, rhs)| datasets.into_iter().zip([rows.clone(), rhs.clone()]));
+        for (dataset, manifest) in sent.clone() {
+            if manifest.len() != blocks {
+                return Err(Refusal::Invalid(format!("{} hashes were given for {blocks} blocks", manifest.len())));
+            } else if self.manifest(dataset).is_some_and(|pinned| *pinned != manifest) {
+                return Err(name_is_taken(&name));
+            }
+        }
+        let Some(load) = self.drafts.loads.get_mut(&id) else {
+            return Ok(self.ledger.agreed.models.get(&id).map(|model| Reply::Model(ModelRecord::clone(model))));
+        };
+        load.manifests.extend(sent);
+        let verdict = load.wait.check(now, sites, &load.layout, &datasets, self.copies);
+        verdict.map(|()| None).inspect_err(|_| drop(self.drafts.loads.remove(&id)))
+    }
+
+    pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
+        if let Some(job) = self.jobs().find(|job| job.model == id) {
+            return Err(Refusal::Conflict(format!("job {} uses this model; delete its jobs first", job.id)));
+        }
+        self.drafts.loads.remove(&id);
+        self.drafts.uploads.retain(|_, uploads| uploads.model != id);
+        if self.ledger.wanted.models.contains_key(&id) {
+            self.ledger.edit().models.remove(&id);
+            self.ledger.edit().layouts.remove(&id);
+        }
+        Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
+    }
+
+    pub(super) fn model(&self, id: ModelId) -> Result<Arc<ModelRecord>, Refusal> {
+        self.ledger.wanted.models.get(&id).cloned().ok_or_else(|| Refusal::NotFound(format!("there is no model {id}")))
+    }
+}
+
+fn name_is_taken(name: &str) -> Refusal {
+    Refusal::Conflict(format!(
+        "the model called {name} has other data, or is cut differently; delete it, or choose another name"
+    ))
+}

@@ -1,0 +1,91 @@
+//! Telling the leads what must exist and what must run.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_model::Layout;
+
+use super::{Coordinator, sites::Sites};
+use crate::{
+    DatasetId, ModelId, Time,
+    notice::{DatasetOrder, Live, Notice, Orders, Recipe, Work},
+    post::Post,
+};
+
+impl Coordinator {
+    pub(super) fn give_orders(&self, now: Time, sites: &Sites, post: &mut Post) {
+        let (layouts, datasets) = (self.layouts(), self.datasets());
+        let numbers = layouts.keys().map(|model| model.0).chain(datasets.keys().map(|dataset| dataset.0)).collect();
+        let job = self.run.as_ref().and_then(|run| self.job(run.order.job));
+        let snapshot = self.run.as_ref().and_then(|run| run.snapshot.as_ref());
+        let orders = Arc::new(Orders {
+            term: self.ledger.term,
+            live: Arc::new(Live { horizon: self.ledger.horizon(), numbers }),
+            models: layouts.iter().map(|(&model, (rows, _))| (model, *rows)).collect(),
+            datasets,
+            work: Work {
+                run: self.latest_run,
+                running: job.is_some(),
+                snapshot: snapshot.map(|snapshot| snapshot.order),
+            },
+            underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
+            checkpoint: job.and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.vector.id),
+        });
+        // Our own site hears of a snapshot when the others do. Frozen sooner, its values would be the worst of all.
+        let mut own_orders = orders.clone();
+        if snapshot.is_some_and(|snapshot| now < snapshot.heard_everywhere) {
+            Arc::make_mut(&mut own_orders).work.snapshot = None;
+        }
+        for lead in sites.0.values().map(|site| site.lead) {
+            for (&model, (_, layout)) in &layouts {
+                post.tell(lead, Notice::Layout(model, Arc::clone(layout)));
+            }
+            for (&dataset, manifest) in orders.datasets.keys().filter_map(|id| Some((id, self.manifest(*id)?))) {
+                post.tell(lead, Notice::Manifest(dataset, manifest.clone()));
+            }
+            post.tell(lead, Notice::Orders(if lead == self.me { &own_orders } else { &orders }.clone()));
+        }
+    }
+
+    /// Every model that is or may come to be in the catalog, with the dataset of its rows.
+    fn layouts(&self) -> BTreeMap<ModelId, (DatasetId, &Arc<Layout>)> {
+        let recorded = self.ledger.possible_catalogs().flat_map(|catalog| {
+            catalog
+                .models
+                .values()
+                .filter_map(|model| Some((model.id, (model.rows.id, catalog.layouts.get(&model.id)?))))
+        });
+        recorded.chain(self.drafts.loads.iter().map(|(&model, load)| (model, (load.rows, &load.layout)))).collect()
+    }
+
+    /// Every dataset that is or may come to be needed. Any other is deleted.
+    pub(super) fn datasets(&self) -> BTreeMap<DatasetId, DatasetOrder> {
+        let mut datasets = BTreeMap::new();
+        let mut need = |dataset, model, awaited, recipe: Option<Recipe>| {
+            let pinned = self.manifest(dataset).is_some();
+            let order = datasets.entry(dataset).or_insert(DatasetOrder { model, pinned, awaited, recipe: None });
+            (order.awaited, order.recipe) = (order.awaited || awaited, order.recipe.take().or(recipe));
+        };
+        for (dataset, model) in self.ledger.possible_catalogs().flat_map(|catalog| catalog.datasets()) {
+            need(dataset, model, false, None);
+        }
+        for (&model, load) in &self.drafts.loads {
+            need(load.rows, model, true, load.gallery.clone().map(Recipe::Rows));
+            need(load.rhs, model, true, load.gallery.clone().map(Recipe::Rhs));
+        }
+        for uploads in self.drafts.uploads.values() {
+            [uploads.rhs, uploads.guess].into_iter().for_each(|dataset| need(dataset, uploads.model, false, None));
+        }
+        for draft in self.drafts.jobs.values() {
+            draft.record.datasets().for_each(|dataset| need(dataset.id, draft.record.model, false, None));
+            draft.needs.iter().for_each(|&dataset| need(dataset, draft.record.model, true, None));
+        }
+        for job in self.jobs().filter(|job| !job.state.has_ended()) {
+            need(job.rhs.id, job.model, false, job.rhs_gallery.clone().map(Recipe::Rhs));
+        }
+        // Even one that is not being kept, since it will be if it passes, and a dead number cannot come back to life.
+        if let Some((run, snapshot)) = self.run.as_ref().and_then(|run| Some((run, run.snapshot.as_ref()?))) {
+            need(snapshot.order.number.into(), run.order.model, snapshot.order.keep, None);
+        }
+        datasets
+    }
+}

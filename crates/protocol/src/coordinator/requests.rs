@@ -1,0 +1,87 @@
+//! Requests wait here until they can be answered truthfully.
+
+use std::time::Duration;
+
+use super::{Coordinator, sites::Sites};
+use crate::{ClusterView, Refusal, Reply, Request, Time, post::Errand};
+
+/// A worker repeats a request for as long as its client waits, so one that is not repeated is given up.
+const FORGET_AFTER: Duration = Duration::from_secs(4);
+const MOST_WAITING: usize = 10_000;
+
+/// `Ok(None)` means not yet.
+pub(super) type Answer = Result<Option<Reply>, Refusal>;
+
+pub(super) struct Waiting {
+    errand: Errand,
+    repeated_at: Time,
+    /// How many writes had begun when it came.
+    writes_before: u64,
+    reply: Option<Result<Reply, Refusal>>,
+}
+
+impl Coordinator {
+    pub fn receive(&mut self, now: Time, errand: Errand) {
+        let (key, writes_before) = ((errand.asker, errand.incarnation, errand.id), self.ledger.writes_begun);
+        if self.waiting.len() < MOST_WAITING {
+            self.waiting
+                .entry(key)
+                .or_insert(Waiting { errand, repeated_at: now, writes_before, reply: None })
+                .repeated_at = now;
+        }
+    }
+
+    pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
+        let mut answered = Vec::new();
+        for (key, mut waiting) in std::mem::take(&mut self.waiting) {
+            let request = waiting.errand.request.as_ref().expect("only requests wait");
+            if waiting.reply.is_none() && self.ledger.has_room() {
+                waiting.reply = self.evaluate(now, request, sites).transpose();
+            }
+            // A deposed coordinator may not know it, and would tell of a catalog that has moved on. So it answers only
+            // after a write that began later than the request, unless the answer cannot be out of date.
+            let is_timeless = matches!(request, Request::Watch { .. } | Request::Cluster | Request::BeginUpload { .. });
+            let is_current = self.ledger.writes_confirmed > waiting.writes_before;
+            match waiting.reply.take() {
+                Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
+                    answered.push(waiting.errand.answered(reply))
+                }
+                reply if now < waiting.repeated_at + FORGET_AFTER => {
+                    if reply.is_some() && self.ledger.writes_begun == waiting.writes_before {
+                        self.ledger.touch();
+                    }
+                    self.waiting.insert(key, Waiting { reply, ..waiting });
+                }
+                _ => {}
+            }
+        }
+        answered
+    }
+
+    fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
+        match request {
+            Request::BeginLoad { name, layout, gallery } => self.begin_load(now, name, layout, gallery, sites),
+            Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
+            Request::DeleteModel(model) => self.delete_model(*model),
+            Request::BeginUpload { key, model } => self.begin_upload(now, key, *model),
+            Request::Submit(spec) => self.submit(now, spec, sites),
+            Request::Watch { job, after_version } => self.watch(*job, *after_version),
+            Request::Cancel(job) => self.cancel(*job),
+            Request::DeleteJob(job) => self.delete_job(*job),
+            Request::Cluster => {
+                let activity = self.run.as_ref().map(|run| run.activity());
+                Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activity })))
+            }
+            Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),
+        }
+    }
+}
+
+pub(super) fn invalid(error: impl ToString) -> Refusal {
+    Refusal::Invalid(error.to_string())
+}
+
+pub(super) fn check_name(what: &str, name: &str) -> Result<(), Refusal> {
+    let fits = (1..=200).contains(&name.len()) && !name.chars().any(char::is_control);
+    fits.then_some(()).ok_or_else(|| Refusal::Invalid(format!("{what} must have 1 to 200 printable characters")))
+}

@@ -1,0 +1,264 @@
+//! The job that is running: choosing it, starting and restarting its run, and keeping its record true.
+
+use std::{sync::Arc, time::Duration};
+
+use freewheel_iteration::Method;
+use freewheel_model::Layout;
+
+use super::{
+    Coordinator,
+    sites::{Sites, name_blocks},
+    snapshot::Snapshot,
+    supervisor::{Patience, Supervisor, Verdict},
+    timing::Timing,
+    vigil::{HoldUp, STUCK, Vigil},
+};
+use crate::{
+    Activity, Event, JobId, JobRecord, JobState, RunId, SetupId, Time,
+    notice::{Progress, RunOrder},
+};
+
+/// How long a new coordinator waits to hear whether a run is under way, before it starts one.
+const HEARING: Duration = Duration::from_millis(1500);
+
+pub(super) struct Run {
+    pub order: RunOrder,
+    pub layout: Arc<Layout>,
+    pub progress: Progress,
+    pub snapshot: Option<Snapshot>,
+    pub timing: Timing,
+    pub supervisor: Supervisor,
+    pub vigil: Vigil,
+    pub job: JobSoFar,
+}
+
+/// What outlasts a run.
+pub(super) struct JobSoFar {
+    /// A time, and the job's elapsed seconds then.
+    clock: (Time, f64),
+    /// They wait for the next write of the record, so that they do not stand in the last one's way.
+    events: Vec<Event>,
+    pub stuck_after: Duration,
+    /// The last method gets a second chance, since nothing follows it.
+    reprieved: bool,
+}
+
+impl Run {
+    pub fn elapsed_s(&self, now: Time) -> f64 {
+        self.job.clock.1 + (now - self.job.clock.0).as_secs_f64()
+    }
+
+    pub fn is_underway(&self) -> bool {
+        self.progress.rounds > 1
+    }
+
+    pub fn all_have_swept(&self) -> bool {
+        self.progress.blocks as usize == self.layout.blocks.len()
+    }
+
+    pub fn sweeps(&self) -> f64 {
+        self.progress.sweeps as f64 / self.layout.blocks.len() as f64
+    }
+
+    pub fn activity(&self) -> Activity {
+        let relative = (self.progress.residual_squared / self.progress.rhs_squared).sqrt();
+        let estimated_relative_residual =
+            Some(relative).filter(|relative| self.all_have_swept() && relative.is_finite());
+        Activity { job: self.order.job, sweeps: self.sweeps(), estimated_relative_residual }
+    }
+
+    fn note(&mut self, now: Time, text: String) {
+        tracing::info!(job = %self.order.job, "{text}");
+        self.job.events.push(Event { elapsed_s: self.elapsed_s(now), text });
+    }
+}
+
+impl Coordinator {
+    pub(super) fn tend_run(&mut self, now: Time, sites: &Sites) {
+        let job = self.next_job(sites);
+        self.run.take_if(|run| Some(run.order.job) != job);
+        // A run that outranks ours was ordered by an earlier coordinator, and its workers will not go back.
+        let outranking =
+            sites.highest_run().filter(|theirs| Some(theirs.rank()) > self.latest_run.map(|ours| ours.rank()));
+        self.latest_run = outranking.or(self.latest_run);
+        let (Some(job), true) = (job, self.ledger.has_room()) else { return };
+        if self.run.is_none() {
+            self.start(now, job, sites);
+        } else if outranking.is_some() {
+            self.restart(now, None, true);
+        }
+        self.observe(now, sites);
+        if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
+            self.tend_snapshot(now, sites);
+            self.keep_record(now);
+        }
+    }
+
+    /// Jobs run in order. One that is not yet acknowledged may start meanwhile, if nothing else is waiting.
+    fn next_job(&self, sites: &Sites) -> Option<JobId> {
+        let current = self.run.as_ref().map(|run| run.order.job);
+        let recorded = self.ledger.wanted.jobs.values().filter(|job| !job.state.has_ended());
+        let first = recorded.min_by_key(|job| (job.state == JobState::Queued && Some(job.id) != current, job.id));
+        first.map(|job| job.id).or_else(|| {
+            let (&id, draft) = self.drafts.jobs.first_key_value()?;
+            // A guess that is still on its way would be taken for lost.
+            let (layout, guess) = (&self.ledger.wanted.layouts[&draft.record.model], draft.record.guess);
+            let awaited = guess.filter(|guess| draft.needs.contains(&guess.id) && current != Some(id));
+            awaited.is_none_or(|guess| sites.stored(layout, guess.id, draft.wait.since).is_some()).then_some(id)
+        })
+    }
+
+    fn start(&mut self, now: Time, id: JobId, sites: &Sites) {
+        let job = self.job(id).expect("it was just chosen");
+        let (layout, inherited) =
+            (self.ledger.wanted.layouts[&job.model].clone(), self.latest_run.filter(|run| run.job == id));
+        let is_old = id.0 < self.first_number;
+        if is_old && inherited.is_none() && sites.unreachable(&layout).is_some() && now < self.took_office + HEARING {
+            return;
+        }
+        let so_far = JobSoFar { clock: (now, job.elapsed_s), events: Vec::new(), stuck_after: STUCK, reprieved: false };
+        let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
+        let order = inherited.unwrap_or_else(|| self.new_order(id, method, false));
+        self.begin(now, order, layout, so_far);
+        if let (Some(run), true) = (&mut self.run, was_running) {
+            let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
+            run.note(now, format!("worker {} became coordinator, and {how}", self.me));
+            run.supervisor.handle_upset();
+        }
+    }
+
+    /// A new run from the best stored vector, by this method or else the same one.
+    fn restart(&mut self, now: Time, method: Option<Method>, set_up_anew: bool) {
+        let run = self.run.take().expect("only a run is restarted");
+        let order = self.new_order(run.order.job, method.unwrap_or(run.order.method), set_up_anew);
+        self.begin(now, order, run.layout, run.job);
+    }
+
+    fn new_order(&mut self, id: JobId, method: Method, set_up_anew: bool) -> RunOrder {
+        let job = self.job(id).expect("only a known job runs");
+        let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
+        let guess = job.checkpoint.map(|checkpoint| checkpoint.vector).or(job.guess).map(|guess| guess.id);
+        let kept = self.latest_run.filter(|last| (last.model, last.method) == (model, method) && !set_up_anew);
+        let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
+        RunOrder { job: id, model, method, setup, run: RunId(self.ledger.take_number()), rows, rhs, guess }
+    }
+
+    fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
+        let supervisor = Supervisor::new(Patience::with_methods_left(self.methods_after(order, &layout).len()));
+        let (progress, timing, vigil) = (Progress::of(order.run), Timing::new(now), Vigil::new(now));
+        self.latest_run = Some(order);
+        self.run = Some(Run { order, layout, progress, snapshot: None, timing, supervisor, vigil, job });
+    }
+
+    fn methods_after(&self, order: RunOrder, layout: &Layout) -> Vec<Method> {
+        let is_chosen = self.job(order.job).is_some_and(|job| job.options.method.is_some());
+        Method::ladder(layout)
+            .into_iter()
+            .skip_while(|&method| method != order.method)
+            .skip(1)
+            .filter(|_| !is_chosen)
+            .collect()
+    }
+
+    fn observe(&mut self, now: Time, sites: &Sites) {
+        let Some(run) = &mut self.run else { return };
+        run.progress = sites.progress(run.order.run);
+        if run.all_have_swept() {
+            run.timing.observe(now, &run.progress);
+        }
+        let missing = sites.missing(&run.layout, &[run.order.rows, run.order.rhs]);
+        let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
+        let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
+        let hold_up = match trouble {
+            _ if !missing.is_empty() => Some(HoldUp::Missing(missing)),
+            trouble => trouble.map(|trouble| HoldUp::Waiting(format!("waiting, because {trouble}"))),
+        };
+        let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
+        if observation.upset {
+            run.supervisor.handle_upset();
+        }
+        for event in observation.events {
+            run.note(now, event);
+            run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful = true);
+        }
+    }
+
+    pub(super) fn follow(&mut self, now: Time, verdict: Verdict) {
+        let run = self.run.as_ref().expect("only a run is judged");
+        let (method, next) = (run.order.method, self.methods_after(run.order, &run.layout).first().copied());
+        let run = self.run.as_mut().expect("only a run is judged");
+        match (verdict, next) {
+            (Verdict::CarryOn, _) => {}
+            (Verdict::Rewind, _) => {
+                run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
+                self.restart(now, None, false);
+            }
+            (Verdict::Failed(how), Some(next)) => {
+                run.note(now, format!("the {method} method {how}, so the job stepped down to {next}"));
+                self.restart(now, Some(next), false);
+            }
+            (Verdict::Failed("diverged"), None) if !std::mem::replace(&mut run.job.reprieved, true) => {
+                self.restart(now, None, false)
+            }
+            (Verdict::Failed(how), None) => {
+                let advice = "the system may be singular, inconsistent, or far from diagonally dominant";
+                self.end(
+                    now,
+                    JobState::NotCertified,
+                    Some(format!("the {method} method {how}, and none is left to try; {advice}")),
+                );
+            }
+            (Verdict::Hopeless(why), _) => self.end(now, JobState::NotCertified, Some(why)),
+        }
+    }
+
+    fn keep_record(&mut self, now: Time) {
+        let Some(run) = &mut self.run else { return };
+        let job = &self.ledger.wanted.jobs[&run.order.job];
+        if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
+            return self.end(now, JobState::NotCertified, Some(format!("the time limit of {limit} s ran out")));
+        }
+        if run.progress.unsuited {
+            return self.follow(now, Verdict::Failed("does not suit this system"));
+        }
+        if run.vigil.is_stuck(now, run.job.stuck_after) {
+            run.job.stuck_after *= 2;
+            run.note(now, "set everything up anew, since some block had stopped hearing from its neighbours".into());
+            return self.restart(now, None, true);
+        }
+        let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
+            Some(HoldUp::Missing(blocks)) => (JobState::Paused, Some(advice_on(&blocks)), blocks),
+            Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
+            None => (JobState::Running, None, Vec::new()),
+        };
+        let has_old_news = run.job.events.first().is_some_and(|event| run.elapsed_s(now) > event.elapsed_s + 1.0);
+        if (job.state, &job.message, &job.missing_blocks, job.method) != (state, &message, &missing, run.order.method)
+            || has_old_news
+        {
+            let job = self.edit_running_job(now);
+            (job.state, job.message, job.missing_blocks) = (state, message, missing);
+        }
+    }
+
+    /// The running job's record, brought up to date.
+    pub(super) fn edit_running_job(&mut self, now: Time) -> &mut JobRecord {
+        let run = self.run.as_mut().expect("a job is running");
+        let job = self.ledger.edit_job(run.order.job).expect("it has been acknowledged");
+        (job.elapsed_s, job.method) = (run.elapsed_s(now), run.order.method);
+        run.job.events.drain(..).for_each(|event| job.add_event(event));
+        job
+    }
+
+    pub(super) fn end(&mut self, now: Time, state: JobState, message: Option<String>) {
+        self.edit_running_job(now).end(state, message);
+        self.run = None;
+    }
+}
+
+fn advice_on(missing: &[freewheel_model::BlockId]) -> String {
+    format!(
+        "no copy of {} can be reached. Start a worker that held one, or load the same model again under the same name \
+         (and, if the job had a right-hand side from a file, submit it again with the same key). The job then resumes",
+        name_blocks(missing)
+    )
+}

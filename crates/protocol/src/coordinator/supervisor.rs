@@ -1,0 +1,93 @@
+//! Judging a method by its snapshots.
+//!
+//! A fault must not be mistaken for a bad method: a top that is paused can raise the residual twentyfold. So a method is
+//! judged only over a stretch in which nothing was upset, and by *rounds*, which pass only while every block keeps
+//! hearing from all its sources. No pause or partition, however long, counts against it.
+
+use freewheel_certificate::{Residual, Tolerance};
+
+/// Growth by this factor is divergence, if nothing was upset. Otherwise it is a reason to go back to the checkpoint.
+const RUINOUS_GROWTH: f64 = 1e4;
+const ROUNDS_TO_DIVERGE: u64 = 8;
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum Verdict {
+    CarryOn,
+    /// Start again from the best stored vector, by the same method.
+    Rewind,
+    /// This method will not do it.
+    Failed(&'static str),
+    /// No method will.
+    Hopeless(String),
+}
+
+/// The residual must fall by `factor` in `rounds`.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Patience {
+    rounds: u64,
+    factor: f64,
+}
+
+impl Patience {
+    /// The fewer methods are left to try, the less the next is likely to do better.
+    pub fn with_methods_left(left: usize) -> Self {
+        match left {
+            0 => Self { rounds: 1000, factor: 0.99 },
+            1 | 2 => Self { rounds: 200, factor: 0.9 },
+            _ => Self { rounds: 60, factor: 0.3 },
+        }
+    }
+}
+
+pub(super) struct Supervisor {
+    patience: Patience,
+    /// Where the stretch being judged began.
+    anchor: Option<Anchor>,
+    upset: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Anchor {
+    norm: f64,
+    rounds: u64,
+}
+
+impl Supervisor {
+    pub fn new(patience: Patience) -> Self {
+        Self { patience, anchor: None, upset: false }
+    }
+
+    pub fn handle_upset(&mut self) {
+        self.upset = true;
+    }
+
+    /// Judges a snapshot that did not pass. `fallback_norm` is about that of the vector that a rewind would go back to.
+    pub fn judge(&mut self, residual: &Residual, tolerance: Tolerance, rounds: u64, fallback_norm: f64) -> Verdict {
+        let (norm, limit) = (residual.norm, tolerance.limit(residual.rhs_norm));
+        let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
+        let here = Anchor { norm, rounds };
+        if std::mem::take(&mut self.upset) {
+            let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
+            return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
+        }
+        if !residual.is_finite() {
+            return Verdict::Failed("diverged");
+        }
+        if residual.rounding_bound > limit && norm <= residual.rounding_bound {
+            let least = 2.0 * residual.rounding_bound / if residual.rhs_norm > 0.0 { residual.rhs_norm } else { 1.0 };
+            return Verdict::Hopeless(format!(
+                "rounding in float64 alone may exceed the tolerance; a relative tolerance of {least:.0e} or more can be certified"
+            ));
+        }
+        let anchor = *self.anchor.get_or_insert(here);
+        let passed = rounds.saturating_sub(anchor.rounds);
+        if norm < self.patience.factor * anchor.norm || rounds < anchor.rounds {
+            self.anchor = Some(here);
+        } else if has_grown_from(anchor.norm) && passed >= ROUNDS_TO_DIVERGE {
+            return Verdict::Failed("diverged");
+        } else if passed >= self.patience.rounds {
+            return Verdict::Failed(if norm > 2.0 * anchor.norm { "diverged" } else { "stalled" });
+        }
+        Verdict::CarryOn
+    }
+}

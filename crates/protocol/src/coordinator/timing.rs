@@ -1,0 +1,134 @@
+//! When to call a snapshot: when one is likely to pass, and otherwise as often as a small share of compute allows.
+//!
+//! The blocks' live residuals are free, and this is all that they are used for.
+
+use std::{collections::VecDeque, time::Duration};
+
+use crate::{Time, notice::Progress};
+
+/// Snapshots for status keep within this share of each worker's time.
+const DETECTION_SHARE: f64 = 0.0125;
+/// What a snapshot costs until one has been timed.
+const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
+const LEAST_INTERVAL_S: f64 = 0.1;
+/// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
+const MARGIN: f64 = 1.5;
+/// How far the estimate may be corrected by what snapshots showed.
+const MOST_BIAS: f64 = 20.0;
+/// A live residual that has grown by this factor is worth a look.
+const ALARMING_GROWTH: f64 = 1e4;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Purpose {
+    Status,
+    Checkpoint,
+    /// It is expected to pass, so it is stored while it is being tallied.
+    Finish,
+}
+
+pub(super) struct Timing {
+    /// Recent live residual norms.
+    estimates: VecDeque<(Time, f64)>,
+    least_estimate: f64,
+    /// The true residual of the latest snapshot, over what was predicted for it.
+    bias: f64,
+    predicted: f64,
+    began: Time,
+    last_ended: Time,
+    last_checkpoint: Time,
+    snapshot_s: Option<f64>,
+    failed_finishes: u32,
+}
+
+impl Timing {
+    pub fn new(now: Time) -> Self {
+        let (estimates, least_estimate, bias, predicted) = (VecDeque::new(), f64::INFINITY, 1.0, f64::NAN);
+        let (began, last_ended, last_checkpoint) = (now, now, now);
+        Self {
+            estimates,
+            least_estimate,
+            bias,
+            predicted,
+            began,
+            last_ended,
+            last_checkpoint,
+            snapshot_s: None,
+            failed_finishes: 0,
+        }
+    }
+
+    /// To be called only with progress from every block.
+    pub fn observe(&mut self, now: Time, progress: &Progress) {
+        let estimate = progress.residual_squared.sqrt();
+        if self.estimates.is_empty() {
+            (self.began, self.last_ended) = (now, now);
+        }
+        if self.estimates.back().is_none_or(|&(_, last)| last.to_bits() != estimate.to_bits()) {
+            self.estimates.push_back((now, estimate));
+        }
+        let span_s = (4.0 * progress.sweep_s).max(0.25);
+        while self.estimates.get(1).is_some_and(|&(when, _)| (now - when).as_secs_f64() > span_s) {
+            self.estimates.pop_front();
+        }
+        self.least_estimate = self.least_estimate.min(estimate);
+    }
+
+    /// `limit` is the norm that would pass, and `lead_s` the time from a block's estimate to its hearing of a snapshot.
+    pub fn purpose(
+        &self,
+        now: Time,
+        progress: &Progress,
+        limit: f64,
+        lead_s: f64,
+        checkpoint_interval: Duration,
+    ) -> Option<Purpose> {
+        let &(_, estimate) = self.estimates.back()?;
+        let cost_s = self.snapshot_s.unwrap_or(SWEEPS_PER_SNAPSHOT * progress.sweep_s);
+        let age_s = (now - self.began).as_secs_f64();
+        let interval_s = (cost_s / DETECTION_SHARE).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
+        let idle_s = (now - self.last_ended).as_secs_f64();
+
+        let would_pass = |after_s| self.predict(now, after_s) * self.bias * MARGIN <= limit;
+        let backoff_s = (0.02 * (f64::from(self.failed_finishes).exp2() - 2.0)).min(interval_s);
+        if would_pass(lead_s) && idle_s >= backoff_s {
+            return Some(Purpose::Finish);
+        }
+        let alarming =
+            !(estimate < ALARMING_GROWTH * self.least_estimate) && idle_s >= LEAST_INTERVAL_S.max(4.0 * cost_s);
+        // One that is called just before the end would only be in the last one's way.
+        let due = idle_s >= interval_s && (idle_s >= 2.0 * interval_s || !would_pass(3.0 * lead_s + 2.0 * cost_s));
+        // Storing costs about as much again as tallying, so only one in a few is kept.
+        let keep =
+            (now - self.last_checkpoint).as_secs_f64() >= checkpoint_interval.as_secs_f64().max(3.0 * interval_s);
+        (due || alarming).then_some(if keep && !alarming { Purpose::Checkpoint } else { Purpose::Status })
+    }
+
+    /// The live residual some time from now, if it goes on falling as it has.
+    fn predict(&self, now: Time, after_s: f64) -> f64 {
+        let (Some(&(then, oldest)), Some(&(_, newest))) = (self.estimates.front(), self.estimates.back()) else {
+            return f64::NAN;
+        };
+        let span_s = (now - then).as_secs_f64().max(0.1);
+        let rate = (oldest / newest).ln().max(0.0) / span_s;
+        if rate.is_finite() { newest * (-rate * after_s).exp() } else { newest }
+    }
+
+    pub fn handle_call(&mut self, now: Time, purpose: Purpose, lead_s: f64) {
+        self.predicted = self.predict(now, lead_s);
+        if purpose == Purpose::Checkpoint {
+            self.last_checkpoint = now;
+        }
+    }
+
+    /// A snapshot has ended without a certificate: with this residual norm, or with none.
+    pub fn handle_end(&mut self, now: Time, purpose: Purpose, norm: Option<f64>, progress: &Progress) {
+        self.last_ended = now;
+        let Some(norm) = norm else { return };
+        self.snapshot_s = Some(progress.snapshot_s).filter(|&seconds| seconds > 0.0).or(self.snapshot_s);
+        self.failed_finishes += u32::from(purpose == Purpose::Finish);
+        self.least_estimate = self.estimates.back().map_or(f64::INFINITY, |&(_, estimate)| estimate);
+        if (norm / self.predicted).is_finite() {
+            self.bias = (norm / self.predicted).clamp(1.0 / MOST_BIAS, MOST_BIAS);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Noticing when a run is upset, held up or short of data.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_model::{BlockId, Layout};
+
+use super::sites::Sites;
+use crate::{Term, Time, notice::Progress};
+
+/// How long a hold-up must last before the job's record tells of it.
+const WORTH_TELLING: Duration = Duration::from_secs(2);
+/// A run that makes no round for this long, with nobody missing, is set up anew. It doubles each time.
+pub(super) const STUCK: Duration = Duration::from_secs(30);
+
+pub(super) struct Vigil {
+    upsets: BTreeMap<String, (Term, u64)>,
+    rounds: u64,
+    /// When a round was last made, and when anything last gave a reason not to expect one.
+    round_at: Time,
+    excused_at: Time,
+    hold_up: Option<(HoldUp, Time)>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(super) enum HoldUp {
+    Missing(Vec<BlockId>),
+    Waiting(String),
+}
+
+#[derive(Default)]
+pub(super) struct Observation {
+    /// Units have moved or lost touch, so the snapshot under way may never be completed.
+    pub events: Vec<String>,
+    /// The residual may be rising for reasons that are no fault of the method's.
+    pub upset: bool,
+}
+
+impl Vigil {
+    pub fn new(now: Time) -> Self {
+        Self { upsets: BTreeMap::new(), rounds: 0, round_at: now, excused_at: now, hold_up: None }
+    }
+
+    pub fn observe(
+        &mut self,
+        now: Time,
+        sites: &Sites,
+        layout: &Layout,
+        progress: &Progress,
+        hold_up: Option<HoldUp>,
+    ) -> Observation {
+        let mut events = Vec::new();
+        for (site, state) in layout.sites.iter().filter_map(|site| Some((site, sites.state(site)?))) {
+            match self.upsets.insert(site.clone(), (state.term, state.upsets)) {
+                Some((term, _)) if term != state.term => events.push(format!("site {site} has a new lead")),
+                Some((_, upsets)) if upsets != state.upsets => events.extend(state.latest_upset.clone()),
+                _ => {}
+            }
+        }
+        if progress.blocks as usize == layout.blocks.len() && progress.rounds != self.rounds {
+            (self.rounds, self.round_at) = (progress.rounds, now);
+        }
+        let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
+        let is_absent = unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
+        let hold_up = unreachable.or(hold_up);
+        if hold_up.is_some() || !events.is_empty() {
+            self.excused_at = now;
+        }
+        if hold_up.as_ref() != self.hold_up.as_ref().map(|(hold_up, _)| hold_up) {
+            self.hold_up = hold_up.map(|hold_up| (hold_up, self.hold_up.as_ref().map_or(now, |(_, since)| *since)));
+        }
+        let rounds_have_stopped =
+            self.rounds > 0 && (now - self.round_at).as_secs_f64() > 1.0 + 20.0 * progress.sweep_s;
+        Observation { upset: is_absent || rounds_have_stopped || !events.is_empty(), events }
+    }
+
+    pub fn lasting_hold_up(&self, now: Time) -> Option<&HoldUp> {
+        self.hold_up.as_ref().filter(|(_, since)| now >= *since + WORTH_TELLING).map(|(hold_up, _)| hold_up)
+    }
+
+    /// Whether it has been quiet for `patience` since a time at which something should have followed.
+    pub fn has_waited(&self, now: Time, since: Time, patience: Duration) -> bool {
+        now > since.max(self.excused_at) + patience
+    }
+
+    pub fn is_stuck(&self, now: Time, patience: Duration) -> bool {
+        self.has_waited(now, self.round_at, patience)
+    }
+}

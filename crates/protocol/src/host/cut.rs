@@ -1,0 +1,59 @@
+//! One block's part in one snapshot: freeze, send the borders, tally, and store if asked.
+
+use std::collections::BTreeMap;
+
+use freewheel_certificate::{Frozen, Tally};
+use freewheel_iteration::{Payload, UnitId};
+use freewheel_model::{BlockId, Slab};
+
+use super::{
+    resident::Resident,
+    shelf::{RETRY, Shelf},
+};
+use crate::{
+    BlobName, SnapshotNumber, Time, WorkerId,
+    post::{Lane, Mailbox},
+    worker::Outputs,
+};
+
+pub(super) struct Cut {
+    pub snapshot: SnapshotNumber,
+    pub frozen: Frozen,
+    pub tally: Option<Tally>,
+    /// A tally has been tried. It fails only on a malformed border, and then the snapshot is never completed.
+    pub attempted: bool,
+    saved: Option<(Time, Option<WorkerId>)>,
+}
+
+impl Resident {
+    pub fn handle_frozen(&mut self, snapshot: SnapshotNumber, frozen: Frozen, mailbox: &mut Mailbox) {
+        for (neighbour, border) in frozen.borders() {
+            self.write(neighbour.into(), Lane::Border, snapshot.0, Payload::Values(border), mailbox);
+        }
+        self.cut = Some(Cut { snapshot, frozen, tally: None, attempted: false, saved: None });
+    }
+}
+
+impl Cut {
+    /// Every adjacent block's border, once all those of this snapshot are here.
+    pub fn borders(&self, block: UnitId, mailbox: &Mailbox) -> Option<BTreeMap<BlockId, Slab<f64>>> {
+        let border = |from: BlockId| {
+            let letter = mailbox.get(block, from.into(), Lane::Border)?;
+            match &letter.payload {
+                Payload::Values(values) if letter.stamp.occasion == self.snapshot.0 => Some((from, values.clone())),
+                _ => None,
+            }
+        };
+        self.frozen.adjacent().map(border).collect()
+    }
+
+    /// Saves the frozen values, and again if that failed or if the mirror has changed.
+    pub fn keep(&mut self, now: Time, block: BlockId, mirror: Option<WorkerId>, shelf: &mut Shelf, out: &mut Outputs) {
+        let name = BlobName { dataset: self.snapshot.into(), block, hash: self.frozen.hash() };
+        let failed = |when| now >= when + RETRY && !shelf.is_saved_or_saving(&name);
+        if self.saved.is_none_or(|(when, former)| former != mirror || failed(when)) {
+            self.saved = Some((now, mirror));
+            shelf.save(name, self.frozen.values().bytes().clone(), mirror, out);
+        }
+    }
+}

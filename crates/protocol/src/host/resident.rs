@@ -1,0 +1,109 @@
+//! A unit on this worker: its letters in and out, and how far it has come.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_certificate::Equations;
+use freewheel_iteration::{Channel, Payload, Readiness, Step, Unit, UnitId, Update};
+
+use super::{cut::Cut, task::Begun};
+use crate::{
+    RunId, SetupId, Time,
+    notice::{Duty, Progress},
+    post::{Lane, Letter, Mailbox, Stamp},
+};
+
+pub(super) struct Resident {
+    pub id: UnitId,
+    pub duty: Duty,
+    setup: SetupId,
+    /// Absent before the first run, and while a task has it.
+    pub unit: Option<Box<dyn Unit>>,
+    pub equations: Option<Equations>,
+    /// In the run that it has begun.
+    pub progress: Progress,
+    pub cut: Option<Cut>,
+    pub stepped_at: Time,
+    /// The run that it could not begin, and why.
+    pub failure: Option<(RunId, String)>,
+    rhs_squared: f64,
+    /// Whether each live source has been heard from in this round.
+    sources: BTreeMap<(UnitId, Channel), bool>,
+    letters_written: u64,
+}
+
+impl Resident {
+    pub fn new(id: UnitId, duty: Duty, setup: SetupId) -> Self {
+        let (unit, equations, progress, cut, stepped_at, failure, rhs_squared, sources, letters_written) =
+            Default::default();
+        Self {
+            id,
+            duty,
+            setup,
+            unit,
+            equations,
+            progress,
+            cut,
+            stepped_at,
+            failure,
+            rhs_squared,
+            sources,
+            letters_written,
+        }
+    }
+
+    /// False also if it made its own right-hand side, and the job has since been pinned to another.
+    pub fn has_begun(&self, run: RunId) -> bool {
+        let pinned = |equations: &Equations| self.duty.rhs.is_none_or(|hash| hash == equations.rhs_hash);
+        self.progress.run == run && self.equations.as_ref().is_none_or(pinned)
+    }
+
+    pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
+        (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
+        self.progress = Progress::of(begun.run);
+        self.sources.clear();
+        mailbox.mark_unread(self.id);
+    }
+
+    pub fn read_letters(&mut self, mailbox: &mut Mailbox) {
+        let Some(unit) = &mut self.unit else { return };
+        for letter in mailbox.take_unread(self.id).filter(|letter| letter.stamp.setup == self.setup) {
+            let Lane::Update(channel) = letter.lane else { continue };
+            if letter.stamp.occasion == self.progress.run.0 || matches!(channel, Channel::Setup(_)) {
+                if channel.is_live() && channel != Channel::Interim {
+                    self.sources.insert((letter.from, channel), true);
+                }
+                unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
+            }
+        }
+    }
+
+    pub fn readiness(&self) -> Readiness {
+        self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
+    }
+
+    pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
+        for Update { peer, channel, payload } in updates {
+            self.write(peer, Lane::Update(channel), self.progress.run.0, payload, mailbox);
+        }
+        match step {
+            Step::Swept { residual_squared } if self.id.block().is_some() => {
+                let progress = &mut self.progress;
+                (progress.blocks, progress.rhs_squared) = (1, self.rhs_squared);
+                (progress.residual_squared, progress.sweep_s) = (residual_squared, took.as_secs_f64());
+                progress.sweeps += 1;
+                if self.sources.values().all(|&heard| heard) {
+                    self.sources.values_mut().for_each(|heard| *heard = false);
+                    progress.rounds += 1;
+                }
+            }
+            Step::Unsuited => self.progress.unsuited = true,
+            Step::Swept { .. } | Step::Preparing => {}
+        }
+    }
+
+    pub fn write(&mut self, to: UnitId, lane: Lane, occasion: u64, payload: Payload, mailbox: &mut Mailbox) {
+        self.letters_written += 1;
+        let stamp = Stamp { setup: self.setup, occasion, tenure: self.duty.tenure, sequence: self.letters_written };
+        mailbox.deposit(Letter { to, from: self.id, lane, stamp, payload }, true);
+    }
+}

@@ -1,0 +1,120 @@
+//! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for.
+
+use std::time::Duration;
+
+use freewheel_iteration::{Readiness, UnitId};
+
+use super::{
+    Host,
+    shelf::RETRY,
+    task::{Beginning, BlockBlobs, Work},
+};
+use crate::{
+    BlobName, Time,
+    notice::{Library, Make, RunOrder},
+    post::Mailbox,
+    worker::Outputs,
+};
+
+/// A unit with nothing new to work on still steps this often, so that nothing can make the iteration stand still.
+pub(super) const STALE_PAUSE: Duration = Duration::from_millis(25);
+
+impl Host {
+    /// The work, and the unit that it is for.
+    pub(super) fn choose(
+        &mut self,
+        now: Time,
+        library: &Library,
+        mailbox: &mut Mailbox,
+        out: &mut Outputs,
+    ) -> Option<(Option<UnitId>, Work)> {
+        let Some(run) = self.briefing.work.run.filter(|_| self.briefing.work.running) else {
+            return self.make(now, library).map(|work| (None, work));
+        };
+        if let Some((unit, work)) = self.snapshot(run, mailbox).or_else(|| self.begin(run, library, out)) {
+            return Some((Some(unit), work));
+        }
+        // The run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
+        let making_first = self.briefing.makes.iter().any(|make| make.dataset == run.rhs) || self.credit_s >= 0.0;
+        if let Some(work) = making_first.then(|| self.make(now, library)).flatten() {
+            return Some((None, work));
+        }
+        let step = self.step(now, run, mailbox).map(|(unit, work)| (Some(unit), work));
+        step.or_else(|| self.make(now, library).map(|work| (None, work)))
+    }
+
+    fn snapshot(&mut self, run: RunOrder, mailbox: &Mailbox) -> Option<(UnitId, Work)> {
+        let number = self.briefing.work.snapshot?.number;
+        // All blocks freeze before any tallies: the borders have far to go, and the values should be of one age.
+        let unfrozen = self.residents.values_mut().find(|resident| {
+            let frozen = resident.cut.as_ref().is_some_and(|cut| cut.snapshot >= number);
+            resident.has_begun(run.run) && resident.equations.is_some() && !frozen
+        });
+        if let Some(resident) = unfrozen {
+            return Some((resident.id, Work::Freeze(resident.unit.take()?, resident.equations.clone()?, number)));
+        }
+        self.residents.values_mut().find_map(|resident| {
+            let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
+            let borders = cut.borders(resident.id, mailbox)?;
+            cut.attempted = true;
+            Some((resident.id, Work::Tally(cut.frozen.clone(), borders)))
+        })
+    }
+
+    /// Starts reading the blobs of every unit that has yet to begin the run, and picks one that has them all.
+    fn begin(&mut self, run: RunOrder, library: &Library, out: &mut Outputs) -> Option<(UnitId, Work)> {
+        let (layout, mut ready) = (library.layouts.get(&run.model)?, None);
+        for resident in self.residents.values().filter(|resident| !resident.has_begun(run.run)) {
+            let (id, duty) = (resident.id, resident.duty);
+            if resident.failure.as_ref().is_some_and(|(failed, _)| *failed == run.run) {
+                continue;
+            }
+            let Some(block) = id.block() else {
+                ready.get_or_insert((id, None));
+                continue;
+            };
+            let mut fetch =
+                |dataset, hash| Some((hash?, self.shelf.fetch(BlobName { dataset, block, hash: hash? }, out)?));
+            let own_rhs = self.made.get(&(run.rhs, block)).and_then(|(name, _)| *name).map(|name| name.hash);
+            let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
+            let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
+            if let (Some(rows), Some(rhs), None | Some(Some(_))) = (rows, rhs, &guess) {
+                ready.get_or_insert((id, Some(BlockBlobs { rows, rhs, guess: guess.flatten() })));
+            }
+        }
+        let (id, blobs) = ready?;
+        let resident = self.residents.get_mut(&id)?;
+        let (unit, patch) = (resident.unit.take(), resident.equations.take().map(|equations| equations.patch));
+        let (method, layout, late) = (run.method, layout.clone(), resident.duty.late);
+        Some((id, Work::Begin(Box::new(Beginning { run: run.run, id, method, layout, unit, patch, blobs, late }))))
+    }
+
+    fn make(&self, now: Time, library: &Library) -> Option<Work> {
+        let is_due = |make: &&Make| match self.made.get(&(make.dataset, make.block)) {
+            Some((Some(name), when)) => now >= *when + RETRY && !self.shelf.is_saved_or_saving(name),
+            Some((None, _)) => false,
+            None => true,
+        };
+        let mut due = self.briefing.makes.iter().filter(is_due);
+        due.find_map(|make| Some(Work::Make(make.clone(), library.layouts.get(&make.model)?.clone())))
+    }
+
+    fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
+        let mut best = None;
+        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
+            resident.read_letters(mailbox);
+            let rank = match resident.readiness() {
+                Readiness::Urgent if self.credit_s >= 0.0 => 0,
+                Readiness::Fresh => 1,
+                Readiness::Urgent => 2,
+                Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => 3,
+                Readiness::Stale | Readiness::Blocked => continue,
+            };
+            let candidate = (rank, resident.stepped_at, resident.id);
+            best = Some(best.map_or(candidate, |best| candidate.min(best)));
+        }
+        let resident = self.residents.get_mut(&best?.2)?;
+        resident.stepped_at = now;
+        Some((resident.id, Work::Step(resident.unit.take()?)))
+    }
+}

@@ -1,0 +1,103 @@
+//! The blobs that this worker has: on its disk, on their way there, and in memory.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+
+use crate::{BlobName, Output, Time, WorkerId, notice::Live, worker::Outputs};
+
+/// How long after a copy is offered, or a write fails, it is tried again.
+pub(super) const RETRY: Duration = Duration::from_secs(1);
+/// How long a failed write makes this worker a poor place for copies.
+const TROUBLE_LASTS: Duration = Duration::from_secs(5);
+
+pub(super) struct Shelf {
+    /// Only what the driver has said is synced. This is the worker's receipt.
+    on_disk: Arc<BTreeSet<BlobName>>,
+    saving: BTreeSet<BlobName>,
+    loading: BTreeSet<BlobName>,
+    in_memory: BTreeMap<BlobName, Bytes>,
+    offered: BTreeMap<(BlobName, WorkerId), Time>,
+    trouble: Option<(String, Time)>,
+}
+
+impl Shelf {
+    pub fn new(holdings: Vec<BlobName>) -> Self {
+        let (saving, loading, in_memory, offered, trouble) = Default::default();
+        Self { on_disk: Arc::new(holdings.into_iter().collect()), saving, loading, in_memory, offered, trouble }
+    }
+
+    pub fn on_disk(&self) -> &Arc<BTreeSet<BlobName>> {
+        &self.on_disk
+    }
+
+    pub fn trouble(&self, now: Time) -> Option<String> {
+        self.trouble.as_ref().filter(|(_, when)| now < *when + TROUBLE_LASTS).map(|(reason, _)| reason.clone())
+    }
+
+    pub fn is_saved_or_saving(&self, name: &BlobName) -> bool {
+        self.on_disk.contains(name) || self.saving.contains(name)
+    }
+
+    pub fn save(&mut self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>, out: &mut Outputs) {
+        if !self.on_disk.contains(&name) {
+            self.saving.insert(name);
+        }
+        out.push(Output::Save { name, bytes, mirror });
+    }
+
+    pub fn handle_saved(&mut self, name: BlobName) {
+        self.saving.remove(&name);
+        Arc::make_mut(&mut self.on_disk).insert(name);
+    }
+
+    pub fn handle_failure(&mut self, now: Time, reason: String) {
+        self.saving.clear();
+        self.trouble = Some((reason, now));
+    }
+
+    pub fn handle_loaded(&mut self, name: BlobName, bytes: Bytes) {
+        self.loading.remove(&name);
+        self.in_memory.insert(name, bytes);
+    }
+
+    pub fn handle_lost(&mut self, name: BlobName) {
+        self.loading.remove(&name);
+        Arc::make_mut(&mut self.on_disk).remove(&name);
+    }
+
+    /// The blob's bytes if they are in memory. If they are only on disk, starts reading them.
+    pub fn fetch(&mut self, name: BlobName, out: &mut Outputs) -> Option<Bytes> {
+        let bytes = self.in_memory.get(&name).cloned();
+        if bytes.is_none() && self.on_disk.contains(&name) && self.loading.insert(name) {
+            out.push(Output::Load(name));
+        }
+        bytes
+    }
+
+    pub fn keep_in_memory(&mut self, wanted: impl Fn(&BlobName) -> bool) {
+        self.in_memory.retain(|name, _| wanted(name));
+    }
+
+    pub fn offer(&mut self, now: Time, copies: &[(BlobName, WorkerId)], out: &mut Outputs) {
+        self.offered.retain(|_, when| now < *when + RETRY);
+        for &(name, to) in copies.iter().filter(|(name, _)| self.on_disk.contains(name)) {
+            self.offered.entry((name, to)).or_insert_with(|| {
+                out.push(Output::Copy { name, to });
+                now
+            });
+        }
+    }
+
+    pub fn discard_dead(&mut self, live: &Live, out: &mut Outputs) {
+        let dead: Vec<_> = self.on_disk.iter().filter(|name| live.is_dead(name.dataset.0)).copied().collect();
+        for name in dead {
+            Arc::make_mut(&mut self.on_disk).remove(&name);
+            out.push(Output::Delete(name));
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The protocol's heavy work, packed so that the driver can run it on another thread.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use freewheel_certificate::{BadBorder, Equations, Frozen, Tally};
+use freewheel_iteration::{Method, Start, Step, Unit, UnitId, Update};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab};
+
+use crate::{
+    BlobName, RunId, SnapshotNumber,
+    notice::{Make, Recipe},
+};
+
+/// A piece of pure computation.
+pub struct Task(pub(super) Work);
+
+/// What a [`Task`] found.
+pub struct Computed(pub(super) Done);
+
+pub(super) enum Work {
+    Make(Make, Arc<Layout>),
+    Begin(Box<Beginning>),
+    Step(Box<dyn Unit>),
+    Freeze(Box<dyn Unit>, Equations, SnapshotNumber),
+    Tally(Frozen, BTreeMap<BlockId, Slab<f64>>),
+}
+
+pub(super) enum Done {
+    Made(Make, Option<(BlobName, Bytes)>),
+    Begun(Result<Begun, String>),
+    Stepped(Box<dyn Unit>, Step, Vec<Update>),
+    Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
+    Tallied(Box<Result<Tally, BadBorder>>),
+}
+
+pub(super) struct Beginning {
+    pub run: RunId,
+    pub id: UnitId,
+    pub method: Method,
+    pub layout: Arc<Layout>,
+    /// The unit as the last run left it, and its patch.
+    pub unit: Option<Box<dyn Unit>>,
+    pub patch: Option<Arc<Patch>>,
+    /// Present for a block.
+    pub blobs: Option<BlockBlobs>,
+    pub late: bool,
+}
+
+pub(super) struct BlockBlobs {
+    pub rows: (Hash, Bytes),
+    pub rhs: (Hash, Bytes),
+    pub guess: Option<Bytes>,
+}
+
+pub(super) struct Begun {
+    pub run: RunId,
+    pub unit: Box<dyn Unit>,
+    pub equations: Option<Equations>,
+    pub rhs_squared: f64,
+}
+
+impl Task {
+    pub fn run(self) -> Computed {
+        Computed(match self.0 {
+            Work::Make(make, layout) => {
+                let made = generate(&make, &layout);
+                Done::Made(make, made)
+            }
+            Work::Begin(beginning) => Done::Begun(beginning.begin()),
+            Work::Step(mut unit) => {
+                let mut updates = Vec::new();
+                let step = unit.step(&mut updates);
+                Done::Stepped(unit, step, updates)
+            }
+            Work::Freeze(mut unit, equations, snapshot) => {
+                let frozen = Frozen::new(equations, unit.values().into());
+                Done::Froze(unit, frozen, snapshot)
+            }
+            Work::Tally(frozen, borders) => Done::Tallied(Box::new(frozen.tally(&borders))),
+        })
+    }
+}
+
+fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) -> Option<(BlobName, Bytes)> {
+    let (Recipe::Rows(gallery) | Recipe::Rhs(gallery)) = recipe;
+    if block.index() >= layout.blocks.len() || gallery.fits(layout).is_err() {
+        return None;
+    }
+    let bytes = match recipe {
+        Recipe::Rows(_) => gallery.patch(layout, block).encode(),
+        Recipe::Rhs(_) => gallery.rhs(layout, block).bytes().clone(),
+    };
+    Some((BlobName { dataset, block, hash: Hash::of(&bytes) }, bytes))
+}
+
+impl Beginning {
+    fn begin(self) -> Result<Begun, String> {
+        let Self { run, id, method, layout, unit, patch, blobs, late } = self;
+        let (mut start, mut equations, mut rhs_squared) = (Start { late, ..Start::default() }, None, 0.0);
+        if let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess }) = blobs {
+            let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
+            let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
+            let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
+            rhs_squared = rhs[..patch.own_rows()].iter().map(|b| b * b).sum();
+            start.guess = guess.and_then(|guess| vector(guess, patch.own_rows()));
+            start.rhs = Some(rhs.clone());
+            equations = Some(Equations { patch, patch_hash, rhs, rhs_hash });
+        } else if !method.roles(&layout).iter().any(|role| role.unit == id) {
+            return Err(format!("the {method} method has no such unit"));
+        }
+        let patch = equations.as_ref().map(|equations| equations.patch.clone());
+        let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
+        unit.begin(start);
+        Ok(Begun { run, unit, equations, rhs_squared })
+    }
+}
+
+fn open(rows: Bytes, id: UnitId, layout: &Layout) -> Result<Arc<Patch>, String> {
+    let patch = Patch::decode(rows).map_err(|error| error.to_string())?;
+    patch.fits(layout).map_err(|error| error.to_string())?;
+    if id.block() == Some(patch.block) {
+        Ok(Arc::new(patch))
+    } else {
+        Err(format!("it has the rows of block {}", patch.block))
+    }
+}

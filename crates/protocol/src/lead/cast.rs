@@ -1,0 +1,119 @@
+//! Who runs each unit of the current set-up right now, and with which blobs.
+//!
+//! Any choice of one version of each block is a valid vector, so a unit is given to a successor on mere suspicion. If
+//! its former host lives on, the successor's later tenure makes its letters the ones that count.
+
+use std::collections::BTreeMap;
+
+use freewheel_iteration::UnitId;
+
+use super::{Lead, plan::Plan};
+use crate::{
+    BlobName, DatasetId, RunId, SetupId, WorkerId,
+    notice::{Duty, Library, Orders, Routes, RunOrder, Tenure},
+};
+
+#[derive(Default)]
+pub(super) struct Cast {
+    pub setup: SetupId,
+    pub parts: BTreeMap<UnitId, Part>,
+    tenures: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Part {
+    pub host: Option<WorkerId>,
+    tenure: Tenure,
+    /// The latest run in which it had a host, and the one that its present host joined late.
+    hosted_in: RunId,
+    late_in: Option<RunId>,
+}
+
+impl Cast {
+    pub fn lose(&mut self, worker: WorkerId) {
+        for part in self.parts.values_mut() {
+            part.host.take_if(|host| *host == worker);
+        }
+    }
+
+    pub fn routes(&self) -> Routes {
+        let hosts = self.parts.iter().filter_map(|(&unit, part)| Some((unit, part.host?))).collect();
+        Routes { setup: self.setup, hosts }
+    }
+
+    fn assign(&mut self, term: crate::Term, unit: UnitId, host: WorkerId, run: RunId, late: bool) {
+        self.tenures += 1;
+        let tenure = Tenure { term, count: self.tenures };
+        self.parts.insert(unit, Part { host: Some(host), tenure, hosted_in: run, late_in: late.then_some(run) });
+    }
+}
+
+impl Lead {
+    /// Starts on a new set-up. Units that are running already, under an earlier lead, stay where they are.
+    pub(super) fn adopt(&mut self, run: RunOrder) {
+        (self.cast.setup, self.cast.parts) = (run.setup, BTreeMap::new());
+        let placement = self.placements.get_mut(&run.model).expect("the run's model is placed");
+        let mut claims = Vec::new();
+        for (&worker, member) in &self.members.alive {
+            if member.profile.run.is_some_and(|theirs| theirs.setup == run.setup) {
+                claims.extend(member.profile.units.iter().map(|&(unit, tenure)| (tenure, unit, worker)));
+            }
+        }
+        claims.sort();
+        for (_, unit, worker) in claims {
+            if let Some(place) = placement.units.get_mut(&unit) {
+                place.home = Some(worker);
+                self.cast.assign(self.term, unit, worker, run.run, false);
+            }
+        }
+    }
+
+    /// Moves each unit to its home as soon as that has its blobs, and writes out every host's duties.
+    pub(super) fn direct(&mut self, orders: &Orders, run: RunOrder, library: &Library, plan: &mut Plan) {
+        let joined_underway = orders.underway || self.inherited.is_some_and(|inherited| inherited == run.run);
+        let mut moved = 0;
+        for (&unit, place) in &self.placements[&run.model].units {
+            let Some(home) = place.home else { continue };
+            let blob = |dataset: DatasetId| {
+                let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
+                Some(BlobName { dataset, block, hash: *library.manifests.get(&dataset)?.get(block.index())? })
+            };
+            let (rows, rhs) = (blob(run.rows), blob(run.rhs));
+            let lacks = |worker, name: &BlobName| !self.census.holders(*name).any(|holder| holder == worker);
+            let home_is_ready = !rows.iter().any(|rows| lacks(home, rows));
+
+            let part = self.cast.parts.get(&unit).copied();
+            if part.and_then(|part| part.host).is_none_or(|host| host != home && home_is_ready) {
+                let late = part.is_some_and(|part| part.hosted_in == run.run) || joined_underway;
+                self.cast.assign(self.term, unit, home, run.run, late);
+                moved += usize::from(late);
+            }
+            let part = self.cast.parts.get_mut(&unit).expect("it has a host now");
+            part.hosted_in = run.run;
+            let (host, late) = (part.host.expect("it has a host now"), part.late_in == Some(run.run));
+
+            // A guess only saves time, so one that is lost is done without.
+            let guesses = [orders.checkpoint.filter(|_| late), run.guess].into_iter().flatten().filter_map(blob);
+            let guess = guesses.into_iter().find(|&name| self.census.holders(name).next().is_some());
+            // Until it is pinned, the right-hand side is whichever has been made.
+            let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
+            let rhs = rhs.or_else(|| made(unit.block()?));
+            let needs = [(home, rows), (host, rows), (host, rhs), (host, guess.filter(|_| orders.work.running))];
+            for (worker, name) in needs {
+                if let Some(name) = name.filter(|name| lacks(worker, name)) {
+                    plan.copy(name, self.census.holders(name), worker);
+                }
+            }
+            let (rows, rhs) = (rows.map(|name| name.hash), rhs.map(|name| name.hash));
+            let mirror = if host == home { place.mirror } else { Some(home) };
+            plan.of(host).duties.insert(unit, Duty { tenure: part.tenure, late, rows, rhs, guess, mirror });
+        }
+        if moved > 0 && orders.work.running {
+            let cause = self
+                .lately_lost
+                .take()
+                .map_or("to even out the load".into(), |lost| format!("after losing worker {lost}"));
+            self.upset(format!("moved {moved} of site {}'s units {cause}", self.site));
+        }
+    }
+}

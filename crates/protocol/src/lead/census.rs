@@ -1,0 +1,51 @@
+//! Which live worker has which blob.
+//!
+//! Nobody records where copies ought to be. Each worker says what its disk really holds, so one that comes back with an
+//! old or an empty disk is simply not counted for what it lacks.
+
+use std::collections::BTreeSet;
+
+use freewheel_model::{BlockId, Hash};
+
+use super::members::Members;
+use crate::{BlobName, DatasetId, WorkerId, post::Post};
+
+#[derive(Default)]
+pub(super) struct Census {
+    /// Sorted.
+    copies: Vec<(BlobName, WorkerId)>,
+}
+
+impl Census {
+    pub fn take(members: &Members, post: &Post) -> Self {
+        let holdings = |&id| Some(post.heard(id)?.holdings.as_ref()?.iter().map(move |&name| (name, id)));
+        let mut copies: Vec<_> = members.alive.keys().filter_map(holdings).flatten().collect();
+        copies.sort_unstable();
+        Self { copies }
+    }
+
+    pub fn len(&self) -> usize {
+        self.copies.len()
+    }
+
+    /// Copies of a block under any hash. Two hosts may have frozen it differently, or a client sent it twice.
+    pub fn versions(&self, dataset: DatasetId, block: BlockId) -> &[(BlobName, WorkerId)] {
+        let from = self.copies.partition_point(|(name, _)| (name.dataset, name.block) < (dataset, block));
+        let count =
+            self.copies[from..].iter().take_while(|(name, _)| (name.dataset, name.block) == (dataset, block)).count();
+        &self.copies[from..from + count]
+    }
+
+    pub fn any_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
+        self.versions(dataset, block).first().map(|(name, _)| name.hash)
+    }
+
+    pub fn holders(&self, name: BlobName) -> impl Iterator<Item = WorkerId> + Clone {
+        self.versions(name.dataset, name.block).iter().filter(move |(held, _)| *held == name).map(|&(_, holder)| holder)
+    }
+
+    /// The machines on which a blob is synced and will stay.
+    pub fn machines<'a>(&self, name: BlobName, members: &'a Members) -> BTreeSet<&'a str> {
+        self.holders(name).filter_map(|id| members.usable_profile(id)).map(|profile| profile.machine.as_str()).collect()
+    }
+}

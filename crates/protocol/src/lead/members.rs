@@ -1,0 +1,96 @@
+//! The workers of a site, and which of them can be relied on now.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use crate::{
+    Contact, Incarnation, Term, Time, WorkerId,
+    notice::{Bulletin, Profile},
+    post::Post,
+};
+
+const HEIRS: usize = 3;
+/// A worker slower than this share of the fastest should hold no post that others wait for.
+pub(super) const SLUGGISH: f64 = 0.45;
+
+#[derive(Default)]
+pub(super) struct Members {
+    /// Every worker that has followed this lead, and those that followed the last.
+    pub known: BTreeSet<WorkerId>,
+    pub alive: BTreeMap<WorkerId, Member>,
+}
+
+#[derive(Clone, PartialEq)]
+pub(super) struct Member {
+    pub incarnation: Incarnation,
+    pub profile: Arc<Profile>,
+}
+
+impl Members {
+    /// Returns whether anything has changed, and the workers that were lost.
+    pub fn update(&mut self, now: Time, term: Term, post: &Post) -> (bool, Vec<WorkerId>) {
+        let sane = |profile: &Arc<Profile>| profile.term == term && profile.speed.is_normal() && profile.speed > 0.0;
+        let followers = post.all_heard().filter_map(|(id, heard)| {
+            let profile = heard.profile.clone().filter(sane)?;
+            Some((id, Member { incarnation: post.incarnation_of(id)?, profile }))
+        });
+        let mut alive: BTreeMap<_, _> = followers.collect();
+        self.known.extend(alive.keys());
+
+        // When many machines fall silent together, the fault is more likely here, or overload. Wait longer.
+        let newly_silent = self.alive.iter().filter(|(id, _)| post.is_silent(now, **id, 1));
+        let machines = newly_silent.map(|(_, member)| &member.profile.machine).collect::<BTreeSet<_>>().len() as u32;
+        let patience = |id| if self.alive.contains_key(&id) { machines.clamp(1, 16) } else { 1 };
+        alive.retain(|&id, _| !post.is_silent(now, id, patience(id)));
+
+        let survives = |id, member: &Member| alive.get(id).is_some_and(|now| now.incarnation == member.incarnation);
+        let lost = self.alive.iter().filter(|(id, member)| !survives(*id, member)).map(|(&id, _)| id).collect();
+        let changed = alive != self.alive;
+        self.alive = alive;
+        (changed, lost)
+    }
+
+    /// Those that may be given work and copies.
+    pub fn usable(&self) -> impl Iterator<Item = (WorkerId, &Profile)> {
+        self.alive.iter().map(|(&id, member)| (id, &*member.profile)).filter(|(_, profile)| !profile.draining)
+    }
+
+    pub fn usable_profile(&self, id: WorkerId) -> Option<&Profile> {
+        self.alive.get(&id).map(|member| &*member.profile).filter(|profile| !profile.draining)
+    }
+
+    pub fn machine_of(&self, id: WorkerId) -> Option<&str> {
+        self.alive.get(&id).map(|member| member.profile.machine.as_str())
+    }
+
+    pub fn top_speed(&self) -> f64 {
+        self.usable().map(|(_, profile)| profile.speed).fold(0.0, f64::max)
+    }
+
+    pub fn contact(&self, worker: WorkerId) -> Option<Contact> {
+        let profile = &self.alive.get(&worker)?.profile;
+        Some(Contact { worker, machine: profile.machine.clone(), api: profile.api.clone() })
+    }
+
+    /// Heirs are brisk, and on other machines than the lead if there are any.
+    pub fn bulletin(&self, term: Term, lead: WorkerId) -> Bulletin {
+        // On a large site some worker is always far faster than the rest, so measure against the upper quartile.
+        let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
+        speeds.sort_by(f64::total_cmp);
+        let brisk = speeds.get(speeds.len() * 3 / 4).copied().unwrap_or_default();
+        let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
+
+        let mut heirs: Vec<_> = self.usable().filter(|&(id, _)| id != lead).collect();
+        heirs.sort_by_key(|(_, profile)| {
+            (is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
+        });
+        let abdicating = heirs.first().is_some_and(|(_, heir)| match self.usable_profile(lead) {
+            Some(own) => own.speed < SLUGGISH * brisk.min(heir.speed),
+            None => self.alive.contains_key(&lead),
+        });
+        let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();
+        Bulletin { term, members: self.known.iter().copied().collect(), heirs, abdicating }
+    }
+}

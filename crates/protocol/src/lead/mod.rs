@@ -1,0 +1,273 @@
+//! The role of one worker at each site: it judges who is alive, places units and copies, sums the site's tallies, and
+//! relays all that crosses the slow links.
+//!
+//! A lead keeps nothing that its successor cannot learn from the workers. Two that both believe they lead waste effort,
+//! and can do no other harm.
+
+mod cast;
+mod census;
+mod members;
+mod placement;
+mod plan;
+mod repair;
+mod summary;
+mod views;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use cast::Cast;
+use census::Census;
+use freewheel_iteration::{Method, UnitId};
+use freewheel_model::Layout;
+use members::Members;
+use placement::Placement;
+use plan::Plan;
+
+use crate::{
+    BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
+    notice::{Briefing, Bulletin, Notice, Orders, Routes, RunOrder, Storage, Tallied},
+    post::Post,
+    worker::Directory,
+};
+
+/// How long a new lead waits for the last one's members to follow it, before it gives their units away.
+const MUSTER: Duration = Duration::from_millis(600);
+/// Planning takes time in proportion to the site's copies, and is spaced so that it stays a small part of the lead's.
+const PAUSE_PER_COPY: Duration = Duration::from_micros(3);
+/// Plans are also made anew this often while something is short of copies.
+const REVIEW: Duration = Duration::from_millis(250);
+/// Speeds on a large site are never all steady, so it is balanced less often.
+const BALANCE_PAUSE_PER_MEMBER: Duration = Duration::from_millis(15);
+
+pub(crate) struct Lead {
+    site: String,
+    term: Term,
+    copies: usize,
+    members: Members,
+    /// Members of the last lead that have yet to follow this one.
+    mustering: BTreeSet<WorkerId>,
+    muster_ends: Time,
+    census: Census,
+    placements: BTreeMap<ModelId, Placement>,
+    cast: Cast,
+    /// The layout and model of the cast.
+    stage: Option<(ModelId, Arc<Layout>)>,
+    /// The run that the site was in when this lead took over.
+    inherited: Option<RunId>,
+    highest_run: Option<RunOrder>,
+
+    /// The orders that the present plan answers.
+    planned: Option<Arc<Orders>>,
+    plan_is_stale: bool,
+    next_plan: Time,
+    next_balance: Time,
+    /// Speeds, members or the run have changed since the last balancing.
+    balance_is_owed: bool,
+    bulletin: Option<Arc<Bulletin>>,
+    routes: Option<Arc<Routes>>,
+    storage: Storage,
+    short_since: BTreeMap<BlobName, Time>,
+    tallied: Option<Tallied>,
+
+    upsets: u64,
+    latest_upset: Option<String>,
+    lately_lost: Option<WorkerId>,
+    silent_sites: BTreeSet<String>,
+}
+
+impl Lead {
+    pub fn new(now: Time, config: &Config, term: Term, known: BTreeSet<WorkerId>, former: Option<WorkerId>) -> Self {
+        Self {
+            site: config.site.clone(),
+            term,
+            copies: config.copies,
+            mustering: known.clone(),
+            members: Members { known, ..Members::default() },
+            muster_ends: now + MUSTER,
+            census: Census::default(),
+            placements: BTreeMap::new(),
+            cast: Cast::default(),
+            stage: None,
+            inherited: None,
+            highest_run: None,
+            planned: None,
+            plan_is_stale: true,
+            next_plan: now,
+            next_balance: now,
+            balance_is_owed: true,
+            bulletin: None,
+            routes: None,
+            storage: Storage::default(),
+            short_since: BTreeMap::new(),
+            tallied: None,
+            upsets: 0,
+            latest_upset: None,
+            lately_lost: former,
+            silent_sites: BTreeSet::new(),
+        }
+    }
+
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let awaited = |orders: &Arc<Orders>| orders.datasets.values().any(|dataset| dataset.awaited);
+        !self.mustering.is_empty() || self.planned.as_ref().is_some_and(awaited)
+    }
+
+    pub fn next_wake(&self) -> Option<Time> {
+        self.plan_is_stale.then_some(self.next_plan)
+    }
+
+    pub fn cast_of(&self) -> SetupId {
+        self.cast.setup
+    }
+
+    /// The site of a unit of the cast.
+    pub fn site_of(&self, unit: UnitId) -> Option<&str> {
+        let (model, layout) = self.stage.as_ref()?;
+        let roles = &self.placements.get(model)?.roles;
+        let role = roles[roles.binary_search_by_key(&unit, |role| role.unit).ok()?];
+        Some(&layout.sites[usize::from(role.site)])
+    }
+
+    pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
+        self.plan_is_stale |= news || (self.storage.short_of_copies > 0 && now >= self.next_plan + REVIEW);
+        let plan_is_due = self.plan_is_stale && now >= self.next_plan;
+        if beat.is_some() || plan_is_due {
+            self.keep_watch(now, beat, directory, post);
+        }
+        self.plan_is_stale |= self.reduce(post);
+        if self.plan_is_stale && now >= self.next_plan {
+            self.plan_is_stale = false;
+            self.plan(now, directory, post);
+            self.next_plan = now + PAUSE_PER_COPY * self.census.len() as u32;
+        } else if beat.is_none() {
+            return;
+        }
+        if let Some(coordinator) = directory.coordinator.filter(|_| self.mustering.is_empty()) {
+            self.report_state(coordinator.worker, post);
+            self.report_progress(coordinator.worker, post);
+        }
+    }
+
+    fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
+        let (changed, lost) = self.members.update(now, self.term, post);
+        for worker in lost {
+            tracing::warn!("lost worker {worker}");
+            self.cast.lose(worker);
+            self.lately_lost = Some(worker);
+        }
+        self.balance_is_owed |= changed;
+        self.plan_is_stale |= self.balance_is_owed && self.stage.is_some() && now >= self.next_balance;
+        let was_mustering = !self.mustering.is_empty();
+        let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
+        self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
+        self.plan_is_stale |= changed || (was_mustering && self.mustering.is_empty());
+
+        let theirs = self.members.alive.values().filter_map(|member| member.profile.run);
+        self.highest_run = self.highest_run.into_iter().chain(theirs).max_by_key(RunOrder::rank);
+        if self.planned.is_none() {
+            self.inherited = self.highest_run.map(|run| run.run);
+        }
+
+        let bulletin = share(&mut self.bulletin, self.members.bulletin(self.term, post.me()));
+        for &worker in &self.members.known {
+            post.tell(worker, Notice::Bulletin(bulletin.clone()));
+            beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
+        }
+
+        let silent = directory.leads.iter().filter(|(_, lead)| post.is_silent(now, lead.worker, 1));
+        let silent: BTreeSet<_> = silent.map(|(site, _)| site.clone()).collect();
+        if let Some(site) = silent.symmetric_difference(&self.silent_sites).next() {
+            let change = if silent.contains(site) { "lost touch with" } else { "is in touch again with" };
+            self.upset(format!("site {} {change} site {site}", self.site));
+        }
+        self.silent_sites = silent;
+    }
+
+    fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
+        let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
+        self.census = Census::take(&self.members, post);
+        self.place(now, &orders, post);
+
+        let mut plan = Plan::default();
+        if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
+            self.direct(&orders, run, &post.library, &mut plan);
+        }
+        self.planned = Some(orders.clone());
+        self.reduce(post);
+        self.storage = self.repair(now, &orders, &post.library, &mut plan);
+
+        let routes = share(&mut self.routes, self.cast.routes());
+        let layouts = post.library.layouts.clone();
+        for (&worker, member) in &self.members.alive {
+            for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
+                post.tell(worker, Notice::Layout(model, layout.clone()));
+            }
+            let own = plan.briefings.remove(&worker).unwrap_or_default();
+            let released = member.profile.draining && own.duties.is_empty() && self.storage.short_of_copies == 0;
+            let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
+            post.tell(worker, Notice::Routes(routes.clone()));
+            post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));
+        }
+    }
+
+    /// The coordinator's orders, or else the last that it could follow.
+    fn orders(&self, directory: &Directory, post: &Post) -> Option<Arc<Orders>> {
+        let can_follow = |orders: &&Arc<Orders>| {
+            let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
+            let has_layout =
+                |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.is_dead(run.model.0);
+            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(has_layout)
+        };
+        let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
+        newest.filter(can_follow).or(self.planned.as_ref()).cloned()
+    }
+
+    fn place(&mut self, now: Time, orders: &Orders, post: &Post) {
+        self.placements.retain(|model, _| orders.models.contains_key(model));
+        self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
+        for (&model, &rows) in &orders.models {
+            let Some(layout) = post.library.layouts.get(&model) else { continue };
+            let run = orders.work.run.filter(|run| run.model == model);
+            let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
+            if self.placements.get(&model).is_none_or(|placement| placement.method != method) {
+                let placement = Placement::new(layout, &self.site, method, self.placements.remove(&model));
+                self.placements.insert(model, placement);
+            }
+            if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {
+                self.stage = Some((model, layout.clone()));
+                self.balance_is_owed = true;
+                self.adopt(run);
+            }
+            let holders = |unit: UnitId| {
+                let copies = unit.block().map(|block| self.census.versions(rows, block));
+                copies.into_iter().flatten().map(|&(_, holder)| holder).collect()
+            };
+            let placement = self.placements.get_mut(&model).expect("it has just been placed");
+            placement.settle(&self.members, post.me(), holders);
+            if run.is_some() && self.balance_is_owed && now >= self.next_balance {
+                placement.balance(&self.members, post.me(), holders);
+                self.balance_is_owed = false;
+                self.next_balance = now + BALANCE_PAUSE_PER_MEMBER * self.members.alive.len() as u32;
+            }
+        }
+    }
+
+    fn upset(&mut self, what: String) {
+        tracing::info!("{what}");
+        (self.upsets, self.latest_upset) = (self.upsets + 1, Some(what));
+    }
+}
+
+/// Keeps the old allocation if nothing has changed, so that telling it to every member again compares only pointers.
+fn share<T: PartialEq>(kept: &mut Option<Arc<T>>, new: T) -> Arc<T> {
+    kept.take_if(|kept| **kept != new);
+    kept.get_or_insert_with(|| Arc::new(new)).clone()
+}

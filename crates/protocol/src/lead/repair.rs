@@ -1,0 +1,90 @@
+//! Keeping every blob on enough machines, and giving receipts for those that are.
+//!
+//! Spare copies are never removed: two leads that disagreed could each remove a different one.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_model::BlockId;
+
+use super::{Lead, placement::Place, plan::Plan};
+use crate::{
+    BlobName, DatasetId, Time, WorkerId,
+    notice::{DatasetOrder, Library, Make, Orders, Storage},
+};
+
+/// A new blob's second copy is usually on its way already, and a silent worker may be back in a moment.
+const GRACE: Duration = Duration::from_millis(1500);
+
+impl Lead {
+    pub(super) fn repair(&mut self, now: Time, orders: &Orders, library: &Library, plan: &mut Plan) -> Storage {
+        let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
+        let mut short_since = BTreeMap::new();
+        let mut datasets: Vec<_> = orders.datasets.iter().collect();
+        datasets.sort_by_key(|(_, order)| !order.awaited);
+        for (&dataset, order) in datasets {
+            let manifest = library.manifests.get(&dataset);
+            let Some(placement) = self.placements.get(&order.model).filter(|_| manifest.is_some() || !order.pinned)
+            else {
+                storage.short_of_copies += 1;
+                continue;
+            };
+            let mut receipts = Some(Vec::new());
+            for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
+                let hash = match manifest {
+                    Some(manifest) => manifest.get(block.index()).copied(),
+                    None => self.frozen_hash(dataset, block).or_else(|| self.census.any_hash(dataset, block)),
+                };
+                let name = hash.map(|hash| BlobName { dataset, block, hash });
+                let Some(name) = name.filter(|&name| self.census.holders(name).next().is_some()) else {
+                    receipts = None;
+                    supply(dataset, block, order, place, plan, &mut storage);
+                    continue;
+                };
+                if self.census.machines(name, &self.members).len() >= self.copies {
+                    receipts.iter_mut().for_each(|receipts| receipts.push(name.hash));
+                    continue;
+                }
+                receipts = None;
+                storage.short_of_copies += 1;
+                let since = *short_since.entry(name).or_insert(self.short_since.get(&name).copied().unwrap_or(now));
+                let draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
+                if (now >= since + GRACE || draining || (order.awaited && order.pinned))
+                    && let Some(to) = self.spare_worker(name, place)
+                {
+                    plan.copy(name, self.census.holders(name), to);
+                }
+            }
+            storage.stored.extend(receipts.filter(|_| order.awaited).map(|receipts| (dataset, receipts)));
+        }
+        self.short_since = short_since;
+        storage
+    }
+
+    /// A worker on a machine that lacks this blob: its home or its mirror if possible, since they would take it over.
+    fn spare_worker(&self, name: BlobName, place: &Place) -> Option<WorkerId> {
+        let machines = self.census.machines(name, &self.members);
+        let suits = |&id: &WorkerId| {
+            let profile = self.members.usable_profile(id);
+            profile.is_some_and(|profile| profile.trouble.is_none() && !machines.contains(profile.machine.as_str()))
+        };
+        place.home.into_iter().chain(place.mirror).chain(self.members.usable().map(|(id, _)| id)).find(suits)
+    }
+}
+
+/// A block of which there is no copy is made, if there is a recipe.
+fn supply(
+    dataset: DatasetId,
+    block: BlockId,
+    order: &DatasetOrder,
+    place: &Place,
+    plan: &mut Plan,
+    storage: &mut Storage,
+) {
+    match (order.recipe.clone(), place.home) {
+        (Some(recipe), Some(home)) => {
+            plan.of(home).makes.push(Make { model: order.model, dataset, block, recipe, mirror: place.mirror });
+        }
+        _ if order.pinned => storage.missing.entry(dataset).or_default().push(block),
+        _ => {}
+    }
+}

@@ -1,0 +1,75 @@
+//! The second level of the reduction: one site's tallies, pulses and state, summed for the coordinator.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use freewheel_certificate::Tally;
+use freewheel_model::{BlockId, Hash};
+
+use super::Lead;
+use crate::{
+    DatasetId, WorkerId,
+    notice::{Notice, Progress, SiteState, Tallied},
+    post::Post,
+};
+
+impl Lead {
+    /// Sums the tallies once the present host of every block has sent one. Returns whether that has just happened.
+    pub(super) fn reduce(&mut self, post: &Post) -> bool {
+        let snapshot = self.planned.as_ref().and_then(|orders| orders.work.snapshot).map(|order| order.number);
+        self.tallied.take_if(|tallied| Some(tallied.snapshot) != snapshot);
+        let Some(snapshot) = snapshot.filter(|_| self.tallied.is_none()) else { return false };
+
+        let tally_of = |&worker: &WorkerId| {
+            let tallied = post.heard(worker)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot)?;
+            Some((worker, &tallied.tally))
+        };
+        let tallies: Vec<_> = self.members.alive.keys().filter_map(tally_of).collect();
+        let blocks = self.cast.parts.keys().filter(|unit| unit.block().is_some()).count();
+        if tallies.iter().map(|(_, tally)| tally.frozen().len()).sum::<usize>() < blocks.max(1) {
+            return false;
+        }
+        let mut sum = Tally::default();
+        for (worker, tally) in tallies {
+            let hosts =
+                |&block: &BlockId| self.cast.parts.get(&block.into()).is_some_and(|part| part.host == Some(worker));
+            if tally.frozen().keys().all(hosts) {
+                sum.merge(tally).expect("a block has one host");
+            }
+        }
+        self.tallied = (sum.frozen().len() == blocks).then_some(Tallied { snapshot, tally: sum });
+        self.tallied.is_some()
+    }
+
+    /// Which values count as this block's, if the dataset is the snapshot that has been tallied.
+    pub(super) fn frozen_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
+        let tallied = self.tallied.as_ref().filter(|tallied| DatasetId::from(tallied.snapshot) == dataset)?;
+        tallied.tally.frozen().get(&block).copied()
+    }
+
+    pub(super) fn report_state(&self, coordinator: WorkerId, post: &mut Post) {
+        let troubled = |member: &super::members::Member| {
+            Some(format!("machine {}: {}", member.profile.machine, member.profile.trouble.as_ref()?))
+        };
+        let state = SiteState {
+            term: self.term,
+            workers: self.members.usable().count() as u32,
+            machines: self.members.usable().map(|(_, profile)| &profile.machine).collect::<BTreeSet<_>>().len() as u32,
+            speed: self.members.usable().map(|(_, profile)| profile.speed).sum(),
+            run: self.highest_run,
+            upsets: self.upsets,
+            latest_upset: self.latest_upset.clone(),
+            trouble: self.members.alive.values().find_map(troubled),
+            tallied: self.tallied.clone(),
+            storage: self.storage.clone(),
+        };
+        post.tell(coordinator, Notice::SiteState(Arc::new(state)));
+    }
+
+    pub(super) fn report_progress(&self, coordinator: WorkerId, post: &mut Post) {
+        let Some(run) = self.planned.as_ref().and_then(|orders| orders.work.run) else { return };
+        let mut progress = Progress::of(run.run);
+        let pulses = self.members.alive.keys().filter_map(|&worker| post.heard(worker)?.pulse);
+        pulses.for_each(|pulse| progress.include(&pulse.progress));
+        post.tell(coordinator, Notice::SitePulse(progress));
+    }
+}

@@ -1,0 +1,45 @@
+//! What a lead tells clients about its site.
+
+use super::Lead;
+use crate::{DatasetId, Location, WorkerView, post::Post};
+
+impl Lead {
+    pub fn workers(&self, post: &Post) -> Vec<WorkerView> {
+        let view = |&id| {
+            let heard = post.heard(id)?;
+            let (profile, alive) = (heard.profile.as_ref()?, self.members.alive.contains_key(&id));
+            Some(WorkerView {
+                id,
+                site: self.site.clone(),
+                machine: profile.machine.clone(),
+                api: profile.api.clone(),
+                alive,
+                draining: profile.draining,
+                speed: profile.speed,
+                units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
+                sweeps: heard.pulse.map_or(0, |pulse| pulse.steps),
+                blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.len() as u32),
+                trouble: profile.trouble.clone(),
+            })
+        };
+        self.members.known.iter().filter_map(view).collect()
+    }
+
+    /// `None` until it has planned for this dataset.
+    pub fn locate(&self, dataset: DatasetId) -> Option<Vec<Location>> {
+        let placement = self.placements.get(&self.planned.as_ref()?.datasets.get(&dataset)?.model)?;
+        let locations = placement.units.iter().filter_map(|(unit, place)| {
+            let block = unit.block()?;
+            let copies = self.census.versions(dataset, block).iter();
+            let copies =
+                copies.filter_map(|&(name, holder)| Some((name.hash, self.members.contact(holder)?))).collect();
+            Some(Location {
+                block,
+                home: place.home.and_then(|home| self.members.contact(home)),
+                mirror: place.mirror,
+                copies,
+            })
+        });
+        Some(locations.collect())
+    }
+}

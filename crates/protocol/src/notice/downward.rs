@@ -1,0 +1,153 @@
+//! Notices from the coordinator to the leads, and from a lead to its site's workers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use freewheel_iteration::{Method, UnitId};
+use freewheel_model::{BlockId, Gallery, Hash};
+use serde::{Deserialize, Serialize};
+
+use crate::{BlobName, DatasetId, Incarnation, JobId, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Orders {
+    pub term: Term,
+    pub live: Arc<Live>,
+    /// Each model, with the dataset of its rows.
+    pub models: BTreeMap<ModelId, DatasetId>,
+    pub datasets: BTreeMap<DatasetId, DatasetOrder>,
+    pub work: Work,
+    /// Blocks have swept, so any unit that starts now is late.
+    pub underway: bool,
+    /// A better guess than the run's for those that are.
+    pub checkpoint: Option<DatasetId>,
+}
+
+/// What every worker should be doing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// The latest run. It stands after its job has ended, so that its units keep their set-up for the next.
+    pub run: Option<RunOrder>,
+    pub running: bool,
+    pub snapshot: Option<SnapshotOrder>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RunOrder {
+    pub job: JobId,
+    pub model: ModelId,
+    pub method: Method,
+    pub setup: SetupId,
+    pub run: RunId,
+    pub rows: DatasetId,
+    pub rhs: DatasetId,
+    pub guess: Option<DatasetId>,
+}
+
+impl RunOrder {
+    /// A worker never goes back to a lower rank, since it has thrown away that run's letters.
+    pub fn rank(&self) -> (SetupId, RunId) {
+        (self.setup, self.run)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SnapshotOrder {
+    pub number: SnapshotNumber,
+    /// Store the frozen values. May be turned on after the tally is known.
+    pub keep: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct DatasetOrder {
+    pub model: ModelId,
+    /// It has a manifest.
+    pub pinned: bool,
+    /// The coordinator wants to hear when it is stored.
+    pub awaited: bool,
+    /// How to make the blocks that have no copy.
+    pub recipe: Option<Recipe>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Recipe {
+    Rows(Gallery),
+    Rhs(Gallery),
+}
+
+/// The only licence to delete anything.
+///
+/// A number is live from the moment that it is given out, and once dead it is never used again. So a list that is old,
+/// or from a coordinator that has been deposed, can only spare too much.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Live {
+    /// The list says nothing about this number or higher ones.
+    pub horizon: u64,
+    /// Models and datasets.
+    pub numbers: BTreeSet<u64>,
+}
+
+impl Live {
+    pub fn is_dead(&self, number: u64) -> bool {
+        number < self.horizon && !self.numbers.contains(&number)
+    }
+}
+
+/// Who leads a site, and who should next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bulletin {
+    pub term: Term,
+    pub members: Vec<WorkerId>,
+    pub heirs: Vec<WorkerId>,
+    /// The first heir should not wait for the lead to fall silent.
+    pub abdicating: bool,
+}
+
+/// Where a site's units are. Letters for any other unit go to the lead.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Routes {
+    pub setup: SetupId,
+    pub hosts: BTreeMap<UnitId, WorkerId>,
+}
+
+/// All that one worker has to do.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Briefing {
+    pub incarnation: Incarnation,
+    pub live: Arc<Live>,
+    pub work: Work,
+    pub duties: BTreeMap<UnitId, Duty>,
+    pub makes: Vec<Make>,
+    pub copies: Vec<(BlobName, WorkerId)>,
+    /// It is draining, and nothing depends on it any more.
+    pub released: bool,
+}
+
+/// Orders the hosts that a unit has had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Tenure {
+    pub term: Term,
+    pub count: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Duty {
+    pub tenure: Tenure,
+    pub late: bool,
+    /// A block's blobs in the run's datasets. The right-hand side has no hash yet if its host is to make it.
+    pub rows: Option<Hash>,
+    pub rhs: Option<Hash>,
+    pub guess: Option<BlobName>,
+    pub mirror: Option<WorkerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Make {
+    pub model: ModelId,
+    pub dataset: DatasetId,
+    pub block: BlockId,
+    pub recipe: Recipe,
+    pub mirror: Option<WorkerId>,
+}

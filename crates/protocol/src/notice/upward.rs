@@ -1,0 +1,113 @@
+//! Notices from a worker to its lead, and from the leads to the coordinator.
+
+use std::collections::BTreeMap;
+
+use freewheel_certificate::Tally;
+use freewheel_iteration::UnitId;
+use freewheel_model::{BlockId, Hash};
+use serde::{Deserialize, Serialize};
+
+use super::{RunOrder, Tenure};
+use crate::{DatasetId, RunId, SnapshotNumber, Term};
+
+/// What a new lead needs in order to carry on where the last one stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Profile {
+    /// That of the lead that it follows.
+    pub term: Term,
+    pub machine: String,
+    pub api: String,
+    pub speed: f64,
+    pub draining: bool,
+    /// Why it could not write to its disk, lately.
+    pub trouble: Option<String>,
+    pub run: Option<RunOrder>,
+    pub units: Vec<(UnitId, Tenure)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Pulse {
+    pub progress: Progress,
+    /// Steps of its blocks since it started.
+    pub steps: u64,
+}
+
+/// Live estimates from some blocks in one run. They time snapshots, and are never reported as residuals.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    pub run: RunId,
+    /// How many have swept. The next five fields cover only those.
+    pub blocks: u32,
+    pub sweeps: u64,
+    pub residual_squared: f64,
+    pub rhs_squared: f64,
+    /// The fewest rounds that any has made. A block makes a round by sweeping with news from all of its sources.
+    pub rounds: u64,
+    /// The longest that any worker takes to sweep each of its blocks once.
+    pub sweep_s: f64,
+    /// The longest that any worker spent on its latest snapshot.
+    pub snapshot_s: f64,
+    pub busy_s: f64,
+    pub detection_s: f64,
+    /// Some unit cannot be set up on this system.
+    pub unsuited: bool,
+}
+
+impl Progress {
+    pub fn of(run: RunId) -> Self {
+        Self { run, ..Self::default() }
+    }
+
+    /// Passes over progress in any other run.
+    pub fn include(&mut self, other: &Self) {
+        if other.run != self.run {
+            return;
+        }
+        if other.blocks > 0 {
+            self.rounds = if self.blocks > 0 { self.rounds.min(other.rounds) } else { other.rounds };
+        }
+        self.blocks = self.blocks.saturating_add(other.blocks);
+        self.sweeps = self.sweeps.saturating_add(other.sweeps);
+        self.residual_squared += other.residual_squared;
+        self.rhs_squared += other.rhs_squared;
+        self.sweep_s = self.sweep_s.max(other.sweep_s);
+        self.snapshot_s = self.snapshot_s.max(other.snapshot_s);
+        self.busy_s += other.busy_s;
+        self.detection_s += other.detection_s;
+        self.unsuited |= other.unsuited;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Tallied {
+    pub snapshot: SnapshotNumber,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteState {
+    pub term: Term,
+    pub workers: u32,
+    pub machines: u32,
+    pub speed: f64,
+    /// The highest-ranking run that anyone at the site has seen.
+    pub run: Option<RunOrder>,
+    /// Counts the times that a worker or a link fell silent or a unit moved.
+    pub upsets: u64,
+    pub latest_upset: Option<String>,
+    pub trouble: Option<String>,
+    /// Present once it covers all the site's blocks.
+    pub tallied: Option<Tallied>,
+    pub storage: Storage,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Storage {
+    /// That of the orders that this answers, which shows that it is no older than a given number.
+    pub horizon: u64,
+    /// Receipts: the awaited datasets whose every block here is synced on enough machines, with those blocks' hashes.
+    pub stored: BTreeMap<DatasetId, Vec<Hash>>,
+    /// The blocks of pinned datasets that no live worker has.
+    pub missing: BTreeMap<DatasetId, Vec<BlockId>>,
+    pub short_of_copies: u32,
+}

@@ -1,0 +1,126 @@
+//! Live values cross the slow link as short integers: their difference from what the other end already has.
+//!
+//! The sender measures each difference from the receiver's rounded copy, not from its own last value, so rounding never
+//! adds up and shrinks as the iteration converges. Above the link, every letter is still a state. If either end loses
+//! track of the other's copy, the letter is refused and the next starts from zero.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use freewheel_iteration::{Channel, Payload};
+use freewheel_model::Slab;
+use serde::{Deserialize, Serialize};
+
+use crate::post::{Lane, Letter, Message, Slot, Stamp, encode};
+
+/// Values that share one scale.
+const GROUP: usize = 64;
+
+#[derive(Serialize, Deserialize)]
+enum Encoding {
+    Exact(Message),
+    /// The letter's payload holds groups: a scale, and then `width` bytes for each value.
+    Difference {
+        letter: Letter,
+        width: u8,
+        base: Option<u64>,
+    },
+}
+
+/// What the receiver holds in each live slot. Both ends keep one, and they compute the same bits.
+#[derive(Default)]
+pub(super) struct Bases(BTreeMap<Slot, Base>);
+
+struct Base {
+    /// The transfer that started from zero, and the latest.
+    first: u64,
+    latest: u64,
+    stamp: Stamp,
+    values: Slab<f64>,
+}
+
+impl Bases {
+    pub fn encode(&mut self, transfer: u64, message: &Message, far: bool) -> Bytes {
+        let difference = match message {
+            Message::Letter(letter) if far => self.subtract(transfer, letter),
+            _ => None,
+        };
+        encode(&difference.unwrap_or_else(|| Encoding::Exact(message.clone())))
+    }
+
+    pub fn decode(&mut self, transfer: u64, bytes: &[u8]) -> Option<Message> {
+        match postcard::from_bytes(bytes).ok()? {
+            Encoding::Exact(message) => Some(message),
+            Encoding::Difference { letter, width, base } => {
+                let values = self.add(transfer, &letter, width, base)?;
+                Some(Message::Letter(Letter { payload: Payload::Values(values), ..letter }))
+            }
+        }
+    }
+
+    /// This transfer was lost, and with it every later one that builds on it.
+    pub fn forget(&mut self, slot: Slot, transfer: u64) {
+        if self.0.get(&slot).is_some_and(|base| base.first <= transfer) {
+            self.0.remove(&slot);
+        }
+    }
+
+    fn subtract(&mut self, transfer: u64, letter: &Letter) -> Option<Encoding> {
+        let (Lane::Update(channel), Payload::Values(values)) = (letter.lane, &letter.payload) else { return None };
+        let width: u8 = match channel {
+            Channel::Ring | Channel::Interim => 1,
+            // The coarse solve magnifies errors in these.
+            Channel::Share | Channel::Coarse => 2,
+            Channel::Setup(_) | Channel::Start(_) => return None,
+        };
+        // Values from another run may be of quite another size.
+        let same_run = |base: &&Base| base.stamp.occasion == letter.stamp.occasion && base.values.len() == values.len();
+        let base = self.0.get(&letter.slot()).filter(same_run);
+        let mut changes = values.to_vec();
+        if let Some(base) = base {
+            changes.iter_mut().zip(base.values.iter()).for_each(|(change, old)| *change -= old);
+        }
+        if !changes.iter().all(|change| change.is_finite()) {
+            return None;
+        }
+
+        let mut groups = Vec::with_capacity(values.len() * usize::from(width) * 9 / 8 + 8);
+        for changes in changes.chunks(GROUP) {
+            let largest = changes.iter().fold(0.0, |largest, change| change.abs().max(largest));
+            let scale = (largest / f64::from((1 << (8 * width - 1)) - 1)).max(f64::MIN_POSITIVE);
+            groups.extend(scale.to_le_bytes());
+            for change in changes {
+                let steps = (change / scale + 0.5f64.copysign(*change)) as i16;
+                groups.extend(&steps.to_le_bytes()[..usize::from(width)]);
+            }
+        }
+        let (letter, base) =
+            (Letter { payload: Payload::Bytes(groups.into()), ..*letter }, base.map(|base| base.latest));
+        self.add(transfer, &letter, width, base).expect("a difference fits the base that it was taken from");
+        Some(Encoding::Difference { letter, width, base })
+    }
+
+    fn add(&mut self, transfer: u64, letter: &Letter, width: u8, base: Option<u64>) -> Option<Slab<f64>> {
+        let (Payload::Bytes(groups), 1 | 2) = (&letter.payload, width) else { return None };
+        let mut values = Vec::with_capacity(groups.len() / usize::from(width));
+        for group in groups.chunks(8 + GROUP * usize::from(width)) {
+            let (scale, steps) = group.split_first_chunk()?;
+            let scale = f64::from_le_bytes(*scale);
+            match width {
+                1 => values.extend(steps.iter().map(|&step| f64::from(step as i8) * scale)),
+                _ => values.extend(steps.as_chunks().0.iter().map(|&step| f64::from(i16::from_le_bytes(step)) * scale)),
+            }
+        }
+        let (held, mut first) = (self.0.get(&letter.slot()), transfer);
+        if base.is_some() {
+            let held = held.filter(|held| Some(held.latest) == base && held.values.len() == values.len())?;
+            values.iter_mut().zip(held.values.iter()).for_each(|(value, old)| *value += old);
+            first = held.first;
+        }
+        let values = Slab::from(values);
+        if held.is_none_or(|held| held.latest < transfer) {
+            self.0.insert(letter.slot(), Base { first, latest: transfer, stamp: letter.stamp, values: values.clone() });
+        }
+        Some(values)
+    }
+}

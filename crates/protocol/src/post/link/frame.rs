@@ -1,0 +1,61 @@
+//! What goes on the wire.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Incarnation, Term, Time, post::message::Class};
+
+pub const MAX_FRAME_BYTES: usize = 128 << 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::post) struct Frame {
+    pub sender: Sender,
+    /// The incarnation that the acknowledgements are meant for.
+    pub receiver: Option<Incarnation>,
+    pub number: u64,
+    pub sent_at: Time,
+    /// Asks for an acknowledgement even though there are no pieces.
+    pub ping: bool,
+    pub acks: Vec<Ack>,
+    pub pieces: Vec<Piece>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::post) struct Sender {
+    pub incarnation: Incarnation,
+    pub office: Office,
+}
+
+/// The seats that a worker is acting in. Every frame says so, since being alive is not the same as leading.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Office {
+    pub lead: Option<Term>,
+    pub coordinator: Option<Term>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(in crate::post) struct Ack {
+    pub frame: u64,
+    /// False if the frame came but could not be used, so that its messages must be sent again.
+    pub accepted: bool,
+    /// On the sender's clock and on the receiver's.
+    pub sent_at: Time,
+    pub arrived_at: Time,
+}
+
+/// Part of one message. Long messages are cut up so that urgent ones can pass between the pieces.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::post) struct Piece {
+    pub class: Class,
+    /// Numbers the link's messages in the order in which they set out.
+    pub transfer: u64,
+    pub offset: usize,
+    pub last: bool,
+    pub bytes: Bytes,
+}
+
+impl Frame {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() <= MAX_FRAME_BYTES).then(|| postcard::from_bytes(bytes).ok())?
+    }
+}

@@ -1,0 +1,219 @@
+//! One worker's end of the link to one peer: frames, acknowledgements, and what to do about silence.
+//!
+//! A frame counts as lost only once a frame sent well after it is acknowledged (as in RACK, RFC 8985). A stalled peer is
+//! therefore sent nothing twice: the window fills, and only small pings follow.
+
+mod difference;
+mod frame;
+mod inbox;
+mod outbox;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use bytes::Bytes;
+use frame::Ack;
+pub use frame::MAX_FRAME_BYTES;
+pub(crate) use frame::Office;
+pub(super) use frame::{Frame, Sender};
+use inbox::Inbox;
+use outbox::{Outbox, Stub};
+use window::Window;
+
+use super::{Message, Slot, encode, message::Class};
+use crate::{Incarnation, Time};
+
+/// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
+const NEAR_FRAME_BYTES: usize = 96 << 10;
+const FAR_FRAME_BYTES: usize = 15 << 10;
+/// Within a site the network is not the limit, and the window only bounds what a stalled peer is sent.
+const NEAR_WINDOW_BYTES: usize = 2 << 20;
+/// Control messages may pass a full window by this much.
+const CONTROL_RESERVE_BYTES: usize = 32 << 10;
+/// What a frame and a piece cost beyond their payload, generously.
+const OVERHEAD_BYTES: usize = 32;
+const MOST_ACKS: usize = 256;
+const REORDERING: Duration = Duration::from_millis(20);
+const PROBE_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
+
+#[derive(Default)]
+pub(super) struct Link {
+    /// It joins two sites.
+    pub far: bool,
+    outbox: Outbox,
+    inbox: Inbox,
+    window: Window,
+    frames_sent: u64,
+    in_flight: BTreeMap<u64, Flight>,
+    bytes_in_flight: usize,
+    acks: Vec<Ack>,
+    ping: bool,
+    /// When it last sent a frame that asks for an answer.
+    asked_at: Option<Time>,
+    unanswered_since: Option<Time>,
+    /// The connection broke. Only pings are sent until one is answered.
+    broken: bool,
+    /// What the peer's newest frame said of it, and that frame's number.
+    peer: Option<(Sender, u64)>,
+}
+
+struct Flight {
+    sent_at: Time,
+    stubs: Vec<Stub>,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub(super) struct Arrival {
+    pub messages: Vec<Message>,
+    /// How long the peer had owed the answer that this frame gives.
+    pub answered_after: Option<Duration>,
+}
+
+impl Link {
+    pub fn put(&mut self, message: Message) {
+        self.outbox.put(message);
+    }
+
+    pub fn withdraw(&mut self, slot: Slot) {
+        self.outbox.withdraw(slot);
+    }
+
+    pub fn poll_frame(&mut self, now: Time, sender: Sender) -> Option<Bytes> {
+        let room = if self.far { FAR_FRAME_BYTES } else { NEAR_FRAME_BYTES };
+        let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
+            _ if self.broken => &[][..],
+            None => &Class::ALL,
+            Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
+            Some(_) => &[],
+        };
+        let (mut pieces, mut flight) = (Vec::new(), Flight { sent_at: now, stubs: Vec::new(), bytes: OVERHEAD_BYTES });
+        while flight.bytes < room
+            && let Some((piece, stub)) = self.outbox.take_piece(classes, room - flight.bytes, self.far)
+        {
+            flight.bytes += stub.bytes + OVERHEAD_BYTES;
+            flight.stubs.push(stub);
+            pieces.push(piece);
+        }
+
+        let ping = std::mem::take(&mut self.ping);
+        if ping || !pieces.is_empty() {
+            self.asked_at = Some(now);
+            self.unanswered_since.get_or_insert(now);
+        } else if self.acks.is_empty() {
+            return None;
+        }
+        self.frames_sent += 1;
+        if !pieces.is_empty() {
+            self.bytes_in_flight += flight.bytes;
+            self.in_flight.insert(self.frames_sent, flight);
+        }
+        let (receiver, number) = (self.incarnation(), self.frames_sent);
+        let acks = self.acks.drain(..self.acks.len().min(MOST_ACKS)).collect();
+        Some(encode(&Frame { sender, receiver, number, sent_at: now, ping, acks, pieces }))
+    }
+
+    pub fn handle_frame(&mut self, now: Time, me: Incarnation, frame: Frame) -> Arrival {
+        let mut arrival = Arrival::default();
+        if self.peer.is_none_or(|(_, newest)| newest < frame.number) {
+            self.peer = Some((frame.sender, frame.number));
+        }
+        if frame.receiver == Some(me) && !frame.acks.is_empty() {
+            frame.acks.iter().for_each(|ack| self.handle_ack(now, ack));
+            arrival.answered_after = self.unanswered_since.map(|since| now.saturating_sub(since));
+            self.unanswered_since = (!self.in_flight.is_empty()).then_some(now);
+            self.broken = false;
+        }
+        if frame.ping || !frame.pieces.is_empty() {
+            let mut accepted = true;
+            for piece in frame.pieces {
+                match self.inbox.accept(piece) {
+                    Ok(message) => arrival.messages.extend(message),
+                    Err(inbox::Unusable) => accepted = false,
+                }
+            }
+            self.acks.push(Ack { frame: frame.number, accepted, sent_at: frame.sent_at, arrived_at: now });
+        }
+        // The peer is evidently there, so find out at once whether it can hear us too.
+        self.ping |= self.broken && self.asked_at.is_none_or(|at| now >= at + REORDERING);
+        arrival
+    }
+
+    fn handle_ack(&mut self, now: Time, ack: &Ack) {
+        let was_full = 2 * self.bytes_in_flight > self.window_bytes();
+        let bytes = self.in_flight.get(&ack.frame).map_or(0, |flight| flight.bytes);
+        self.window.handle_ack(now, ack, bytes, was_full);
+        self.settle(ack.frame, ack.accepted);
+        while let Some((&oldest, flight)) = self.in_flight.first_key_value()
+            && flight.sent_at + REORDERING < ack.sent_at
+        {
+            self.settle(oldest, false);
+        }
+    }
+
+    fn settle(&mut self, frame: u64, delivered: bool) {
+        let Some(flight) = self.in_flight.remove(&frame) else { return };
+        self.bytes_in_flight -= flight.bytes;
+        for stub in flight.stubs {
+            if delivered { self.outbox.handle_delivery(stub) } else { self.outbox.handle_loss(stub) }
+        }
+    }
+
+    pub fn handle_disconnection(&mut self) {
+        self.broken = true;
+        while let Some(&frame) = self.in_flight.keys().next() {
+            self.settle(frame, false);
+        }
+    }
+
+    /// The peer is a new process, which has none of what the old one was sent.
+    pub fn restart(&mut self) {
+        self.handle_disconnection();
+        let (outbox, frames_sent) = (std::mem::take(&mut self.outbox), self.frames_sent);
+        *self = Self { far: self.far, outbox, frames_sent, ..Self::default() };
+    }
+
+    pub fn ping_if_quiet(&mut self, now: Time, interval: Duration) {
+        let interval = if self.unanswered_since.is_some() { self.probe_interval(now) } else { interval };
+        self.ping |= self.asked_at.is_none_or(|at| now >= at + interval);
+    }
+
+    /// Pings a peer that owes an acknowledgement, since only a later one can show that a frame was lost.
+    pub fn probe_if_owed(&mut self, now: Time) -> bool {
+        if !self.in_flight.is_empty() || !self.outbox.is_empty() {
+            self.ping_if_quiet(now, PROBE_INTERVAL.start);
+        }
+        self.ping
+    }
+
+    fn probe_interval(&self, now: Time) -> Duration {
+        let silence = now.saturating_sub(self.unanswered_since.unwrap_or(now));
+        (silence / 4).clamp(PROBE_INTERVAL.start, PROBE_INTERVAL.end)
+    }
+
+    pub fn is_silent(&self, now: Time, timeout: Duration) -> bool {
+        self.broken || self.unanswered_since.is_some_and(|since| now > since + timeout)
+    }
+
+    pub fn forgive_silence(&mut self, lapse: Duration) {
+        self.unanswered_since = self.unanswered_since.map(|since| since + lapse);
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        self.peer.map(|(sender, _)| sender.incarnation)
+    }
+
+    pub fn office(&self) -> Office {
+        self.peer.map(|(sender, _)| sender.office).unwrap_or_default()
+    }
+
+    pub fn least_round_trip(&self) -> Duration {
+        self.window.least_round_trip.unwrap_or_default()
+    }
+
+    fn window_bytes(&self) -> usize {
+        if self.far { self.window.bytes() } else { NEAR_WINDOW_BYTES }
+    }
+}

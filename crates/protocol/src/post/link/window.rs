@@ -1,0 +1,57 @@
+//! How many bytes may be on their way: enough to keep the link busy, and so few that none waits long in a socket or a
+//! router, where it could no longer be replaced.
+//!
+//! The window steers the queueing delay towards a target, as LEDBAT does (RFC 6817). That delay is the one-way time
+//! less the least seen lately, so the two clocks need not agree.
+
+use std::time::Duration;
+
+use super::frame::Ack;
+use crate::Time;
+
+const FIRST_BYTES: f64 = 512e3;
+const LEAST_BYTES: f64 = 24e3;
+const MOST_BYTES: f64 = 16e6;
+const TARGET_DELAY_S: f64 = 0.010;
+/// The least delay is taken over two periods of this length, so that drifting clocks are forgotten.
+const PERIOD: Duration = Duration::from_secs(20);
+
+#[derive(Debug)]
+pub(super) struct Window {
+    bytes: f64,
+    least_delay_s: [f64; 2],
+    period_ends: Time,
+    pub least_round_trip: Option<Duration>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Self { bytes: FIRST_BYTES, least_delay_s: [f64::INFINITY; 2], period_ends: Time::ZERO, least_round_trip: None }
+    }
+}
+
+impl Window {
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    /// `was_full` says whether the window held anything back. If not, a short delay is no reason to widen it.
+    pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, was_full: bool) {
+        let round_trip = now.saturating_sub(ack.sent_at);
+        self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
+
+        if now >= self.period_ends {
+            (self.least_delay_s, self.period_ends) = ([f64::INFINITY, self.least_delay_s[0]], now + PERIOD);
+        }
+        let delay_s = ack.arrived_at.as_secs_f64() - ack.sent_at.as_secs_f64();
+        self.least_delay_s[0] = self.least_delay_s[0].min(delay_s);
+        let queueing_s = delay_s - self.least_delay_s[0].min(self.least_delay_s[1]);
+
+        // Over one round trip, the window changes by this fraction of itself.
+        let gain = (0.25 * (1.0 - queueing_s / TARGET_DELAY_S)).max(-0.3);
+        let gain = if queueing_s < TARGET_DELAY_S / 4.0 { 1.0 } else { gain };
+        if was_full || gain < 0.0 {
+            self.bytes = (self.bytes + gain * bytes as f64).clamp(LEAST_BYTES, MOST_BYTES);
+        }
+    }
+}

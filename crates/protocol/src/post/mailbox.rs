@@ -1,0 +1,91 @@
+//! The newest letter of every slot that has passed through this worker.
+//!
+//! Letters are kept after they are sent or read. When a unit moves, or a relay changes, each is simply sent again to its
+//! new next hop. That is all there is to recovering a successor's inputs, set-up included.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_iteration::UnitId;
+
+use super::{Lane, Letter, Message, Post};
+use crate::{SetupId, WorkerId};
+
+type Key = (UnitId, UnitId, Lane);
+
+#[derive(Default)]
+pub(crate) struct Mailbox {
+    /// By receiver, then sender and lane.
+    letters: BTreeMap<UnitId, BTreeMap<(UnitId, Lane), Kept>>,
+    unread: BTreeMap<UnitId, BTreeSet<(UnitId, Lane)>>,
+    unsent: BTreeSet<Key>,
+    setup: SetupId,
+}
+
+struct Kept {
+    letter: Letter,
+    written_here: bool,
+    /// The peer that it went to, and how often that peer had restarted by then.
+    sent_to: Option<(WorkerId, u32)>,
+}
+
+impl Mailbox {
+    pub fn deposit(&mut self, letter: Letter, written_here: bool) {
+        let (to, from, lane) = (letter.to, letter.from, letter.lane);
+        let newer = self.get(to, from, lane).is_none_or(|kept| kept.stamp < letter.stamp);
+        if newer && letter.stamp.setup >= self.setup {
+            self.letters.entry(to).or_default().insert((from, lane), Kept { letter, written_here, sent_to: None });
+            self.unread.entry(to).or_default().insert((from, lane));
+            self.unsent.insert((to, from, lane));
+        }
+    }
+
+    pub fn get(&self, to: UnitId, from: UnitId, lane: Lane) -> Option<&Letter> {
+        Some(&self.letters.get(&to)?.get(&(from, lane))?.letter)
+    }
+
+    pub fn take_unread(&mut self, to: UnitId) -> impl Iterator<Item = &Letter> {
+        let letters = self.letters.get(&to);
+        let unread = self.unread.remove(&to).unwrap_or_default();
+        unread.into_iter().filter_map(move |key| Some(&letters?.get(&key)?.letter))
+    }
+
+    pub fn mark_unread(&mut self, to: UnitId) {
+        self.unread.insert(to, self.letters.get(&to).into_iter().flat_map(BTreeMap::keys).copied().collect());
+    }
+
+    /// Drops the letters of all earlier set-ups.
+    pub fn advance_to(&mut self, setup: SetupId) {
+        if setup > self.setup {
+            self.setup = setup;
+            self.letters.values_mut().for_each(|letters| letters.retain(|_, kept| kept.letter.stamp.setup >= setup));
+            self.letters.retain(|_, letters| !letters.is_empty());
+        }
+    }
+
+    /// To be called when any next hop may have changed or restarted.
+    pub fn reconsider_all(&mut self) {
+        let keys =
+            self.letters.iter().flat_map(|(&to, letters)| letters.keys().map(move |&(from, lane)| (to, from, lane)));
+        self.unsent = keys.collect();
+    }
+
+    /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers.
+    pub fn dispatch(&mut self, post: &mut Post, relaying: bool, next_hop: impl Fn(&Letter) -> Option<WorkerId>) {
+        for (to, from, lane) in std::mem::take(&mut self.unsent) {
+            let Some(kept) = self.letters.get_mut(&to).and_then(|letters| letters.get_mut(&(from, lane))) else {
+                continue;
+            };
+            let hop = next_hop(&kept.letter).filter(|&hop| hop != post.me() && (relaying || kept.written_here));
+            let hop = hop.map(|hop| (hop, post.restarts_of(hop)));
+            if hop == kept.sent_to {
+                continue;
+            }
+            if let Some((former, _)) = std::mem::replace(&mut kept.sent_to, hop) {
+                post.withdraw(former, kept.letter.slot());
+            }
+            if let Some((hop, _)) = hop {
+                post.send(hop, Message::Letter(kept.letter.clone()));
+            }
+        }
+    }
+}

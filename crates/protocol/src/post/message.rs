@@ -1,0 +1,91 @@
+//! The three kinds of message, the slots that they wait in, and who goes first.
+
+use freewheel_iteration::{Channel, UnitId};
+use serde::{Deserialize, Serialize};
+
+use super::{Lane, Letter};
+use crate::{
+    Incarnation, Refusal, Reply, Request, RequestId, WorkerId,
+    notice::{Notice, Topic},
+};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// Between the roles.
+    Notice(Notice),
+    /// Between units.
+    Letter(Letter),
+    /// On a client's behalf.
+    Errand(Box<Errand>),
+}
+
+/// A request on its way to a lead or the coordinator, or the reply on its way back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Errand {
+    pub asker: WorkerId,
+    pub site: String,
+    pub incarnation: Incarnation,
+    pub id: RequestId,
+    /// Ends a loop among workers that disagree about who leads.
+    pub hops: u8,
+    pub request: Option<Request>,
+    pub reply: Option<Result<Reply, Refusal>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Slot {
+    Notice(Topic),
+    Letter { to: UnitId, from: UnitId, lane: Lane },
+    Errand(WorkerId, RequestId),
+}
+
+/// Classes share a busy link by weight, so that the urgent go first and none starves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Class {
+    Control,
+    Snapshot,
+    Setup,
+    UpperTiers,
+    Rings,
+    Interim,
+}
+
+impl Class {
+    pub const ALL: [Class; 6] =
+        [Self::Control, Self::Snapshot, Self::Setup, Self::UpperTiers, Self::Rings, Self::Interim];
+
+    pub fn weight(self) -> u64 {
+        match self {
+            Self::Control => 256,
+            Self::Snapshot | Self::Setup => 64,
+            Self::UpperTiers | Self::Rings => 8,
+            Self::Interim => 1,
+        }
+    }
+}
+
+impl Message {
+    pub fn slot(&self) -> Slot {
+        match self {
+            Self::Notice(notice) => Slot::Notice(notice.topic()),
+            Self::Letter(letter) => letter.slot(),
+            Self::Errand(errand) => Slot::Errand(errand.asker, errand.id),
+        }
+    }
+}
+
+impl Slot {
+    pub fn class(self) -> Class {
+        match self {
+            Self::Notice(Topic::Layout(_) | Topic::Manifest(_)) => Class::Setup,
+            Self::Notice(_) | Self::Errand(..) => Class::Control,
+            Self::Letter { lane: Lane::Border, .. } => Class::Snapshot,
+            Self::Letter { lane: Lane::Update(channel), to, .. } => match channel {
+                Channel::Setup(_) | Channel::Start(_) => Class::Setup,
+                Channel::Ring if to.tier == 0 => Class::Rings,
+                Channel::Ring | Channel::Share | Channel::Coarse => Class::UpperTiers,
+                Channel::Interim => Class::Interim,
+            },
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Following a lead, and taking and leaving office.
+
+use std::time::Duration;
+
+use super::{Running, directory::Holder};
+use crate::{
+    Catalog, Outcome, Term, Time, Transaction, TransactionId, coordinator::Coordinator, keys, lead::Lead,
+    notice::Notice,
+};
+
+/// Between one candidate's turn to claim a seat and the next's: time for a claim and for word of it to spread.
+const TURN: Duration = Duration::from_millis(500);
+/// How often a lead reads the seats, in case it has been deposed by someone who does not know of it.
+const SEAT_CHECK: Duration = Duration::from_secs(3);
+
+impl Running {
+    pub(super) fn tend_offices(&mut self, now: Time) {
+        self.update_directory();
+        let me = self.config.id;
+        let mine = |holder: Option<Holder>| holder.filter(|holder| holder.worker == me).map(|holder| holder.term);
+        self.lead.take_if(|lead| mine(self.directory.lead(&self.config.site)) != Some(lead.term()));
+        // Only leads have links between sites, so only a lead can coordinate.
+        let term = mine(self.directory.coordinator).filter(|_| self.lead.is_some());
+        self.coordinator.take_if(|coordinator| term != Some(coordinator.term()));
+        self.post.office.lead = self.lead.as_ref().map(Lead::term);
+        self.post.office.coordinator = self.coordinator.as_ref().map(Coordinator::term);
+
+        self.watch_lead(now);
+        if self.lead.is_some() {
+            self.watch_other_leads(now);
+        }
+    }
+
+    fn update_directory(&mut self) {
+        let before = self.directory.clone();
+        for (worker, heard) in self.post.all_heard() {
+            if let Some(bulletin) = &heard.bulletin {
+                self.directory.learn_lead(&self.config.site, Holder { term: bulletin.term, worker });
+            }
+            heard.greeting.iter().for_each(|greeting| self.directory.learn_from_peer(greeting));
+        }
+        if self.directory != before {
+            self.note_new_directory();
+        }
+    }
+
+    fn note_new_directory(&mut self) {
+        self.mailbox.reconsider_all();
+        self.asked.values_mut().for_each(|asked| asked.next_try = Time::ZERO);
+    }
+
+    fn watch_lead(&mut self, now: Time) {
+        let (me, holder) = (self.config.id, self.directory.lead(&self.config.site));
+        let mut in_office = false;
+        if let Some(Holder { term, worker }) = holder {
+            self.post.watch(now, worker, false, self.beat);
+            in_office = self.post.office_of(worker).lead == Some(term) && !self.post.is_silent(now, worker, 1);
+            let bulletin = self.post.heard(worker).and_then(|heard| heard.bulletin.clone());
+            self.bulletin = bulletin.filter(|bulletin| bulletin.term == term).or(self.bulletin.take());
+        }
+        let bulletin =
+            self.bulletin.as_ref().filter(|bulletin| Some(bulletin.term) == holder.map(|holder| holder.term));
+        let rank = bulletin.and_then(|bulletin| bulletin.heirs.iter().position(|&heir| heir == me));
+        in_office &= !(rank == Some(0) && bulletin.is_some_and(|bulletin| bulletin.abdicating));
+        // The rest come after the heirs, spread out so that they do not all ask the store at once.
+        let turns = rank.map_or(2.0 + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
+        if self.lead_seat.is_due(now, me, holder, in_office, TURN.mul_f64(turns)) {
+            self.out.transact(|id| self.lead_seat.claim(id, me, None));
+        }
+    }
+
+    fn watch_other_leads(&mut self, now: Time) {
+        let (me, holder) = (self.config.id, self.directory.coordinator);
+        for lead in self.directory.leads.values().filter(|lead| lead.worker != me) {
+            self.post.watch(now, lead.worker, true, self.beat);
+            self.post.tell(lead.worker, Notice::Greeting(self.directory.clone()));
+        }
+        let in_office = holder.is_some_and(|Holder { term, worker }| {
+            self.post.office_of(worker).coordinator == Some(term) && !self.post.is_silent(now, worker, 1)
+        });
+        let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
+        let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
+        if self.coordinator_seat.is_due(now, me, holder, in_office, TURN * rank) {
+            self.out.transact(|id| self.coordinator_seat.claim(id, me, Some(keys::CATALOG)));
+        }
+        if now >= self.next_seat_check {
+            self.next_seat_check = now + SEAT_CHECK;
+            self.out.transact(|_| Transaction { reads: vec![keys::SEATS.into()], ..Transaction::default() });
+        }
+    }
+
+    pub(super) fn handle_outcome(&mut self, now: Time, id: TransactionId, outcome: Option<Outcome>) {
+        let before = self.directory.clone();
+        outcome.iter().for_each(|outcome| self.directory.learn_from_store(&outcome.entries));
+        if self.directory != before {
+            self.note_new_directory();
+        }
+        let held = outcome.as_ref().filter(|outcome| outcome.held);
+        if self.lead_seat.settle(now, id) {
+            if let Some(outcome) = held {
+                tracing::info!(term = outcome.revision, "leading site {}", self.config.site);
+                let former = before.lead(&self.config.site).map(|lead| lead.worker);
+                let members = self.bulletin.iter().flat_map(|bulletin| bulletin.members.iter().copied()).chain(former);
+                self.lead = Some(Lead::new(now, &self.config, Term(outcome.revision), members.collect(), former));
+                self.next_seat_check = now + SEAT_CHECK;
+            }
+        } else if self.coordinator_seat.settle(now, id) {
+            match held.map(|outcome| (Term(outcome.revision), Catalog::decode(&outcome.entries))) {
+                Some((term, Ok(catalog))) => {
+                    tracing::info!(%term, "coordinating");
+                    self.coordinator = Some(Coordinator::new(now, &self.config, term, catalog));
+                }
+                Some((_, Err(error))) => tracing::error!("cannot coordinate: {error}"),
+                None => {}
+            }
+        } else if self.coordinator.take_if(|coordinator| !coordinator.survives(id, held)).is_some() {
+            tracing::warn!("no longer coordinating: a write was refused, or its outcome is unknown");
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Deciding when to claim a seat: a site's lead, or the coordinator.
+//!
+//! A claim is a compare-and-swap on the term of the holder that the claimant knows of. A rash one is therefore harmless:
+//! it either deposes that holder, or fails and brings back the name of the real one. There is no lease, since nothing
+//! that must be right depends on a holder being the only one.
+
+use std::time::Duration;
+
+use super::directory::Holder;
+use crate::{Time, Transaction, TransactionId, WorkerId, keys};
+
+/// Time for a holder that we have just heard of to learn that it has won, and to say so.
+const GRACE: Duration = Duration::from_millis(1200);
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub(super) struct Seat {
+    key: String,
+    holder: Option<Holder>,
+    /// Ends early when the holder is seen in office.
+    grace_ends: Time,
+    vacant_since: Option<Time>,
+    claim: Option<TransactionId>,
+    next_claim: Time,
+}
+
+impl Seat {
+    pub fn new(key: String) -> Self {
+        Self { key, holder: None, grace_ends: Time::ZERO, vacant_since: None, claim: None, next_claim: Time::ZERO }
+    }
+
+    /// Whether it is this worker's turn to claim. `delay` gives the better candidates their chance first.
+    pub fn is_due(
+        &mut self,
+        now: Time,
+        me: WorkerId,
+        holder: Option<Holder>,
+        in_office: bool,
+        delay: Duration,
+    ) -> bool {
+        if holder != self.holder {
+            (self.holder, self.grace_ends, self.vacant_since) = (holder, now + GRACE, None);
+        }
+        if in_office {
+            (self.grace_ends, self.vacant_since) = (now, None);
+            return false;
+        }
+        let vacant_since = *self.vacant_since.get_or_insert(now);
+        // Nobody else is waiting for an empty seat, or for one that this worker has lost track of.
+        let uncontested = holder.is_none_or(|holder| holder.worker == me);
+        let due = uncontested || now >= vacant_since.max(self.grace_ends) + delay;
+        due && self.claim.is_none() && now >= self.next_claim
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.vacant_since.is_some()
+    }
+
+    pub fn claim(&mut self, id: TransactionId, me: WorkerId, also_read: Option<&str>) -> Transaction {
+        self.claim = Some(id);
+        let name = serde_json::to_vec(&me).expect("an address has a JSON form");
+        Transaction {
+            guard: Some((self.key.clone(), self.holder.map_or(0, |holder| holder.term.0))),
+            writes: vec![(self.key.clone(), Some(name.into()))],
+            reads: [keys::SEATS].into_iter().chain(also_read).map(String::from).collect(),
+            otherwise: vec![keys::SEATS.into()],
+        }
+    }
+
+    /// Whether this transaction was the claim.
+    pub fn settle(&mut self, now: Time, id: TransactionId) -> bool {
+        let settled = self.claim.take_if(|claim| *claim == id).is_some();
+        if settled {
+            self.next_claim = now + RETRY;
+        }
+        settled
+    }
+}
