@@ -56,7 +56,7 @@ share better is not known. The lesson for the product is to keep few connections
 
 Two more things that the probe showed:
 - Counting bytes as they were queued read 207.8 Mbit/s on a 200 Mbit/s link. They are now counted on delivery.
-- Fast workers are not equal either: in every run on 32 cores, some counted 1.4 to 1.8 times as fast as the median.
+- Fast workers are not equal either: in every run of 24 on 32 cores, some counted 1.4 to 1.8 times as fast as the median.
   We suspect that the virtual cores are hardware threads. It is one more reason to place work by measured speed.
 
 ## What `bench/nightly` times
