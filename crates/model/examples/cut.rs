@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let partitioned = start.elapsed();
     let layout = input.layout();
     let share = |worker| layout.block_ids().skip(worker).step_by(workers).map(|block| measure(input, block)).collect();
-    let sizes: Vec<[usize; 4]> = thread::scope(|scope| {
+    let sizes: Vec<[usize; 5]> = thread::scope(|scope| {
         let threads: Vec<_> = (0..workers).map(|worker| scope.spawn(move || -> Vec<_> { share(worker) })).collect();
         threads.into_iter().flat_map(|thread| thread.join().expect("no thread panics")).collect()
     });
@@ -36,13 +36,20 @@ fn main() -> Result<(), Box<dyn Error>> {
         share(1)
     );
     println!("border {:.2}% of the unknowns, {:.3}% between sites", 100.0 * share(2), 100.0 * share(3));
+    println!("{:.2}% of the rows lose a coupling of over a quarter of their diagonal", 100.0 * share(4));
     Ok(())
 }
 
-/// Own rows, stored rows, points next to the block, and those of them that are at other sites.
-fn measure(input: &Input, block: BlockId) -> [usize; 4] {
+/// Own rows, stored rows, points next to the block, those of them at other sites, and rows that are cut strongly.
+fn measure(input: &Input, block: BlockId) -> [usize; 5] {
     let (layout, patch) = (input.layout(), input.patch(block).expect("the block is not too large"));
     let abroad = patch.neighbours.iter().filter(|neighbour| layout.site_of(neighbour.block) != layout.site_of(block));
     let between_sites = abroad.map(|neighbour| neighbour.imports[0].len()).sum();
-    [patch.own_rows(), input.rhs(block).len(), patch.shell(1).len(), between_sites]
+    let is_cut_strongly = |&point: &usize| {
+        let (columns, values) = patch.row(point);
+        let diagonal = columns.iter().position(|&column| column as usize == point).map_or(0.0, |at| values[at].abs());
+        columns.iter().zip(values).any(|(&column, value)| column >= patch.within[0] && value.abs() > diagonal / 4.0)
+    };
+    let strong_cuts = (0..patch.own_rows()).filter(is_cut_strongly).count();
+    [patch.own_rows(), input.rhs(block).len(), patch.shell(1).len(), between_sites, strong_cuts]
 }
