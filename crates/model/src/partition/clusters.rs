@@ -4,7 +4,6 @@
 //! compact whatever the numbering. A row that several reach in the same round joins the lowest, so the threads' timing
 //! does not matter.
 
-use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use super::groups::{atomics, plain};
@@ -19,10 +18,6 @@ use crate::{
 const FREE: u32 = 0;
 const SETTLED: u32 = 1 << 31;
 
-/// A coupling below this share of its row's largest is crossed so many rounds late.
-const WEAK: f64 = 0.02;
-const WEAK_DELAY: usize = 3;
-
 /// Each row's cluster, and the number of clusters: at least `rows / size`, and none of them empty.
 pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, usize) {
     let marks = atomics(vec![FREE; graph.rows()]);
@@ -34,35 +29,22 @@ pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, us
     // Through a hub, or in a graph where everything is near, a lucky cluster would swallow the rest.
     let is_hub = |row: u32| graph.entries(row as usize).len() > size.max(64);
     let mut sizes = vec![1; seeds];
-    // The rows that will cross their weak couplings in each of the coming rounds.
-    let mut waiting = VecDeque::from(vec![Vec::new(); WEAK_DELAY]);
-    while !frontier.is_empty() || waiting.iter().any(|rows| !rows.is_empty()) {
-        let overdue = waiting.pop_front().unwrap_or_default();
-        let fresh = frontier.chunks(CHUNK / 16).map(|rows| (rows, WEAK));
-        let tasks = fresh.chain(overdue.chunks(CHUNK / 16).map(|rows| (rows, 0.0)));
-        let (claimed, delayed): (Vec<_>, Vec<_>) = parallel::map(threads, tasks, |(rows, weak)| {
-            let (mut claimed, mut delayed) = (Vec::new(), Vec::new());
+    while !frontier.is_empty() {
+        let claimed = parallel::map(threads, frontier.chunks(CHUNK / 16), |frontier| {
+            let mut claimed = Vec::new();
             for &(row, cluster) in
-                rows.iter().filter(|&&(row, cluster)| sizes[cluster as usize] < 3 * size && !is_hub(row))
+                frontier.iter().filter(|&&(row, cluster)| sizes[cluster as usize] < 3 * size && !is_hub(row))
             {
-                let couplings = graph.row(row).filter(|&(next, _)| next != row);
-                let least = weak * couplings.clone().map(|(_, value)| value.abs()).fold(0.0, f64::max);
-                let (claim, mut has_weak) = (!cluster - SETTLED, false);
-                for (next, value) in couplings {
+                let claim = !cluster - SETTLED;
+                for (next, _) in graph.row(row) {
                     let mark = &marks[next as usize];
-                    if value.abs() < least {
-                        has_weak |= mark.load(Relaxed) < SETTLED;
-                    } else if mark.load(Relaxed) < claim && mark.fetch_max(claim, Relaxed) == FREE {
+                    if mark.load(Relaxed) < claim && mark.fetch_max(claim, Relaxed) == FREE {
                         claimed.push(next);
                     }
                 }
-                delayed.extend(has_weak.then_some((row, cluster)));
             }
-            (claimed, delayed)
-        })
-        .into_iter()
-        .unzip();
-        waiting.push_back(delayed.concat());
+            claimed
+        });
         let settle = |row: u32| {
             let mark = marks[row as usize].load(Relaxed) | SETTLED;
             marks[row as usize].store(mark, Relaxed);
@@ -80,7 +62,7 @@ pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, us
 
 /// Packs the rows that no seed reached, such as inactive cells and islands, into further clusters. Returns how many.
 fn pack_the_rest(graph: &Matrix, marks: &[AtomicU32], first: usize, size: usize) -> usize {
-    let (mut packed, mut queue) = (0, VecDeque::new());
+    let (mut packed, mut queue) = (0, std::collections::VecDeque::new());
     let is_free = |row: u32| marks[row as usize].load(Relaxed) == FREE;
     for start in (0..marks.len() as u32).filter(|&row| is_free(row)) {
         queue.push_back(start);
