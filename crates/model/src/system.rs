@@ -1,6 +1,7 @@
 //! A whole system A x = b, checked and ready to be cut.
 
 use std::{
+    fmt,
     fs::{self, File},
     path::{Path, PathBuf},
 };
@@ -121,8 +122,14 @@ impl System {
     }
 }
 
+impl fmt::Debug for System {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("System").field("unknowns", &self.unknowns()).field("survey", &self.survey).finish()
+    }
+}
+
 /// Contents, and what to call them in an error.
-type Named<'a, T> = (T, &'a dyn std::fmt::Display);
+type Named<'a, T> = (T, &'a dyn fmt::Display);
 
 fn find(folder: &Path, names: [&str; 2]) -> Result<PathBuf> {
     let found = names.iter().map(|name| folder.join(name)).find(|path| path.exists());

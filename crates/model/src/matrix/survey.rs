@@ -13,7 +13,7 @@ use crate::{
     parallel::{self, CHUNK},
 };
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub(crate) struct Survey {
     pub nonzeros: u64,
     pub symmetric: bool,

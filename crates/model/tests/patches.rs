@@ -1,0 +1,106 @@
+//! Patches hold what they promise however a system is cut, and damaged ones are refused.
+
+mod common;
+
+use common::{assert_faithful, box_edges, graph_system, three_sites};
+use freewheel_model::{BlockId, Cutting, Gallery, Layout, Patch, Slab, System};
+use proptest::{collection::vec, prelude::*};
+
+/// Nonsymmetric, often disconnected, with repeated entries.
+fn any_system() -> impl Strategy<Value = System> {
+    (1..60u32).prop_flat_map(|rows| {
+        vec((0..rows, 0..rows, 0.5..2.0), 0..2 * rows as usize).prop_map(move |mut entries| {
+            entries.extend((0..rows).map(|row| (row, row, 1.0)));
+            System::from_triplets(&entries, (0..rows).map(f64::from).collect()).unwrap()
+        })
+    })
+}
+
+proptest! {
+    #[test]
+    fn any_matrix_is_cut_faithfully(system in any_system(), blocks in 1..80u32, overlap in proptest::option::of(0..4u32)) {
+        let cutting = Cutting { sites: three_sites(), blocks: Some(blocks), overlap, ..Cutting::default() };
+        assert_faithful(&system.cut(&cutting).unwrap().parts().unwrap(), &system);
+    }
+
+    #[test]
+    fn scattered_blocks_are_cut_faithfully(system in any_system(), blocks in 1..6u32, overlap in 0..4u32) {
+        let owners: Vec<_> = (0..system.unknowns() as u32).map(|row| row % blocks).collect();
+        assert_faithful(&system.cut_by(&owners, overlap).unwrap().parts().unwrap(), &system);
+    }
+
+    #[test]
+    fn any_grid_is_cut_faithfully(shape in [1..9u32, 1..9u32, 1..24u32], blocks in 1..12u32, overlap in 0..4u32) {
+        let system = graph_system(shape.iter().product(), box_edges(shape, [1.0, 2.0, 3.0]));
+        let cutting = Cutting { sites: three_sites(), blocks: Some(blocks), overlap: Some(overlap), ..Cutting::default() };
+        assert_faithful(&system.cut(&cutting).unwrap().parts().unwrap(), &system);
+    }
+}
+
+fn a_tile() -> (Layout, Patch) {
+    let model = Gallery::basin(4, 1);
+    let layout = Layout { overlap: 1, ..model.layout(&three_sites(), Some(4)).unwrap() };
+    let patch = model.patch(&layout, BlockId(1));
+    (layout, patch)
+}
+
+fn with<T: bytemuck::Pod + Send>(slab: &Slab<T>, at: usize, value: T) -> Slab<T> {
+    let mut numbers = slab.to_vec();
+    numbers[at] = value;
+    numbers.into()
+}
+
+#[test]
+fn decoding_copies_nothing() {
+    let bytes = a_tile().1.encode();
+    let patch = Patch::decode(bytes.clone()).unwrap();
+    assert!(bytes.as_ptr_range().contains(&patch.values.bytes().as_ptr()));
+}
+
+#[test]
+fn a_patch_cut_short_anywhere_or_of_another_version_is_refused() {
+    let bytes = a_tile().1.encode();
+    assert!((0..bytes.len()).all(|length| Patch::decode(bytes.slice(..length)).is_err()));
+    let mut newer = bytes.to_vec();
+    newer[7] += 1;
+    assert!(Patch::decode(newer.into()).unwrap_err().to_string().contains("has format 2"));
+}
+
+#[test]
+fn each_broken_promise_of_a_patch_is_named() {
+    type Damage = fn(&mut Patch);
+    let damages: [(Damage, &str); 9] = [
+        (|patch| patch.within[2] += 1, "points are miscounted"),
+        (|patch| patch.ids = with(&patch.ids, 0, 999), "points are out of order"),
+        (|patch| patch.starts = with(&patch.starts, 1, u32::MAX), "entries are miscounted"),
+        (|patch| patch.values = with(&patch.values, 5, f64::NAN), "not finite"),
+        (|patch| patch.values = patch.values.iter().map(|value| value.min(0.0)).collect(), "no diagonal"),
+        (|patch| patch.columns = with(&patch.columns, 0, patch.within[1]), "out of reach"),
+        (|patch| drop(patch.neighbours.pop()), "no owner"),
+        (|patch| patch.neighbours[1].imports = patch.neighbours[0].imports.clone(), "two owners"),
+        (|patch| patch.neighbours[0].exports[0] = vec![patch.within[0]].into(), "not its own"),
+    ];
+    for (damage, complaint) in damages {
+        let mut patch = a_tile().1;
+        damage(&mut patch);
+        let error = Patch::decode(patch.encode()).unwrap_err().to_string();
+        assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn a_patch_does_not_fit_another_layout_or_place() {
+    let (layout, patch) = a_tile();
+    assert!(patch.fits(&Layout { overlap: 2, ..layout.clone() }).is_err());
+    assert!(
+        layout
+            .block_ids()
+            .all(|block| Patch { block, ..patch.clone() }.fits(&layout).is_ok() == (block == patch.block))
+    );
+    assert!(Patch { block: BlockId(4), ..patch.clone() }.fits(&layout).is_err());
+
+    // The cell two layers down is no face of the top one.
+    let below = patch.row(0).0.iter().position(|&column| column == 1).unwrap();
+    let skewed = Patch::decode(Patch { columns: with(&patch.columns, below, 2), ..patch }.encode()).unwrap();
+    assert!(skewed.fits(&layout).is_err());
+}
