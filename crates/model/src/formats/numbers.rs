@@ -35,7 +35,7 @@ impl Numbers {
         self.bytes.len() / self.width
     }
 
-    #[inline]
+    #[inline(always)]
     fn bits(&self, at: usize) -> u64 {
         let bytes = &self.bytes[at * self.width..];
         let bits = match self.width {

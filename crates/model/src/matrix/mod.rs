@@ -3,7 +3,7 @@
 mod assemble;
 mod survey;
 
-use std::ops::Range;
+use std::{hint::black_box, ops::Range};
 
 pub(crate) use survey::Survey;
 
@@ -76,6 +76,11 @@ impl Matrix {
         self.starts.len() - 1
     }
 
+    /// Whether this is a clone of the other.
+    pub fn is(&self, other: &Self) -> bool {
+        self.columns.bytes().as_ptr() == other.columns.bytes().as_ptr()
+    }
+
     /// Where a row lies in `columns` and `values`.
     #[inline]
     pub fn entries(&self, row: usize) -> Range<usize> {
@@ -87,6 +92,22 @@ impl Matrix {
     pub fn row(&self, row: u32) -> impl Iterator<Item = (u32, f64)> + Clone {
         let entries = self.entries(row as usize);
         self.columns.range(entries.clone()).zip(self.values.range(entries)).filter(|&(_, value)| value != 0.0)
+    }
+
+    /// Passes some items through, having first fetched their rows into the cache, a batch at a time.
+    ///
+    /// Work on one row waits for its pointers and then for its entries. Here the misses of many rows overlap.
+    pub fn fetching<T: Copy>(&self, items: &[T], row_of: impl Fn(T) -> u32) -> impl Iterator<Item = T> {
+        items.chunks(32).flat_map(move |batch| {
+            let ends = |&item: &T| {
+                let Range { start, end } = self.entries(row_of(item) as usize);
+                let touch = |entry| u64::from(self.columns.get(entry)) ^ self.values.get(entry).to_bits();
+                if start < end { touch(start) ^ touch(end - 1) } else { 0 }
+            };
+            black_box(batch.iter().fold(0, |all, &item| all ^ self.starts.get(row_of(item) as usize)));
+            black_box(batch.iter().map(ends).fold(0, |all, bits| all ^ bits));
+            batch.iter().copied()
+        })
     }
 
     pub fn get(&self, row: u32, column: u32) -> f64 {

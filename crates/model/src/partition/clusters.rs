@@ -32,9 +32,8 @@ pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, us
     while !frontier.is_empty() {
         let claimed = parallel::map(threads, frontier.chunks(CHUNK / 16), |frontier| {
             let mut claimed = Vec::new();
-            for &(row, cluster) in
-                frontier.iter().filter(|&&(row, cluster)| sizes[cluster as usize] < 3 * size && !is_hub(row))
-            {
+            let grows = |&(row, cluster): &(u32, u32)| sizes[cluster as usize] < 3 * size && !is_hub(row);
+            for (row, cluster) in graph.fetching(frontier, |(row, _)| row).filter(grows) {
                 let claim = !cluster - SETTLED;
                 for (next, _) in graph.row(row) {
                     let mark = &marks[next as usize];

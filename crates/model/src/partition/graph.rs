@@ -3,7 +3,7 @@
 //! The first cuts are those between sites, so they are the smallest. A block's id is its place in the tree of cuts, so
 //! close ids are close in the graph.
 
-use std::{collections::BTreeMap, ops::Range, sync::Mutex};
+use std::{collections::BTreeMap, convert::identity, ops::Range, sync::Mutex};
 
 use rustc_hash::FxHashMap;
 
@@ -53,7 +53,7 @@ impl Coarse {
         let clusters = Groups::new(cluster_of.to_vec(), count, threads);
         let measure = |cluster: usize| {
             let (mut weight, mut costs) = (0, FxHashMap::<u32, u64>::default());
-            for &row in clusters.rows(cluster) {
+            for row in graph.fetching(clusters.rows(cluster), identity) {
                 weight += (ROW_COST + graph.entries(row as usize).len()) as u64;
                 let mut diagonal = None;
                 for (next, value) in graph.row(row).filter(|&(next, _)| cluster_of[next as usize] as usize != cluster) {

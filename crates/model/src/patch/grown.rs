@@ -1,5 +1,7 @@
 //! Patches of any matrix, found by breadth-first search from a block's own rows.
 
+use std::{collections::BTreeMap, convert::identity, mem::replace};
+
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{BlockId, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, partition::Groups};
@@ -24,15 +26,18 @@ impl Partitioned<'_> {
         let mut rows = self.blocks.rows(block.index()).to_vec();
         let (mut within, mut newest, mut seen) = (vec![rows.len() as u32], 0..rows.len(), FxHashSet::default());
         while goes_on(within.len() - 1, &rows[newest.clone()]) {
-            for point in newest.clone() {
-                for (next, _) in self.graph.row(rows[point]) {
-                    if self.blocks.index_in(block.index(), next).is_none() && seen.insert(next) {
-                        rows.push(next);
-                    }
-                }
+            let mut shell = Vec::new();
+            for row in self.graph.fetching(&rows[newest.clone()], identity) {
+                let outside = self
+                    .graph
+                    .row(row)
+                    .map(|(next, _)| next)
+                    .filter(|&next| self.blocks.index_in(block.index(), next).is_none());
+                shell.extend(outside.filter(|&next| seen.insert(next)));
             }
-            newest = newest.end..rows.len();
-            rows[newest.clone()].sort_unstable();
+            shell.sort_unstable();
+            newest = rows.len()..rows.len() + shell.len();
+            rows.extend(shell);
             within.push(rows.len() as u32);
         }
         GrownPoints { block, rows, within }
@@ -44,25 +49,33 @@ impl Partitioned<'_> {
 
     /// Cuts the patch from a matrix whose entries are all edges of the graph.
     pub fn patch(self, matrix: &Matrix, points: &GrownPoints) -> Result<Patch> {
-        let (block, stored) = (points.block, points.stored());
-        let entries: usize = stored.iter().map(|&row| matrix.entries(row as usize).len()).sum();
-        ensure!(
-            entries <= u32::MAX as usize,
-            "block {block} would hold {entries} entries, which is too many; use more blocks"
-        );
+        let patch = self.rows_of(matrix, points)?;
+        let neighbours = match matrix.is(self.graph) {
+            true => self.neighbours(&patch),
+            false => self.neighbours(&self.rows_of(self.graph, points)?),
+        };
+        Ok(Patch { neighbours, ..patch })
+    }
 
-        let own = points.within[0];
+    /// A patch that lacks only its neighbours.
+    fn rows_of(self, matrix: &Matrix, points: &GrownPoints) -> Result<Patch> {
+        let (block, stored, own) = (points.block, points.stored(), points.within[0]);
+        let entries: usize = stored.iter().map(|&row| matrix.entries(row as usize).len()).sum();
+        ensure!(entries <= u32::MAX as usize, "block {block} would hold {entries} entries; use more blocks");
+
         let others: FxHashMap<u32, u32> = points.rows[own as usize..].iter().copied().zip(own..).collect();
-        let point_of = |row| self.blocks.index_in(block.index(), row).or_else(|| others.get(&row).copied());
         let mut starts = Vec::with_capacity(stored.len() + 1);
         let (mut columns, mut values) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
         starts.push(0);
-        for &row in stored {
+        for row in matrix.fetching(stored, identity) {
             for (column, value) in matrix.row(row) {
-                columns.push(point_of(column).expect("the search took in every neighbour of a stored row"));
+                columns.push(column);
                 values.push(value);
             }
             starts.push(columns.len() as u32);
+        }
+        for column in &mut columns {
+            *column = self.blocks.index_in(block.index(), *column).unwrap_or_else(|| others[column]);
         }
         Ok(Patch {
             block,
@@ -71,39 +84,49 @@ impl Partitioned<'_> {
             starts: starts.into(),
             columns: columns.into(),
             values: values.into(),
-            neighbours: self.neighbours(points, point_of),
+            neighbours: Vec::new(),
         })
     }
 
-    /// A neighbour's distance to our rows is found by a search from its points. No other patch is needed: a path short
-    /// enough to matter never leaves ours.
-    fn neighbours(self, points: &GrownPoints, point_of: impl Fn(u32) -> Option<u32>) -> Vec<Neighbour> {
-        let (within, reach) = (&points.within, points.within.len() - 1);
-        let mut imports = std::collections::BTreeMap::<usize, Vec<Vec<u32>>>::new();
-        for (nearer, shell) in within.windows(2).enumerate() {
-            for point in shell[0]..shell[1] {
-                let owner = self.blocks.group_of(points.rows[point as usize]);
-                imports.entry(owner).or_insert_with(|| vec![Vec::new(); reach])[nearer].push(point);
+    /// A neighbour's distance to our rows is found by a search outwards from its border. Our own patch of the graph is
+    /// enough for that: a path short enough to matter never leaves it.
+    fn neighbours(self, graph: &Patch) -> Vec<Neighbour> {
+        let (within, overlap, own) = (&graph.within, graph.overlap(), graph.own_rows());
+        let mut owners = vec![graph.block.index(); own];
+        owners.extend(graph.ids[own..].iter().map(|&row| self.blocks.group_of(row as u32)));
+
+        let mut imports = BTreeMap::<usize, Vec<Vec<u32>>>::new();
+        for distance in 1..=overlap + 1 {
+            for point in graph.shell(distance) {
+                imports.entry(owners[point as usize]).or_insert_with(|| vec![Vec::new(); overlap + 1])[distance - 1]
+                    .push(point);
+            }
+        }
+        let mut next_to = FxHashMap::<usize, Vec<u32>>::default();
+        for point in 0..graph.stored_rows() {
+            for &other in graph.row(point).0.iter().filter(|&&other| other as usize >= own) {
+                if owners[other as usize] != owners[point] {
+                    next_to.entry(owners[other as usize]).or_default().push(point as u32);
+                }
             }
         }
 
-        let mut reached_from = vec![u32::MAX; points.rows.len()];
+        let mut reached_by = vec![usize::MAX; graph.stored_rows()];
         let neighbour = |(owner, imports): (usize, Vec<Vec<u32>>)| {
-            let mut reaches =
-                |point: u32| std::mem::replace(&mut reached_from[point as usize], owner as u32) != owner as u32;
-            let mut frontier: Vec<u32> = imports.iter().flatten().copied().filter(|&point| reaches(point)).collect();
+            let mut frontier = next_to.remove(&owner).unwrap_or_default();
             let mut exports = Vec::new();
-            for steps_left in (0..reach).rev() {
-                let next_to =
-                    |&point: &u32| self.graph.row(points.rows[point as usize]).filter_map(|(row, _)| point_of(row));
-                // From farther out, the steps that are left would not get to our own rows.
-                frontier = frontier
-                    .iter()
-                    .flat_map(next_to)
-                    .filter(|&point| point < within[steps_left] && reaches(point))
-                    .collect();
+            for steps_left in (0..=overlap).rev() {
+                frontier.retain(|&point| {
+                    // From farther out, the steps that are left would not get to our own rows.
+                    point < within[steps_left]
+                        && owners[point as usize] != owner
+                        && replace(&mut reached_by[point as usize], owner) != owner
+                });
                 frontier.sort_unstable();
                 exports.push(frontier.iter().copied().take_while(|&point| point < within[0]).collect());
+                if steps_left > 0 {
+                    frontier = frontier.iter().flat_map(|&point| graph.row(point as usize).0).copied().collect();
+                }
             }
             Neighbour { block: BlockId(owner as u32), imports: imports.into_iter().map(Slab::from).collect(), exports }
         };
