@@ -179,7 +179,7 @@ fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
     authority.distinguished_name.push(DnType::CommonName, format!("Freewheel cluster {:.8}", random()));
     authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     authority.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
-    let key = KeyPair::generate()?;
+    let key = new_key()?;
     let certificate = authority.self_signed(&key)?;
     let mut files = vec![("token".into(), format!("{}\n", random())), ("authority.key".into(), key.serialize_pem())];
     let issuer = Issuer::new(authority, key);
@@ -193,10 +193,15 @@ fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
         member.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         member.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         member.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         files.push((format!("{role}.pem"), member.signed_by(&key, &issuer)?.pem()));
         files.push((format!("{role}.key"), key.serialize_pem()));
     }
     files.push(("authority.pem".into(), certificate.pem()));
     Ok(files)
+}
+
+/// The library's default, P-384, makes a handshake ten times as dear, and a job begins with one for each neighbour.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
