@@ -7,6 +7,8 @@
 //!
 //! A [`SetUp`] builds a block's part of `P`, tells the tier above its [`CoarsePart`], and leaves a [`Hierarchy`].
 
+pub mod algebraic;
+
 use bytes::Bytes;
 use freewheel_model::{BlockId, Slab};
 use serde::{Deserialize, Serialize};

@@ -102,6 +102,30 @@ impl Interpolation {
         }
     }
 
+    /// The coarse points that some rows interpolate from, in order.
+    pub fn sources_of(&self, rows: &[u32]) -> Vec<u32> {
+        let mut is_source = vec![false; self.padded_width()];
+        rows.iter().flat_map(|&i| self.words(i as usize)).for_each(|(j, _)| is_source[j] = true);
+        (0..self.width() as u32).filter(|&j| is_source[j as usize]).collect()
+    }
+
+    /// Some rows of the product of a chain of interpolations, finest first.
+    pub fn composed<'a>(mut chain: impl Iterator<Item = &'a Self> + Clone, rows: &[u32]) -> Csr {
+        let p = chain.next().expect("a chain has a link");
+        let is_last = chain.clone().next().is_none();
+        let sources = p.sources_of(rows);
+        let mut numbers: Vec<u32> = if is_last { (0..p.width() as u32).collect() } else { vec![0; p.width()] };
+        if !is_last {
+            sources.iter().zip(0..).for_each(|(&j, number)| numbers[j as usize] = number);
+        }
+        let mut first = Csr::with_capacity(p.width(), rows.len(), SOURCES * rows.len());
+        for &i in rows {
+            p.entries(i as usize).for_each(|(j, weight)| first.push(numbers[j], weight));
+            first.end_row();
+        }
+        if is_last { first } else { first.view().product(Self::composed(chain, &sources).view()) }
+    }
+
     /// The transpose of some rows, which must come in order.
     pub(super) fn transposed(&self, rows: impl Iterator<Item = usize> + Clone) -> Csr<f32> {
         let mut starts = vec![0; self.padded_width() + 2];

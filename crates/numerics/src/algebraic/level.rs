@@ -48,14 +48,18 @@ impl Level {
         x.iter_mut().zip(below).for_each(|(x, &z)| *x += unit * f64::from(z));
     }
 
-    /// Restricts the finest level's residual to all the others, and returns what reaches the level below the last.
-    pub fn restrict(levels: &mut [Level], coarse: &mut [f64]) {
-        let mut levels = levels;
+    /// Restricts the first `rows` of the finest level's residual to all the other levels, and on to `coarse`.
+    pub fn restrict(mut levels: &mut [Level], mut rows: usize, coarse: &mut [f64]) {
         while let Some((level, rest)) = levels.split_first_mut() {
             let below = rest.first_mut().map_or(&mut *coarse, |below| &mut below.residual);
             below.fill(0.0);
-            level.interpolation.restrict(level.residual[..level.height()].iter().copied().enumerate(), below);
-            levels = rest;
+            level.interpolation.restrict(level.residual[..rows].iter().copied().enumerate(), below);
+            (rows, levels) = (level.interpolation.width(), rest);
         }
+    }
+
+    /// Adds some (row, value) pairs to the residual, and their restriction to `below`.
+    pub fn add_and_restrict(&mut self, terms: impl Iterator<Item = (usize, f64)>, below: &mut [f64]) {
+        self.interpolation.restrict(terms.inspect(|&(i, term)| self.residual[i] += term), below);
     }
 }

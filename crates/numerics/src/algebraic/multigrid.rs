@@ -37,7 +37,7 @@ impl Multigrid {
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
                 is_coarse.fill(false);
             }
-            let interpolation = Interpolation::new(&strength, &is_coarse);
+            let interpolation = Interpolation::new(a, &strength, &is_coarse);
             drop(strength);
             let smoother = Smoother::new(a, &vec![0.0; height]);
             matrix = interpolation.galerkin(a);
@@ -51,7 +51,7 @@ impl Multigrid {
     pub fn correct(&mut self, r: &[f64], x: &mut [f64]) {
         let finest = self.levels.first_mut().map_or(&mut self.bottom_residual, |level| &mut level.residual);
         finest.iter_mut().zip(r).zip(&self.signs).for_each(|((signed, r), &sign)| *signed = f64::from(sign) * r);
-        Level::restrict(&mut self.levels, &mut self.bottom_residual);
+        Level::restrict(&mut self.levels, self.signs.len(), &mut self.bottom_residual);
         Level::correct(&mut self.levels, &self.bottom.solve(&self.bottom_residual), &mut x[..self.signs.len()]);
     }
 

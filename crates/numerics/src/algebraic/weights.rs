@@ -5,15 +5,15 @@
 //! neighbour's own coarse points, less the part that pulls straight back.
 
 use super::{Interpolation, Strength, accumulator::Accumulator, interpolation::SOURCES};
-use crate::Csr;
+use crate::{Csr, CsrView};
 
 /// How far a point may lie from the nearest one that the formula reaches. Only at borders between blocks are there any.
-const MOST_PASSES: usize = 8;
+const MOST_PASSES: usize = 32;
 /// Rows with a negative sum get weights that add up to more than 1, but to no more than this.
 const MOST_WEIGHT: f32 = 1.5;
 
 impl Interpolation {
-    pub fn new(strength: &Strength, is_coarse: &[bool]) -> Self {
+    pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool]) -> Self {
         let mut p = Self::injection(is_coarse);
         let (direct, indirect) = split(strength, is_coarse);
         let mut pulls = Accumulator::new(p.width());
@@ -37,24 +37,48 @@ impl Interpolation {
                 unreached.push(i);
             }
         }
-        p.reach(strength, unreached, &mut pulls);
+        p.reach(a, strength, unreached, &mut pulls);
         p
     }
 
     /// Multipass interpolation (Stüben, 2001): a point left out follows those of its neighbours that have a row.
-    fn reach(&mut self, strength: &Strength, mut unreached: Vec<usize>, pulls: &mut Accumulator) {
+    ///
+    /// Where the strong ones have none, as when a patch's edge parts a cluster from its coarse point, the weak ones must
+    /// do: an empty row would look like a fixed head to the next level.
+    fn reach(&mut self, a: CsrView, strength: &Strength, mut unreached: Vec<usize>, pulls: &mut Accumulator) {
+        let mut is_stuck = false;
         for _ in 0..MOST_PASSES {
+            let before = unreached.len();
             unreached.retain(|&i| {
-                let mut leak = strength.leaks[i];
-                for (k, pull) in strength.pulls.entries(i) {
-                    pulls.add(SOURCES, self.entries(k).map(|(j, weight)| (j, f64::from(pull) * weight)));
-                    leak += if strength.sources(k).is_empty() { pull } else { 0.0 };
-                }
-                let is_reached = pulls.len() > 0;
-                self.keep_strongest(i, pulls, leak);
-                !is_reached
+                let strong = strength.pulls.entries(i).map(|(k, pull)| (k, f64::from(pull)));
+                let diagonal = || a.entries(i).find(|&(j, _)| j == i).map_or(1.0, |(_, value)| value);
+                let weak = a.entries(i).filter(|&(k, value)| k < a.height() && value < 0.0);
+                let weak = weak.map(|(k, value)| (k, -value / diagonal()));
+                !(self.follow(i, strong, strength, pulls) || is_stuck && self.follow(i, weak, strength, pulls))
             });
+            if is_stuck && unreached.len() == before {
+                break;
+            }
+            is_stuck = unreached.len() == before;
+            unreached.reverse();
         }
+    }
+
+    fn follow(
+        &mut self,
+        i: usize,
+        neighbours: impl Iterator<Item = (usize, f64)>,
+        strength: &Strength,
+        pulls: &mut Accumulator,
+    ) -> bool {
+        let mut leak = strength.leaks[i];
+        for (k, pull) in neighbours {
+            pulls.add(SOURCES, self.entries(k).map(|(j, weight)| (j, pull * weight)));
+            leak += if strength.sources(k).is_empty() { pull as f32 } else { 0.0 };
+        }
+        let is_reached = pulls.len() > 0;
+        self.keep_strongest(i, pulls, leak);
+        is_reached
     }
 
     /// Sets a row from the strongest pulls, scaled up to stand for them all.

@@ -1,0 +1,179 @@
+//! The way down from a patch to its coarse points, a level for each exchange of choices.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freewheel_model::{BlockId, Patch};
+use freewheel_numerics::{
+    Csr, CsrView,
+    algebraic::{Interpolation, Level, Smoother, Strength, coarsen},
+};
+
+use crate::plain::rows_of;
+
+pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
+
+/// The slowest rate of coarsening, over all levels, that the number of exchanges allows for.
+const SLOWEST_RATE: f64 = 3.3;
+/// A level keeps about a fifth of its points, so one more lands nearer the aim only if this far above it.
+const NEAR_ENOUGH: f64 = 2.2;
+
+/// The patch's stored rows, with every diagonal made positive.
+pub(super) struct Rows {
+    pub patch: Arc<Patch>,
+    /// The values, if any row had to change its sign.
+    flipped_values: Option<Vec<f64>>,
+    pub flipped_rows: Vec<u32>,
+}
+
+impl Rows {
+    fn new(patch: Arc<Patch>) -> Self {
+        let a = rows_of(&patch);
+        let is_negative = |i: usize| a.entries(i).fold(false, |is, (j, value)| is | (j == i) & (value < 0.0));
+        let flipped_rows: Vec<u32> = (0..a.height() as u32).filter(|&i| is_negative(i as usize)).collect();
+        let mut flipped_values = None;
+        for &i in &flipped_rows {
+            let values = flipped_values.get_or_insert_with(|| patch.values.to_vec());
+            let entries = a.starts[i as usize] as usize..a.starts[i as usize + 1] as usize;
+            values[entries].iter_mut().for_each(|value| *value = -*value);
+        }
+        Self { patch, flipped_values, flipped_rows }
+    }
+
+    pub fn view(&self) -> CsrView<'_> {
+        CsrView { values: self.flipped_values.as_deref().unwrap_or(&self.patch.values), ..rows_of(&self.patch) }
+    }
+}
+
+/// The points that a neighbour and this block hold of each other, on the present level.
+struct Shared {
+    imports: Vec<u32>,
+    exports: Vec<u32>,
+}
+
+pub(super) struct Descent {
+    pub rows: Rows,
+    pub levels: Vec<Level>,
+    pub exchanges_left: u32,
+    /// How many own points are few enough.
+    aim: f64,
+
+    /// Each point of the present level, as a point of the patch. Own points come first.
+    pub points: Vec<u32>,
+    pub owners: Vec<BlockId>,
+    own: usize,
+    shared: Vec<Shared>,
+    /// The Galerkin product of the sealed patch, once there is a level above it.
+    product: Option<Csr>,
+    /// The part of that which does not come from couplings between two own rows.
+    pub outer: Csr,
+    /// How firmly each point is tied to the ring. The cycle needs this, but interpolation must not feel it.
+    pub ties: Vec<f64>,
+    choice: Option<(Strength, Vec<bool>)>,
+}
+
+impl Descent {
+    pub fn new(patch: Arc<Patch>, ratio: f64) -> Self {
+        let (own, stored, overlap) = (patch.own_rows(), patch.stored_rows(), patch.overlap());
+        let mut owners = vec![patch.block; stored];
+        let mut shared = Vec::with_capacity(patch.neighbours.len());
+        for neighbour in &patch.neighbours {
+            let [imports, exports] = [&neighbour.imports, &neighbour.exports]
+                .map(|shells| shells[..overlap].iter().flat_map(|shell| shell.iter().copied()).collect::<Vec<_>>());
+            imports.iter().for_each(|&point| owners[point as usize] = neighbour.block);
+            shared.push(Shared { imports, exports });
+        }
+
+        let rows = Rows::new(patch);
+        let a = rows.view();
+        let (mut outer, mut ties) = (Csr::with_capacity(a.width, stored, 0), vec![0.0; stored]);
+        for (i, tie) in ties.iter_mut().enumerate() {
+            for (j, value) in a.entries(i).filter(|&(j, _)| i.max(j) >= own) {
+                outer.push(j as u32, value);
+                *tie -= if j >= stored { value } else { 0.0 };
+            }
+            outer.end_row();
+        }
+        Self {
+            rows,
+            levels: Vec::new(),
+            exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
+            aim: NEAR_ENOUGH * own as f64 / ratio,
+            points: (0..stored as u32).collect(),
+            owners,
+            own,
+            shared,
+            product: None,
+            outer,
+            ties,
+            choice: None,
+        }
+    }
+
+    /// The present level's matrix, sealed by folding its columns past the last row onto the diagonal.
+    pub fn matrix(&self) -> CsrView<'_> {
+        self.product.as_ref().map_or_else(|| self.rows.view(), Csr::view)
+    }
+
+    /// Chooses among the own points, and tells each neighbour of those in its patch.
+    pub fn choose(&mut self) -> Vec<Bytes> {
+        let strength = Strength::of(self.matrix());
+        let is_coarse = if self.levels.is_empty() || self.own as f64 > self.aim {
+            let defer = knob("DEFER", 1.0) > 0.0;
+            coarsen(&strength, self.own, |point| defer && self.owners[point] < self.rows.patch.block)
+        } else {
+            vec![true; self.own]
+        };
+        let byte = |points: &[u32]| points.iter().rfold(0, |byte, &i| byte << 1 | u8::from(is_coarse[i as usize]));
+        let messages = self.shared.iter().map(|shared| shared.exports.chunks(8).map(byte).collect()).collect();
+        self.choice = Some((strength, is_coarse));
+        messages
+    }
+
+    /// Makes the next level from everyone's choices. `None` if a message is malformed.
+    pub fn descend(&mut self, heard: &[Bytes]) -> Option<()> {
+        let (strength, mut is_coarse) = self.choice.take()?;
+        is_coarse.resize(self.points.len(), false);
+        (heard.len() == self.shared.len()).then_some(())?;
+        for (shared, bits) in self.shared.iter().zip(heard) {
+            (bits.len() == shared.imports.len().div_ceil(8)).then_some(())?;
+            for (k, &point) in shared.imports.iter().enumerate() {
+                is_coarse[point as usize] = bits[k / 8] >> (k % 8) & 1 == 1;
+            }
+        }
+        self.exchanges_left -= 1;
+        if !self.levels.is_empty() && is_coarse.iter().all(|&is_coarse| is_coarse) {
+            return Some(());
+        }
+
+        let p = Interpolation::new(self.matrix(), &strength, &is_coarse);
+        drop(strength);
+        let smoother = Smoother::new(self.matrix(), &self.ties);
+        self.product = Some(p.galerkin(self.matrix()));
+        self.outer = p.galerkin(self.outer.view());
+        let mut ties = vec![0.0; Interpolation::padded(p.width())];
+        p.restrict(self.ties.iter().copied().enumerate().filter(|&(_, tie)| tie > 0.0), &mut ties);
+        ties.truncate(p.width());
+        self.ties = ties;
+        self.keep(p.points());
+        let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
+        self.levels.push(Level::new(smoother, p, sweeps as u32));
+        Some(())
+    }
+
+    fn keep(&mut self, kept: &[u32]) {
+        let mut numbers = vec![None; self.points.len()];
+        kept.iter().zip(0u32..).for_each(|(&point, number)| numbers[point as usize] = Some(number));
+        for list in self.shared.iter_mut().flat_map(|shared| [&mut shared.imports, &mut shared.exports]) {
+            *list = list.iter().filter_map(|&point| numbers[point as usize]).collect();
+        }
+        self.own = kept.partition_point(|&point| (point as usize) < self.own);
+        self.points = kept.iter().map(|&point| self.points[point as usize]).collect();
+        self.owners = kept.iter().map(|&point| self.owners[point as usize]).collect();
+    }
+
+    /// The rows of `P` for some points of the patch.
+    pub fn interpolation(&self, points: &[u32]) -> Csr {
+        Interpolation::composed(self.levels.iter().map(|level| &level.interpolation), points)
+    }
+}

@@ -1,0 +1,74 @@
+//! A hierarchy for any matrix in any numbering, on which neighbours agree by exchanging one bit a point.
+//!
+//! Each block runs classical multigrid's set-up on its whole patch, as if the patch were sealed. At each level it
+//! chooses which of its *own* points are coarse, and hears its neighbours' choices for the rest. Two neighbours thus
+//! interpolate from the same points with nearly the same matrices, and get nearly the same weights where they meet.
+//!
+//! A row of `P` is, by definition, what its owner computed. One last exchange passes on the few rows that others need
+//! exactly. So the method is right whatever the blocks chose, and only its speed rests on how well they agree. No block
+//! ever talks to any but its patch's neighbours.
+
+mod border;
+mod descent;
+mod sweep;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freewheel_model::Patch;
+
+use self::{border::Border, descent::Descent, sweep::Sweeper};
+use super::{Progress, SetUp};
+
+/// Makes a set-up that aims at one coarse point for every `ratio` rows. Neighbours must be given the same ratio.
+pub fn set_up(patch: Arc<Patch>, ratio: f64) -> Box<dyn SetUp> {
+    Box::new(Stage::Start { patch, ratio })
+}
+
+enum Stage {
+    Start { patch: Arc<Patch>, ratio: f64 },
+    /// The next level's own coarse points are chosen, and the neighbours' are awaited.
+    Choosing(Descent),
+    /// The rows of `P` on the neighbours' borders are awaited.
+    Joining(Descent, Border),
+    Finishing(Descent, Border),
+    Over,
+}
+
+impl SetUp for Stage {
+    fn advance(&mut self, heard: &[Bytes]) -> Progress {
+        let next = std::mem::replace(self, Self::Over).next(heard);
+        let progress;
+        (*self, progress) = next.unwrap_or((Self::Over, Progress::Failed));
+        progress
+    }
+}
+
+impl Stage {
+    fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)> {
+        Some(match self {
+            Self::Start { patch, ratio } => Self::speak(Descent::new(patch, ratio)),
+            Self::Choosing(mut descent) => {
+                descent.descend(heard)?;
+                Self::speak(descent)
+            }
+            Self::Joining(descent, mut border) => {
+                border.join(&descent, heard)?;
+                let part = border.coarse_part();
+                (Self::Finishing(descent, border), Progress::Coarse(part))
+            }
+            Self::Finishing(descent, border) => (Self::Over, Progress::Done(Box::new(Sweeper::new(descent, border)))),
+            Self::Over => return None,
+        })
+    }
+
+    fn speak(mut descent: Descent) -> (Self, Progress) {
+        if descent.exchanges_left > 0 {
+            let choices = descent.choose();
+            (Self::Choosing(descent), Progress::Exchange(choices))
+        } else {
+            let (border, rows) = Border::new(&descent);
+            (Self::Joining(descent, border), Progress::Exchange(rows))
+        }
+    }
+}
