@@ -33,7 +33,7 @@ pub(super) struct Sweeper {
     /// For each level below the first, what the overlap adds to its residual.
     fringes: Vec<Fringe>,
 
-    rhs: Slab<f64>,
+    rhs: Slab<f64>, mg: Option<Multigrid>,
     /// On the patch and the ring.
     x: Vec<f64>,
     /// The restriction of `b_own − A[own, own] x_own` to the coarse points, once the levels hold theirs for this `x`.
@@ -84,7 +84,7 @@ impl Sweeper {
             outward_rows,
             fringes,
             rhs: Vec::new().into(),
-            restricted: None,
+            restricted: None, mg: None,
             residual_squared: 0.0,
         }
     }
@@ -164,20 +164,32 @@ impl Hierarchy for Sweeper {
     }
 
     fn relax(&mut self, ring: &[f64], u: &[f64]) -> f64 {
-        let mut restricted = self.restricted.take().unwrap_or_else(|| self.restrict_own());
         let stored = self.rows.patch.stored_rows();
         for (i, (x, detail)) in self.x[stored..].iter_mut().zip(ring).enumerate() {
             *x = detail + self.border.ring.view().dot(i, u);
         }
+        let own_mg = super::descent::knob("MG", 0.0) as usize;
+        if own_mg > 0 {
+            let mut x = self.x.clone();
+            self.add_interpolated(self.news(u), &mut x[..stored]);
+            let mg = self.mg.get_or_insert_with(|| Multigrid::new(self.rows.view()));
+            let mut r = vec![0.0; stored];
+            for _ in 0..own_mg { self.rows.view().residual(&self.rhs, &x, &mut r); mg.correct(&r, &mut x); }
+            self.x = x; self.restricted = None; return 0.0;
+        }
+        for inner in 0..super::descent::knob("INNER", 1.0) as usize {
+        let mut restricted = self.restricted.take().unwrap_or_else(|| self.restrict_own());
         self.restrict_fringe(&mut restricted);
 
         let mut correction = self.news(u);
-        let mut left = vec![0.0; correction.len()];
+        if inner > 0 { correction.fill(0.0) }
+ let mut left = vec![0.0; correction.len()];
         for _ in 0..super::descent::knob("SUB", 1.0) as usize {
         self.coarse_matrix.view().residual(&restricted[..left.len()], &correction, &mut left);
         self.coarse_cycle.correct(&left, &mut correction);
         }
         Level::correct(&mut self.levels, &correction, &mut self.x[..stored]);
+}
         self.residual_squared
     }
 
