@@ -39,7 +39,7 @@ impl Multigrid {
             }
             let interpolation = Interpolation::new(a, &strength, &is_coarse);
             drop(strength);
-            let smoother = Smoother::new(a, &vec![0.0; height]);
+            let smoother = Smoother::new(a, Csr::from_triplets(height, height, []).view());
             matrix = interpolation.galerkin(a);
             levels.push(Level::new(smoother, interpolation, SWEEPS));
         }

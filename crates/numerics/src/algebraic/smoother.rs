@@ -41,8 +41,8 @@ struct PackedRow {
 }
 
 impl Smoother {
-    /// For `a + diag(shift)`, with the columns past the last row folded onto the diagonal.
-    pub fn new(a: CsrView, shift: &[f64]) -> Self {
+    /// For `a + extra`, with the columns past the last row folded onto the diagonal.
+    pub fn new(a: CsrView, extra: CsrView) -> Self {
         let height = a.height();
         let column_bits = (height + 1).next_power_of_two().ilog2();
         assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
@@ -54,14 +54,27 @@ impl Smoother {
         };
         // Each point's colour as a bit, or 0 if it has none yet.
         let mut colours = vec![0u32; height];
-        let (mut rows, mut sorted, mut words) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut rows, mut sorted, mut words, mut merged) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
-            words.resize(words.len().max((a.starts[window.end] - a.starts[first]) as usize + 1), 0);
+            let entries = |a: CsrView| (a.starts[window.end] - a.starts[first]) as usize;
+ words.resize(words.len().max(entries(a) + entries(extra) + 1), 0);
             rows.clear();
             let mut end = 0;
             for i in window {
-                let (scale, length) = smoother.pack(a, i, shift[i], &mut words[end..]);
+                let (scale, length) = if extra.row(i).0.is_empty() {
+                    smoother.pack(a.entries(i), i, height, &mut words[end..])
+                } else {
+                    merged.clear();
+                    merged.extend(a.entries(i));
+                    for (j, value) in extra.entries(i) {
+                        match merged.iter_mut().find(|(column, _)| *column == j) {
+                            Some((_, sum)) => *sum += value,
+                            None => merged.push((j, value)),
+                        }
+                    }
+                    smoother.pack(merged.iter().copied(), i, height, &mut words[end..])
+                };
                 let column = |word: &i32| (word & smoother.column_mask) as usize;
                 let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
                 let colour = taken.trailing_ones() as usize % COLOURS;
@@ -73,7 +86,7 @@ impl Smoother {
                 end += length;
             }
             counting_sort(&rows, &mut sorted);
-            sorted.chunks(LANES).for_each(|rows| smoother.push_slice(rows, &words, height));
+            sorted.chunks(crate::knob!("LANES", 16.0) as usize).for_each(|rows| smoother.push_slice(rows, &words, height));
         }
         smoother.words.shrink_to_fit();
         smoother
@@ -81,18 +94,18 @@ impl Smoother {
 
     /// Writes a row's words, and notes its diagonal. Returns its scale and length.
     #[inline]
-    fn pack(&mut self, a: CsrView, i: usize, shift: f64, words: &mut [i32]) -> (f32, usize) {
-        let is_coupling = |j: usize| (j != i) & (j < a.height());
-        let (mut sum, mut diagonal, mut largest) = (shift, shift, f64::MIN_POSITIVE.sqrt());
-        for (j, value) in a.entries(i) {
+    fn pack(&mut self, entries: impl Iterator<Item = (usize, f64)> + Clone, i: usize, height: usize, words: &mut [i32]) -> (f32, usize) {
+        let is_coupling = |j: usize| (j != i) & (j < height);
+        let (mut sum, mut diagonal, mut largest) = (0.0, 0.0, f64::MIN_POSITIVE.sqrt());
+        for (j, value) in entries.clone() {
             sum += value;
             diagonal += if is_coupling(j) { 0.0 } else { value };
             largest = if is_coupling(j) & (value.abs() > largest) { value.abs() } else { largest };
         }
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
-        for (j, value) in a.entries(i) {
-            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
+        for (j, value) in entries.clone() {
+            let is_kept = is_coupling(j) & (value.abs() >= crate::knob!("NEG", NEGLIGIBLE) * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
             words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);

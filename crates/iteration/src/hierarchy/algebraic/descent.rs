@@ -54,6 +54,7 @@ struct Shared {
 pub(super) struct Descent {
     pub rows: Rows,
     pub levels: Vec<Level>,
+    pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
     pub exchanges_left: u32,
     /// How many own points are few enough.
     aim: f64,
@@ -68,7 +69,7 @@ pub(super) struct Descent {
     /// The part of that which does not come from couplings between two own rows.
     pub outer: Csr,
     /// How firmly each point is tied to the ring. The cycle needs this, but interpolation must not feel it.
-    pub ties: Vec<f64>,
+    pub ties: Csr,
     choice: Option<(Strength, Vec<bool>)>,
 }
 
@@ -96,7 +97,7 @@ impl Descent {
         }
         Self {
             rows,
-            levels: Vec::new(),
+            levels: Vec::new(), lower: Vec::new(), tied: None,
             exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
             aim: NEAR_ENOUGH * own as f64 / ratio,
             points: (0..stored as u32).collect(),
@@ -105,7 +106,7 @@ impl Descent {
             shared,
             product: None,
             outer,
-            ties,
+            ties: Csr::from_triplets(stored, stored, (0..).zip(ties).filter(|t| t.1 != 0.0).map(|(i, tie)| (i, i, tie))),
             choice: None,
         }
     }
@@ -148,17 +149,30 @@ impl Descent {
 
         let p = Interpolation::new(self.matrix(), &strength, &is_coarse);
         drop(strength);
-        let smoother = Smoother::new(self.matrix(), &self.ties);
+        let shared = freewheel_numerics::knob!("SPLIT", 2.0) as usize;
+        let smoother = (self.levels.len() < shared).then(|| Smoother::new(self.matrix(), self.ties.view()));
+        if smoother.is_none() && self.tied.is_none() { self.tied = Some(self.tie()); }
         self.product = Some(p.galerkin(self.matrix()));
         self.outer = p.galerkin(self.outer.view());
-        let mut ties = vec![0.0; Interpolation::padded(p.width())];
-        p.restrict(self.ties.iter().copied().enumerate().filter(|&(_, tie)| tie > 0.0), &mut ties);
-        ties.truncate(p.width());
-        self.ties = ties;
         self.keep(p.points());
         let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
-        self.levels.push(Level::new(smoother, p, sweeps as u32));
+        match smoother {
+            Some(smoother) => {
+                self.ties = p.galerkin(self.ties.view());
+                self.levels.push(Level::new(smoother, p, sweeps as u32));
+            }
+            None => self.lower.push(p),
+        }
         Some(())
+    }
+
+    pub fn tie(&self) -> Csr {
+        let sealed = self.matrix();
+        let entries = (0..sealed.height() as u32).flat_map(|i| {
+            let entries = sealed.entries(i as usize).map(move |(j, value)| (i, j as u32, value));
+            entries.chain(self.ties.entries(i as usize).map(move |(j, value)| (i, j as u32, value)))
+        });
+        Csr::from_triplets(sealed.height(), sealed.height(), entries)
     }
 
     fn keep(&mut self, kept: &[u32]) {
@@ -174,6 +188,6 @@ impl Descent {
 
     /// The rows of `P` for some points of the patch.
     pub fn interpolation(&self, points: &[u32]) -> Csr {
-        Interpolation::composed(self.levels.iter().map(|level| &level.interpolation), points)
+        Interpolation::composed(self.levels.iter().map(|level| &level.interpolation).chain(&self.lower), points)
     }
 }

@@ -20,7 +20,7 @@ use crate::hierarchy::Hierarchy;
 
 pub(super) struct Sweeper {
     rows: Rows,
-    levels: Vec<Level>,
+    levels: Vec<Level>, lower: Vec<Interpolation>,
     border: Border,
     /// The patch's point for each of its coarse points.
     coarse_points: Vec<u32>,
@@ -48,14 +48,9 @@ struct Fringe {
 }
 
 impl Sweeper {
-    pub fn new(descent: Descent, border: Border) -> Self {
-        let sealed = descent.matrix();
-        let entries = (0..sealed.height() as u32).flat_map(|i| {
-            let entries = sealed.entries(i as usize).map(move |(j, value)| (i, j as u32, value));
-            entries.chain([(i, i, descent.ties[i as usize])])
-        });
-        let coarse_matrix = Csr::from_triplets(sealed.height(), sealed.height(), entries);
-        let Descent { rows, levels, points: coarse_points, .. } = descent;
+    pub fn new(mut descent: Descent, border: Border) -> Self {
+        let coarse_matrix = descent.tied.take().unwrap_or_else(|| descent.tie());
+        let Descent { rows, levels, lower, points: coarse_points, .. } = descent;
 
         let (a, own) = (rows.view(), rows.patch.own_rows());
         let mut outward_rows: Vec<u32> = rows.patch.neighbours.iter().flat_map(|n| n.exports[0].to_vec()).collect();
@@ -76,7 +71,7 @@ impl Sweeper {
             coarse_cycle: Multigrid::new(coarse_matrix.view()),
             x: vec![0.0; a.width],
             rows,
-            levels,
+            levels, lower,
             border,
             coarse_points,
             coarse_matrix,
@@ -101,7 +96,7 @@ impl Sweeper {
     /// `x += P coarse`, in double precision.
     fn add_interpolated(&self, mut coarse: Vec<f64>, x: &mut [f64]) {
         let (finest, others) = self.levels.split_first().expect("there is at least one level");
-        for p in others.iter().rev().map(|level| &level.interpolation) {
+        for p in self.lower.iter().rev().chain(others.iter().rev().map(|level| &level.interpolation)) {
             coarse.resize(Interpolation::padded(p.width()), 0.0);
             coarse = (0..p.height()).map(|i| p.value(i, &coarse)).collect();
         }
@@ -119,7 +114,7 @@ impl Sweeper {
             r[i as usize] += self.outward.view().dot(k, &self.x);
         }
         overlap.fill(0.0);
-        let mut restricted = vec![0.0; Interpolation::padded(self.coarse_points.len())];
+        let mut restricted = vec![0.0; Interpolation::padded(self.coarse_matrix.height())];
         Level::restrict(&mut self.levels, own, &mut restricted);
         restricted
     }
@@ -182,6 +177,10 @@ impl Hierarchy for Sweeper {
         self.restrict_fringe(&mut restricted);
 
         let mut correction = self.news(u);
+        for p in self.lower.iter().rev() {
+            correction.resize(Interpolation::padded(p.width()), 0.0);
+            correction = (0..p.height()).map(|i| p.value(i, &correction)).collect();
+        }
         if inner > 0 { correction.fill(0.0) }
  let mut left = vec![0.0; correction.len()];
         for _ in 0..super::descent::knob("SUB", 1.0) as usize {
@@ -203,7 +202,13 @@ impl Hierarchy for Sweeper {
         let restricted = self.restricted.take().unwrap_or_else(|| self.restrict_own());
         let mut share = vec![0.0; self.border.points.len()];
         self.border.product.view().multiply(&self.at_coarse_points(), &mut share);
-        share.iter_mut().zip(&restricted[..self.coarse_points.len()]).for_each(|(share, r)| *share += r);
+        let mut lowest = restricted.clone();
+        for p in &self.lower {
+            let mut below = vec![0.0; Interpolation::padded(p.width())];
+            p.restrict(lowest[..p.height()].iter().copied().enumerate(), &mut below);
+            lowest = below;
+        }
+        share.iter_mut().zip(&lowest[..self.coarse_points.len()]).for_each(|(share, r)| *share += r);
         let couplings = self.border.couplings.view();
         let outflows: Vec<f64> = (0..couplings.height()).map(|i| -couplings.dot(i, &self.x)).collect();
         self.border.adjacent.view().add_transposed(&outflows, &mut share);
