@@ -4,7 +4,7 @@ use super::{Interpolation, accumulator::Accumulator, interpolation::SOURCES};
 use crate::{Csr, CsrView};
 
 impl Interpolation {
-    /// Columns of `a` past its last row are folded onto the diagonal. Empty rows cost next to nothing.
+    /// Columns of `a` past its last row are ignored. Empty rows cost next to nothing.
     pub fn galerkin(&self, a: CsrView) -> Csr {
         let height = a.height();
         let restriction = self.transposed((0..height).filter(|&i| a.starts[i] < a.starts[i + 1]));
@@ -12,7 +12,7 @@ impl Interpolation {
         let mut product = Csr::with_capacity(self.width(), self.width(), 2 * a.nonzeros());
         for row in 0..self.width() {
             for (i, weight) in restriction.entries(row) {
-                let terms = a.entries(i).map(|(j, value)| (if j < height { j } else { i }, f64::from(weight) * value));
+                let terms = a.entries(i).filter(|&(j, _)| j < height).map(|(j, value)| (j, f64::from(weight) * value));
                 fine.add(a.row(i).0.len(), terms);
             }
             let bound = SOURCES * fine.len();

@@ -23,8 +23,7 @@ impl Interpolation {
         let points: Vec<u32> = (0..is_coarse.len() as u32).filter(|&i| is_coarse[i as usize]).collect();
         let column_bits = (points.len() + SPARE_COLUMNS).next_power_of_two().ilog2().max(16);
         assert!(column_bits <= 28, "a level of {} points leaves no room for weights", points.len());
-        let spare = |word: usize| (points.len() + word % SPARE_COLUMNS) as u32;
-        let mut rows: Vec<_> = (0..is_coarse.len()).map(|i| std::array::from_fn(|k| spare(SOURCES * i + k))).collect();
+        let mut rows: Vec<_> = (0..is_coarse.len()).map(|i| empty_row(points.len(), i)).collect();
         for (column, &point) in points.iter().enumerate() {
             rows[point as usize][0] = 1 << 31 | column as u32;
         }
@@ -44,6 +43,17 @@ impl Interpolation {
                 (given, length) = (given + steps, length + 1);
             }
         }
+    }
+
+    /// Scales a row by a factor between 0 and 1, as nearly as its weights allow.
+    pub fn shrink_row(&mut self, i: usize, factor: f64) {
+        let entries = self.entries(i).map(|(j, weight)| (j as u32, (factor * weight) as f32));
+        self.rows[i] = empty_row(self.width(), i);
+        self.set_row(i, entries);
+    }
+
+    pub fn row_sum(&self, i: usize) -> f64 {
+        self.words(i).into_iter().map(|(_, weight)| weight).sum()
     }
 
     pub fn height(&self) -> usize {
@@ -147,6 +157,10 @@ impl Interpolation {
         values.truncate(entries);
         Csr { width: self.height(), starts, columns, values }
     }
+}
+
+fn empty_row(width: usize, i: usize) -> [u32; SOURCES] {
+    std::array::from_fn(|k| (width + (SOURCES * i + k) % SPARE_COLUMNS) as u32)
 }
 
 /// A word's top bit is worth 1.

@@ -32,14 +32,14 @@ impl Multigrid {
         let mut levels = Vec::new();
         while matrix.height() > DENSE_ROWS {
             let (a, height) = (matrix.view(), matrix.height());
-            let strength = Strength::of(a);
+            let strength = Strength::of(a, &vec![0.0; height]);
             let mut is_coarse = coarsen(&strength, height, |_| false);
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
                 is_coarse.fill(false);
             }
             let interpolation = Interpolation::new(a, &strength, &is_coarse);
             drop(strength);
-            let smoother = Smoother::new(a, Csr::from_triplets(height, height, []).view());
+            let smoother = Smoother::new(a);
             matrix = interpolation.galerkin(a);
             levels.push(Level::new(smoother, interpolation, SWEEPS));
         }

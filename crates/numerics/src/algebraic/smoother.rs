@@ -11,7 +11,7 @@ const LANES: usize = 16;
 /// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
 const WINDOW: usize = 4096;
 /// Entries under this part of their row's largest are dropped.
-const NEGLIGIBLE: f64 = 0.03;
+const NEGLIGIBLE: f64 = 0.0;
 const COLOURS: usize = 32;
 /// Longer rows are not told apart when sorting.
 const LENGTHS: usize = 64;
@@ -41,8 +41,8 @@ struct PackedRow {
 }
 
 impl Smoother {
-    /// For `a + extra`, with the columns past the last row folded onto the diagonal.
-    pub fn new(a: CsrView, extra: CsrView) -> Self {
+    /// Columns past the last row are ignored.
+    pub fn new(a: CsrView) -> Self {
         let height = a.height();
         let column_bits = (height + 1).next_power_of_two().ilog2();
         assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
@@ -54,27 +54,15 @@ impl Smoother {
         };
         // Each point's colour as a bit, or 0 if it has none yet.
         let mut colours = vec![0u32; height];
-        let (mut rows, mut sorted, mut words, mut merged) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        let (mut rows, mut sorted, mut words) = (Vec::new(), Vec::new(), Vec::new());
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
             let entries = |a: CsrView| (a.starts[window.end] - a.starts[first]) as usize;
- words.resize(words.len().max(entries(a) + entries(extra) + 1), 0);
+ words.resize(words.len().max(entries(a) + 1), 0);
             rows.clear();
             let mut end = 0;
             for i in window {
-                let (scale, length) = if extra.row(i).0.is_empty() {
-                    smoother.pack(a.entries(i), i, height, &mut words[end..])
-                } else {
-                    merged.clear();
-                    merged.extend(a.entries(i));
-                    for (j, value) in extra.entries(i) {
-                        match merged.iter_mut().find(|(column, _)| *column == j) {
-                            Some((_, sum)) => *sum += value,
-                            None => merged.push((j, value)),
-                        }
-                    }
-                    smoother.pack(merged.iter().copied(), i, height, &mut words[end..])
-                };
+                let (scale, length) = smoother.pack(a.entries(i), i, height, &mut words[end..]);
                 let column = |word: &i32| (word & smoother.column_mask) as usize;
                 let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
                 let colour = taken.trailing_ones() as usize % COLOURS;
@@ -98,8 +86,8 @@ impl Smoother {
         let is_coupling = |j: usize| (j != i) & (j < height);
         let (mut sum, mut diagonal, mut largest) = (0.0, 0.0, f64::MIN_POSITIVE.sqrt());
         for (j, value) in entries.clone() {
-            sum += value;
-            diagonal += if is_coupling(j) { 0.0 } else { value };
+            sum += if j < height { value } else { 0.0 };
+            diagonal += if j == i { value } else { 0.0 };
             largest = if is_coupling(j) & (value.abs() > largest) { value.abs() } else { largest };
         }
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;

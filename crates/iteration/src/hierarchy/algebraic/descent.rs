@@ -69,7 +69,8 @@ pub(super) struct Descent {
     /// The part of that which does not come from couplings between two own rows.
     pub outer: Csr,
     /// How firmly each point is tied to the ring. The cycle needs this, but interpolation must not feel it.
-    pub ties: Csr,
+    pub ties: Vec<f64>,
+    core: Vec<u32>,
     choice: Option<(Strength, Vec<bool>)>,
 }
 
@@ -106,7 +107,7 @@ impl Descent {
             shared,
             product: None,
             outer,
-            ties: Csr::from_triplets(stored, stored, (0..).zip(ties).filter(|t| t.1 != 0.0).map(|(i, tie)| (i, i, tie))),
+            ties, core: (0..own as u32).collect(),
             choice: None,
         }
     }
@@ -118,7 +119,7 @@ impl Descent {
 
     /// Chooses among the own points, and tells each neighbour of those in its patch.
     pub fn choose(&mut self) -> Vec<Bytes> {
-        let strength = Strength::of(self.matrix());
+        let strength = Strength::of(self.matrix(), &self.ties);
         let is_coarse = if self.levels.is_empty() || self.own as f64 > self.aim {
             let defer = knob("DEFER", 1.0) > 0.0;
             coarsen(&strength, self.own, |point| defer && self.owners[point] < self.rows.patch.block)
@@ -147,10 +148,31 @@ impl Descent {
             return Some(());
         }
 
-        let p = Interpolation::new(self.matrix(), &strength, &is_coarse);
+        let mut p = Interpolation::new(self.matrix(), &strength, &is_coarse);
         drop(strength);
+        let a = self.matrix();
+        let mut is_free = vec![true; a.height()];
+        self.core.iter().chain(p.points()).for_each(|&i| is_free[i as usize] = false);
+        let mut lost = vec![0.0; a.width];
+        let mut ties = self.ties.clone();
+        for (i, tie) in ties.iter_mut().enumerate().filter(|(_, tie)| **tie != 0.0) {
+            let before = p.row_sum(i);
+            if is_free[i] && *tie > 0.0 {
+                let diagonal = a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
+                let rest = (diagonal - *tie).max(0.0) * freewheel_numerics::knob!("TH", 1.0);
+                p.shrink_row(i, rest / (rest + *tie));
+                lost[i] = before - p.row_sum(i);
+            }
+            *tie *= before;
+        }
+        let near = (0..a.height()).filter(|&i| !self.outer.row(i).0.is_empty() || ties[i] != 0.0);
+        let mut coarse_ties = vec![0.0; Interpolation::padded(p.width())];
+        p.restrict(near.map(|i| (i, ties[i] - a.dot(i, &lost))), &mut coarse_ties);
+        coarse_ties.truncate(p.width());
+        self.ties = coarse_ties;
+        self.core = p.sources_of(&self.core);
         let shared = freewheel_numerics::knob!("SPLIT", 2.0) as usize;
-        let smoother = (self.levels.len() < shared).then(|| Smoother::new(self.matrix(), self.ties.view()));
+        let smoother = (self.levels.len() < shared).then(|| Smoother::new(self.matrix()));
         if smoother.is_none() && self.tied.is_none() { self.tied = Some(self.tie()); }
         self.product = Some(p.galerkin(self.matrix()));
         self.outer = p.galerkin(self.outer.view());
@@ -158,7 +180,6 @@ impl Descent {
         let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
         match smoother {
             Some(smoother) => {
-                self.ties = p.galerkin(self.ties.view());
                 self.levels.push(Level::new(smoother, p, sweeps as u32));
             }
             None => self.lower.push(p),
@@ -167,12 +188,7 @@ impl Descent {
     }
 
     pub fn tie(&self) -> Csr {
-        let sealed = self.matrix();
-        let entries = (0..sealed.height() as u32).flat_map(|i| {
-            let entries = sealed.entries(i as usize).map(move |(j, value)| (i, j as u32, value));
-            entries.chain(self.ties.entries(i as usize).map(move |(j, value)| (i, j as u32, value)))
-        });
-        Csr::from_triplets(sealed.height(), sealed.height(), entries)
+        self.product.clone().unwrap()
     }
 
     fn keep(&mut self, kept: &[u32]) {
