@@ -187,6 +187,29 @@ impl<'a, T: Real> CsrView<'a, T> {
     }
 }
 
+impl CsrView<'_> {
+    /// `A + B`, for matrices of one height. Quick where either row is empty.
+    pub fn sum(self, b: Self) -> Csr {
+        assert_eq!(self.height(), b.height());
+        let mut sum = Csr::with_capacity(self.width.max(b.width), self.height(), self.nonzeros() + b.nonzeros());
+        let mut places = vec![0; sum.width];
+        for i in 0..self.height() {
+            let start = sum.columns.len();
+            let (first, second) = if self.row(i).0.is_empty() { (b, self) } else { (self, b) };
+            sum.columns.extend_from_slice(first.row(i).0);
+            sum.values.extend_from_slice(first.row(i).1);
+            if !second.row(i).0.is_empty() {
+                (start..sum.columns.len()).for_each(|at| places[sum.columns[at] as usize] = at + 1);
+                for (j, value) in second.entries(i) {
+                    if places[j] > start { sum.values[places[j] - 1] += value } else { sum.push(j as u32, value) }
+                }
+            }
+            sum.end_row();
+        }
+        sum
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -22,7 +22,7 @@ pub fn coarsen(strength: &Strength, own: usize, outranks: impl Fn(usize) -> bool
     let is_fine_at_once = |i: usize| {
         let sources = strength.sources(i);
         let defers = || sources.iter().any(|&j| j as usize >= own && outranks(j as usize));
-        sources.is_empty() || dependents.on(i).is_empty() || defers()
+        sources.is_empty() || dependents.on(i).is_empty() || crate::knob!("DEFER", 0.0) == 1.0 && defers()
     };
     let mut queue = Queue::default();
     let fine: Vec<usize> = (0..own).filter(|&i| is_fine_at_once(i)).collect();
@@ -33,6 +33,14 @@ pub fn coarsen(strength: &Strength, own: usize, outranks: impl Fn(usize) -> bool
     (0..own).filter(|&i| states[i] < FINE).for_each(|i| queue.push(i as u32, states[i]));
 
     while let Some(point) = queue.pop(&states) {
+        let mode = crate::knob!("DEFER", 0.0);
+        if mode >= 2.0 {
+            let is_needed = dependents.on(point).iter().any(|&j| states[j as usize] < FINE || mode == 3.0 && (j as usize) < own);
+            if !is_needed && strength.sources(point).iter().any(|&j| j as usize >= own && outranks(j as usize)) {
+                states[point] = FINE;
+                continue;
+            }
+        }
         states[point] = COARSE;
         for &dependent in dependents.on(point) {
             if states[dependent as usize] >= FINE {

@@ -16,18 +16,18 @@ pub struct Strength {
 }
 
 impl Strength {
-    /// For `a − diag(relief)`. Columns past the last row are ignored.
-    pub fn of(a: CsrView, relief: &[f64]) -> Self {
+    /// Columns past the last row are folded onto the diagonal, as if the system were sealed there.
+    pub fn of(a: CsrView) -> Self {
         let height = a.height();
         let (mut columns, mut values) = (vec![0; a.nonzeros() + 1], vec![0.0; a.nonzeros() + 1]);
         let (mut starts, mut leaks) = (Vec::with_capacity(height + 1), Vec::with_capacity(height));
         let mut end = 0;
         starts.push(0);
         for i in 0..height {
-            let (mut diagonal, mut sum, mut least) = (-relief[i], -relief[i], 0.0);
+            let (mut diagonal, mut sum, mut least) = (0.0, 0.0, 0.0);
             for (j, value) in a.entries(i) {
-                sum += if j < height { value } else { 0.0 };
-                diagonal += if j == i { value } else { 0.0 };
+                sum += value;
+                diagonal += if (j == i) | (j >= height) { value } else { 0.0 };
                 least = if j < height && value < least { value } else { least };
             }
             let usable = diagonal > 0.0 && least < 0.0 && sum < DOMINANT * diagonal;

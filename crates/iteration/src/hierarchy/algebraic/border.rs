@@ -114,22 +114,9 @@ impl Border {
         let flows = couplings.view().product(descent.interpolation(&touched).view());
         let across = self.adjacent.view().transpose().view().product(flows.view());
 
-        let (whole, outer) = (descent.matrix(), descent.outer.view());
-        let mut entries = Vec::new();
-        let mut inner = vec![0.0; whole.height()];
-        for i in 0..whole.height() {
-            outer.entries(i).for_each(|(j, value)| inner[j] = -value);
-            for (j, value) in whole.entries(i) {
-                let inner = value + std::mem::take(&mut inner[j]);
-                entries.extend((inner.abs() > ROUNDING * value.abs()).then_some((i as u32, j as u32, inner)));
-            }
-            for (j, _) in outer.entries(i) {
-                let inner = std::mem::take(&mut inner[j]);
-                entries.extend((inner != 0.0).then_some((i as u32, j as u32, inner)));
-            }
-        }
-        entries.extend(triplets(&across));
-        Csr::from_triplets(self.points.len(), whole.height(), entries)
+        let mut inner = Csr { width: descent.points.len(), ..descent.inner.clone().expect("there is a level") };
+        inner.starts.resize(self.points.len() + 1, inner.columns.len() as u32);
+        inner.view().sum(across.view())
     }
 
     pub fn coarse_part(&self) -> CoarsePart {

@@ -54,7 +54,7 @@ struct Shared {
 pub(super) struct Descent {
     pub rows: Rows,
     pub levels: Vec<Level>,
-    pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
+    pub losses: Vec<Vec<(Option<u32>, f32)>>, pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
     pub exchanges_left: u32,
     /// How many own points are few enough.
     aim: f64,
@@ -64,13 +64,13 @@ pub(super) struct Descent {
     pub owners: Vec<BlockId>,
     own: usize,
     shared: Vec<Shared>,
-    /// The Galerkin product of the sealed patch, once there is a level above it.
-    product: Option<Csr>,
-    /// The part of that which does not come from couplings between two own rows.
-    pub outer: Csr,
-    /// How firmly each point is tied to the ring. The cycle needs this, but interpolation must not feel it.
-    pub ties: Vec<f64>,
+    /// The own points, and those that they interpolate from.
     core: Vec<u32>,
+    /// The Galerkin product of the couplings between own rows, once there is a level above it.
+    pub inner: Option<Csr>,
+    sealed_outer: Csr,
+    tied_outer: Csr,
+    sealed: Option<Csr>,
     choice: Option<(Strength, Vec<bool>)>,
 }
 
@@ -86,42 +86,48 @@ impl Descent {
             shared.push(Shared { imports, exports });
         }
 
+        let patch_edge = overlap.checked_sub(1).map_or(0, |inside| patch.within[inside] as usize);
         let rows = Rows::new(patch);
         let a = rows.view();
-        let (mut outer, mut ties) = (Csr::with_capacity(a.width, stored, 0), vec![0.0; stored]);
-        for (i, tie) in ties.iter_mut().enumerate() {
-            for (j, value) in a.entries(i).filter(|&(j, _)| i.max(j) >= own) {
-                outer.push(j as u32, value);
-                *tie -= if j >= stored { value } else { 0.0 };
+        let (mut sealed_outer, mut tied_outer) = (Csr::new(stored), Csr::new(stored));
+        for i in 0..stored {
+            let to_ring: f64 = if i >= patch_edge { a.entries(i).filter(|&(j, _)| j >= stored).map(|(_, value)| value).sum() } else { 0.0 };
+            for (j, value) in a.entries(i).filter(|&(j, _)| j < stored && (i.max(j) >= own || j == i && to_ring != 0.0)) {
+                let value = if i.max(j) >= own { value } else { 0.0 };
+                tied_outer.push(j as u32, value);
+                sealed_outer.push(j as u32, if j == i { value + to_ring } else { value });
             }
-            outer.end_row();
+            sealed_outer.end_row();
+            tied_outer.end_row();
         }
         Self {
             rows,
-            levels: Vec::new(), lower: Vec::new(), tied: None,
+            levels: Vec::new(), lower: Vec::new(), losses: Vec::new(), tied: None,
             exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
             aim: NEAR_ENOUGH * own as f64 / ratio,
             points: (0..stored as u32).collect(),
             owners,
             own,
             shared,
-            product: None,
-            outer,
-            ties, core: (0..own as u32).collect(),
+inner: None, sealed: None, sealed_outer, tied_outer, core: (0..own as u32).collect(),
             choice: None,
         }
     }
 
     /// The present level's matrix, sealed by folding its columns past the last row onto the diagonal.
     pub fn matrix(&self) -> CsrView<'_> {
-        self.product.as_ref().map_or_else(|| self.rows.view(), Csr::view)
+        self.sealed.as_ref().map_or_else(|| self.rows.view(), Csr::view)
+    }
+
+    pub fn inner(&self) -> CsrView<'_> {
+        self.inner.as_ref().map_or_else(|| self.rows.view().top(self.own), Csr::view)
     }
 
     /// Chooses among the own points, and tells each neighbour of those in its patch.
     pub fn choose(&mut self) -> Vec<Bytes> {
-        let strength = Strength::of(self.matrix(), &self.ties);
+        let strength = Strength::of(self.matrix());
         let is_coarse = if self.levels.is_empty() || self.own as f64 > self.aim {
-            let defer = knob("DEFER", 1.0) > 0.0;
+            let defer = true;
             coarsen(&strength, self.own, |point| defer && self.owners[point] < self.rows.patch.block)
         } else {
             vec![true; self.own]
@@ -150,48 +156,47 @@ impl Descent {
 
         let mut p = Interpolation::new(self.matrix(), &strength, &is_coarse);
         drop(strength);
-        let a = self.matrix();
-        let mut is_free = vec![true; a.height()];
-        self.core.iter().chain(p.points()).for_each(|&i| is_free[i as usize] = false);
-        let mut lost = vec![0.0; a.width];
-        let mut ties = self.ties.clone();
-        for (i, tie) in ties.iter_mut().enumerate().filter(|(_, tie)| **tie != 0.0) {
-            let before = p.row_sum(i);
-            if is_free[i] && *tie > 0.0 {
-                let diagonal = a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
-                let rest = (diagonal - *tie).max(0.0) * freewheel_numerics::knob!("TH", 1.0);
-                p.shrink_row(i, rest / (rest + *tie));
-                lost[i] = before - p.row_sum(i);
+        let (inner, sealed_outer) = (p.galerkin(self.inner()), p.galerkin(self.sealed_outer.view()));
+        self.sealed = None;
+        self.keep_points(&p);
+        let sum = self.inner.as_ref().filter(|_| self.tied.is_none()).map(|inner| inner.view().sum(self.tied_outer.view()));
+        if self.levels.len() < freewheel_numerics::knob!("SPLIT", 2.0) as usize {
+            let tied = sum.as_ref().map_or_else(|| self.rows.view(), Csr::view);
+            let mut is_free = vec![true; p.height()];
+            self.core.iter().chain(p.points()).for_each(|&i| is_free[i as usize] = false);
+            let mut losses: Vec<(Option<u32>, f32)> = (0..p.height()).map(|i| (p.entries(i).next().map(|(j, _)| j as u32), 0.0)).collect();
+            for i in (0..p.height()).filter(|&i| is_free[i]) {
+                let row_sum = |a: &Csr| a.row(i).1.iter().sum::<f64>();
+                let tie = row_sum(&self.tied_outer) - row_sum(&self.sealed_outer);
+                let diagonal = tied.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
+                if tie > 1e-4 * diagonal {
+                    let rest = (diagonal - tie).max(0.0) * freewheel_numerics::knob!("TH", 2.0);
+                    let before = p.row_sum(i);
+ p.shrink_row(i, rest / (rest + tie));
+ losses[i].1 = (before - p.row_sum(i)) as f32;
+                }
             }
-            *tie *= before;
+self.losses.push(losses);
+            self.core = p.sources_of(&self.core);
+            let smoother = Smoother::new(tied);
+            self.tied_outer = p.galerkin(self.tied_outer.view());
+            let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
+            self.levels.push(Level::new(smoother, p, sweeps as u32));
+        } else {
+            self.tied = self.tied.take().or(sum);
+            self.lower.push(p);
         }
-        let near = (0..a.height()).filter(|&i| !self.outer.row(i).0.is_empty() || ties[i] != 0.0);
-        let mut coarse_ties = vec![0.0; Interpolation::padded(p.width())];
-        p.restrict(near.map(|i| (i, ties[i] - a.dot(i, &lost))), &mut coarse_ties);
-        coarse_ties.truncate(p.width());
-        self.ties = coarse_ties;
-        self.core = p.sources_of(&self.core);
-        let shared = freewheel_numerics::knob!("SPLIT", 2.0) as usize;
-        let smoother = (self.levels.len() < shared).then(|| Smoother::new(self.matrix()));
-        if smoother.is_none() && self.tied.is_none() { self.tied = Some(self.tie()); }
-        self.product = Some(p.galerkin(self.matrix()));
-        self.outer = p.galerkin(self.outer.view());
-        self.keep(p.points());
-        let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
-        match smoother {
-            Some(smoother) => {
-                self.levels.push(Level::new(smoother, p, sweeps as u32));
-            }
-            None => self.lower.push(p),
-        }
+        self.sealed = Some(inner.view().sum(sealed_outer.view()));
+        (self.inner, self.sealed_outer) = (Some(inner), sealed_outer);
         Some(())
     }
 
     pub fn tie(&self) -> Csr {
-        self.product.clone().unwrap()
+        self.inner().sum(self.tied_outer.view())
     }
 
-    fn keep(&mut self, kept: &[u32]) {
+    fn keep_points(&mut self, p: &Interpolation) {
+        let kept = p.points();
         let mut numbers = vec![None; self.points.len()];
         kept.iter().zip(0u32..).for_each(|(&point, number)| numbers[point as usize] = Some(number));
         for list in self.shared.iter_mut().flat_map(|shared| [&mut shared.imports, &mut shared.exports]) {

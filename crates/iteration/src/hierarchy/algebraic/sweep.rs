@@ -20,7 +20,7 @@ use crate::hierarchy::Hierarchy;
 
 pub(super) struct Sweeper {
     rows: Rows,
-    levels: Vec<Level>, lower: Vec<Interpolation>,
+    levels: Vec<Level>, lower: Vec<Interpolation>, gaps: Vec<(u32, u32, f32)>,
     border: Border,
     /// The patch's point for each of its coarse points.
     coarse_points: Vec<u32>,
@@ -50,7 +50,15 @@ struct Fringe {
 impl Sweeper {
     pub fn new(mut descent: Descent, border: Border) -> Self {
         let coarse_matrix = descent.tied.take().unwrap_or_else(|| descent.tie());
-        let Descent { rows, levels, lower, points: coarse_points, .. } = descent;
+        let Descent { rows, levels, lower, losses, points: coarse_points, .. } = descent;
+        let mut anchors: Vec<Option<u32>> = (0..coarse_matrix.height() as u32).map(Some).collect();
+        let mut gaps = vec![0.0; anchors.len()];
+        for (level, losses) in levels.iter().zip(&losses).rev() {
+            gaps.resize(Interpolation::padded(gaps.len()), 0.0);
+            gaps = losses.iter().enumerate().map(|(i, loss)| f64::from(loss.1) + level.interpolation.value(i, &gaps)).collect();
+            anchors = losses.iter().map(|loss| loss.0.and_then(|j| anchors[j as usize])).collect();
+        }
+        let gaps = (0..gaps.len()).filter(|&i| gaps[i] > 1e-4).filter_map(|i| Some((i as u32, anchors[i]?, gaps[i] as f32))).collect();
 
         let (a, own) = (rows.view(), rows.patch.own_rows());
         let mut outward_rows: Vec<u32> = rows.patch.neighbours.iter().flat_map(|n| n.exports[0].to_vec()).collect();
@@ -71,7 +79,7 @@ impl Sweeper {
             coarse_cycle: Multigrid::new(coarse_matrix.view()),
             x: vec![0.0; a.width],
             rows,
-            levels, lower,
+            levels, lower, gaps,
             border,
             coarse_points,
             coarse_matrix,
@@ -174,7 +182,6 @@ impl Hierarchy for Sweeper {
         }
         for inner in 0..super::descent::knob("INNER", 1.0) as usize {
         let mut restricted = self.restricted.take().unwrap_or_else(|| self.restrict_own());
-        self.restrict_fringe(&mut restricted);
 
         let mut correction = self.news(u);
         for p in self.lower.iter().rev() {
@@ -182,6 +189,8 @@ impl Hierarchy for Sweeper {
             correction = (0..p.height()).map(|i| p.value(i, &correction)).collect();
         }
         if inner > 0 { correction.fill(0.0) }
+        if freewheel_numerics::knob!("GAP", 1.0) > 0.0 { for &(i, j, gap) in &self.gaps { self.x[i as usize] += f64::from(gap) * correction[j as usize]; } }
+        self.restrict_fringe(&mut restricted);
  let mut left = vec![0.0; correction.len()];
         for _ in 0..super::descent::knob("SUB", 1.0) as usize {
         self.coarse_matrix.view().residual(&restricted[..left.len()], &correction, &mut left);
