@@ -10,6 +10,7 @@ pub(super) const SOURCES: usize = 4;
 /// Unused words have weight 0 and point past the last column, in turn, so that sums into them never queue up.
 const SPARE_COLUMNS: usize = 16;
 
+#[derive(Clone)]
 pub struct Interpolation {
     rows: Vec<[u32; SOURCES]>,
     /// The fine point that each coarse point stands on, in order.

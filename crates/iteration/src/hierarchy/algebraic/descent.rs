@@ -54,7 +54,7 @@ struct Shared {
 pub(super) struct Descent {
     pub rows: Rows,
     pub levels: Vec<Level>,
-    pub losses: Vec<Vec<(Option<u32>, f32)>>, pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
+    pub losses: Vec<Vec<(Option<u32>, f32)>>, pub whole: Vec<Interpolation>, pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
     pub exchanges_left: u32,
     /// How many own points are few enough.
     aim: f64,
@@ -102,7 +102,7 @@ impl Descent {
         }
         Self {
             rows,
-            levels: Vec::new(), lower: Vec::new(), losses: Vec::new(), tied: None,
+            levels: Vec::new(), lower: Vec::new(), whole: Vec::new(), losses: Vec::new(), tied: None,
             exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
             aim: NEAR_ENOUGH * own as f64 / ratio,
             points: (0..stored as u32).collect(),
@@ -164,6 +164,7 @@ inner: None, sealed: None, sealed_outer, tied_outer, core: (0..own as u32).colle
             let tied = sum.as_ref().map_or_else(|| self.rows.view(), Csr::view);
             let mut is_free = vec![true; p.height()];
             self.core.iter().chain(p.points()).for_each(|&i| is_free[i as usize] = false);
+self.whole.push(p.clone());
             let mut losses: Vec<(Option<u32>, f32)> = (0..p.height()).map(|i| (p.entries(i).next().map(|(j, _)| j as u32), 0.0)).collect();
             for i in (0..p.height()).filter(|&i| is_free[i]) {
                 let row_sum = |a: &Csr| a.row(i).1.iter().sum::<f64>();

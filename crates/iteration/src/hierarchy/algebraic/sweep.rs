@@ -20,7 +20,7 @@ use crate::hierarchy::Hierarchy;
 
 pub(super) struct Sweeper {
     rows: Rows,
-    levels: Vec<Level>, lower: Vec<Interpolation>, gaps: Vec<(u32, u32, f32)>,
+    levels: Vec<Level>, lower: Vec<Interpolation>, whole: Vec<Interpolation>, gaps: Vec<(u32, u32, f32)>,
     border: Border,
     /// The patch's point for each of its coarse points.
     coarse_points: Vec<u32>,
@@ -50,7 +50,7 @@ struct Fringe {
 impl Sweeper {
     pub fn new(mut descent: Descent, border: Border) -> Self {
         let coarse_matrix = descent.tied.take().unwrap_or_else(|| descent.tie());
-        let Descent { rows, levels, lower, losses, points: coarse_points, .. } = descent;
+        let Descent { rows, levels, lower, losses, whole, points: coarse_points, .. } = descent;
         let mut anchors: Vec<Option<u32>> = (0..coarse_matrix.height() as u32).map(Some).collect();
         let mut gaps = vec![0.0; anchors.len()];
         for (level, losses) in levels.iter().zip(&losses).rev() {
@@ -79,7 +79,7 @@ impl Sweeper {
             coarse_cycle: Multigrid::new(coarse_matrix.view()),
             x: vec![0.0; a.width],
             rows,
-            levels, lower, gaps,
+            levels, lower, gaps, whole,
             border,
             coarse_points,
             coarse_matrix,
@@ -189,7 +189,13 @@ impl Hierarchy for Sweeper {
             correction = (0..p.height()).map(|i| p.value(i, &correction)).collect();
         }
         if inner > 0 { correction.fill(0.0) }
-        if freewheel_numerics::knob!("GAP", 1.0) > 0.0 { for &(i, j, gap) in &self.gaps { self.x[i as usize] += f64::from(gap) * correction[j as usize]; } }
+        if freewheel_numerics::knob!("GAP", 1.0) == 2.0 {
+            let up = |mut c: Vec<f64>, p: &Interpolation| { c.resize(Interpolation::padded(p.width()), 0.0); (0..p.height()).map(|i| p.value(i, &c)).collect::<Vec<f64>>() };
+            let n = self.whole.iter().rev().fold(correction.clone(), up);
+            let d = self.levels.iter().rev().map(|l| &l.interpolation).fold(correction.clone(), up);
+            for i in 0..stored { self.x[i] += n[i] - d[i]; }
+        }
+        if freewheel_numerics::knob!("GAP", 1.0) == 1.0 { for &(i, j, gap) in &self.gaps { self.x[i as usize] += f64::from(gap) * correction[j as usize]; } }
         self.restrict_fringe(&mut restricted);
  let mut left = vec![0.0; correction.len()];
         for _ in 0..super::descent::knob("SUB", 1.0) as usize {
