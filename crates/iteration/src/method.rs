@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
-    hierarchy::SetUp,
+    hierarchy::{SetUp, algebraic},
     plain::{PlainBlock, Sweep},
     tiers::{TieredBlock, Tree, UpperUnit},
 };
@@ -49,7 +49,7 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(_layout: &Layout) -> Vec<Method> {
-        vec![Method::Plain, Method::GaussSeidel]
+        vec![Method::Tiers, Method::Plain, Method::GaussSeidel]
     }
 
     /// Every unit of the method, in order of id.
@@ -65,7 +65,7 @@ impl Method {
         let Some(patch) = patch else { return Box::new(UpperUnit::new(&layout, id)) };
         let set_up: Box<dyn SetUp> = match self {
             Method::GridTiers => Box::new(Missing),
-            Method::Tiers => Box::new(Missing),
+            Method::Tiers => algebraic::set_up(&layout, Arc::clone(&patch)),
             Method::Plain => return Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
             Method::GaussSeidel => return Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
         };

@@ -12,18 +12,11 @@ const FINE: u8 = u8::MAX - 1;
 const COARSE: u8 = u8::MAX;
 
 /// Says which of the first `own` points are coarse. Others choose for the rest.
-///
-/// A point is fine from the start if it depends on a foreign point that `outranks` it. If that relation has no cycles,
-/// every chain of such points ends at a coarse one, and a cluster that straddles a border shrinks to a single point.
-pub fn coarsen(strength: &Strength, own: usize, outranks: impl Fn(usize) -> bool) -> Vec<bool> {
+pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
     let dependents = Dependents::of(strength);
     let mut states: Vec<u8> = (0..own).map(|i| dependents.on(i).len().min(MOST_DEMAND.into()) as u8).collect();
     states.resize(strength.points(), FINE);
-    let is_fine_at_once = |i: usize| {
-        let sources = strength.sources(i);
-        let defers = || sources.iter().any(|&j| j as usize >= own && outranks(j as usize));
-        sources.is_empty() || dependents.on(i).is_empty() || crate::knob!("DEFER", 0.0) == 1.0 && defers()
-    };
+    let is_fine_at_once = |i: usize| strength.sources(i).is_empty() || dependents.on(i).is_empty();
     let mut queue = Queue::default();
     let fine: Vec<usize> = (0..own).filter(|&i| is_fine_at_once(i)).collect();
     fine.iter().for_each(|&i| states[i] = FINE);
@@ -33,14 +26,6 @@ pub fn coarsen(strength: &Strength, own: usize, outranks: impl Fn(usize) -> bool
     (0..own).filter(|&i| states[i] < FINE).for_each(|i| queue.push(i as u32, states[i]));
 
     while let Some(point) = queue.pop(&states) {
-        let mode = crate::knob!("DEFER", 0.0);
-        if mode >= 2.0 {
-            let is_needed = dependents.on(point).iter().any(|&j| states[j as usize] < FINE || mode == 3.0 && (j as usize) < own);
-            if !is_needed && strength.sources(point).iter().any(|&j| j as usize >= own && outranks(j as usize)) {
-                states[point] = FINE;
-                continue;
-            }
-        }
         states[point] = COARSE;
         for &dependent in dependents.on(point) {
             if states[dependent as usize] >= FINE {

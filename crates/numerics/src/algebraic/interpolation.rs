@@ -10,7 +10,6 @@ pub(super) const SOURCES: usize = 4;
 /// Unused words have weight 0 and point past the last column, in turn, so that sums into them never queue up.
 const SPARE_COLUMNS: usize = 16;
 
-#[derive(Clone)]
 pub struct Interpolation {
     rows: Vec<[u32; SOURCES]>,
     /// The fine point that each coarse point stands on, in order.
@@ -97,10 +96,21 @@ impl Interpolation {
         fine.for_each(|(i, value)| self.words(i).into_iter().for_each(|(j, weight)| coarse[j] += weight * value));
     }
 
-    /// `(P coarse)[i]`.
-    #[inline]
-    pub fn value(&self, i: usize, coarse: &[f64]) -> f64 {
-        self.words(i).into_iter().map(|(j, weight)| weight * coarse[j]).sum()
+    /// `Pᵀ fine`, padded. Rows past the end of `fine` count as 0.
+    pub fn restricted(&self, fine: &[f64]) -> Vec<f64> {
+        let mut coarse = vec![0.0; self.padded_width()];
+        self.restrict(fine.iter().copied().enumerate(), &mut coarse);
+        coarse
+    }
+
+    /// `P coarse`.
+    pub fn interpolated(&self, mut coarse: Vec<f64>) -> Vec<f64> {
+        coarse.resize(self.padded_width(), 0.0);
+        let mut fine = Vec::with_capacity(Self::padded(self.height()));
+        fine.extend(
+            (0..self.height()).map(|i| self.words(i).iter().map(|&(j, weight)| weight * coarse[j]).sum::<f64>()),
+        );
+        fine
     }
 
     /// `fine = P coarse`, in single precision.
@@ -114,7 +124,7 @@ impl Interpolation {
     }
 
     /// The coarse points that some rows interpolate from, in order.
-    pub fn sources_of(&self, rows: &[u32]) -> Vec<u32> {
+    fn sources_of(&self, rows: &[u32]) -> Vec<u32> {
         let mut is_source = vec![false; self.padded_width()];
         rows.iter().flat_map(|&i| self.words(i as usize)).for_each(|(j, _)| is_source[j] = true);
         (0..self.width() as u32).filter(|&j| is_source[j as usize]).collect()

@@ -33,7 +33,7 @@ impl Multigrid {
         while matrix.height() > DENSE_ROWS {
             let (a, height) = (matrix.view(), matrix.height());
             let strength = Strength::of(a);
-            let mut is_coarse = coarsen(&strength, height, |_| false);
+            let mut is_coarse = coarsen(&strength, height);
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
                 is_coarse.fill(false);
             }

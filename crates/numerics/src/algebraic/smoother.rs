@@ -11,7 +11,7 @@ const LANES: usize = 16;
 /// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
 const WINDOW: usize = 4096;
 /// Entries under this part of their row's largest are dropped.
-const NEGLIGIBLE: f64 = 0.0;
+const NEGLIGIBLE: f64 = 0.002;
 const COLOURS: usize = 32;
 /// Longer rows are not told apart when sorting.
 const LENGTHS: usize = 64;
@@ -58,7 +58,7 @@ impl Smoother {
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
             let entries = |a: CsrView| (a.starts[window.end] - a.starts[first]) as usize;
- words.resize(words.len().max(entries(a) + 1), 0);
+            words.resize(words.len().max(entries(a) + 1), 0);
             rows.clear();
             let mut end = 0;
             for i in window {
@@ -74,7 +74,7 @@ impl Smoother {
                 end += length;
             }
             counting_sort(&rows, &mut sorted);
-            sorted.chunks(crate::knob!("LANES", 16.0) as usize).for_each(|rows| smoother.push_slice(rows, &words, height));
+            sorted.chunks(LANES).for_each(|rows| smoother.push_slice(rows, &words, height));
         }
         smoother.words.shrink_to_fit();
         smoother
@@ -82,7 +82,13 @@ impl Smoother {
 
     /// Writes a row's words, and notes its diagonal. Returns its scale and length.
     #[inline]
-    fn pack(&mut self, entries: impl Iterator<Item = (usize, f64)> + Clone, i: usize, height: usize, words: &mut [i32]) -> (f32, usize) {
+    fn pack(
+        &mut self,
+        entries: impl Iterator<Item = (usize, f64)> + Clone,
+        i: usize,
+        height: usize,
+        words: &mut [i32],
+    ) -> (f32, usize) {
         let is_coupling = |j: usize| (j != i) & (j < height);
         let (mut sum, mut diagonal, mut largest) = (0.0, 0.0, f64::MIN_POSITIVE.sqrt());
         for (j, value) in entries.clone() {
@@ -93,7 +99,7 @@ impl Smoother {
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
         for (j, value) in entries.clone() {
-            let is_kept = is_coupling(j) & (value.abs() >= crate::knob!("NEG", NEGLIGIBLE) * largest);
+            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
             words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);

@@ -10,9 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::descent::Descent;
 use crate::hierarchy::{CoarsePart, CoarsePoint};
 
-/// What is left of an entry when its outer part is taken away is rounding, if under this part of the entry.
-const ROUNDING: f64 = 1e-12;
-
 /// Some rows of `P`, as they travel.
 #[derive(Serialize, Deserialize)]
 struct Parcel {
@@ -53,7 +50,9 @@ impl Border {
             let ring = descent.interpolation(&neighbour.exports[patch.overlap()]);
             let mut used = Numbering::default();
             let mut pack = |p: &Csr| -> Vec<Vec<_>> {
-                (0..p.height()).map(|i| p.entries(i).map(|(j, weight)| (used.of(points[j]), weight)).collect()).collect()
+                (0..p.height())
+                    .map(|i| p.entries(i).map(|(j, weight)| (used.of(points[j]), weight)).collect())
+                    .collect()
             };
             let couplings = if patch.overlap() == 0 { couplings_to(neighbour, descent) } else { Vec::new() };
             let parcel = Parcel { adjacent: pack(&adjacent), ring: pack(&ring), couplings, points: used.points };
@@ -103,7 +102,7 @@ impl Border {
         Some(())
     }
 
-    /// The product between own rows is the patch's less its outer part. The rest flows across the border.
+    /// To the product between own rows, adds that of what flows across the border.
     fn multiply(&self, descent: &Descent) -> Csr {
         let mut touched = self.couplings.columns.clone();
         touched.sort_unstable();

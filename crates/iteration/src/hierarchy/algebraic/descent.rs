@@ -6,44 +6,15 @@ use bytes::Bytes;
 use freewheel_model::{BlockId, Patch};
 use freewheel_numerics::{
     Csr, CsrView,
-    algebraic::{Interpolation, Level, Smoother, Strength, coarsen},
+    algebraic::{Interpolation, Strength, coarsen},
 };
 
-use crate::plain::rows_of;
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 { std::env::var(name).map_or(default, |v| v.parse().unwrap()) }
+use super::{finest::Finest, rows::Rows};
 
 /// The slowest rate of coarsening, over all levels, that the number of exchanges allows for.
 const SLOWEST_RATE: f64 = 3.3;
 /// A level keeps about a fifth of its points, so one more lands nearer the aim only if this far above it.
 const NEAR_ENOUGH: f64 = 2.2;
-
-/// The patch's stored rows, with every diagonal made positive.
-pub(super) struct Rows {
-    pub patch: Arc<Patch>,
-    /// The values, if any row had to change its sign.
-    flipped_values: Option<Vec<f64>>,
-    pub flipped_rows: Vec<u32>,
-}
-
-impl Rows {
-    fn new(patch: Arc<Patch>) -> Self {
-        let a = rows_of(&patch);
-        let is_negative = |i: usize| a.entries(i).fold(false, |is, (j, value)| is | (j == i) & (value < 0.0));
-        let flipped_rows: Vec<u32> = (0..a.height() as u32).filter(|&i| is_negative(i as usize)).collect();
-        let mut flipped_values = None;
-        for &i in &flipped_rows {
-            let values = flipped_values.get_or_insert_with(|| patch.values.to_vec());
-            let entries = a.starts[i as usize] as usize..a.starts[i as usize + 1] as usize;
-            values[entries].iter_mut().for_each(|value| *value = -*value);
-        }
-        Self { patch, flipped_values, flipped_rows }
-    }
-
-    pub fn view(&self) -> CsrView<'_> {
-        CsrView { values: self.flipped_values.as_deref().unwrap_or(&self.patch.values), ..rows_of(&self.patch) }
-    }
-}
 
 /// The points that a neighbour and this block hold of each other, on the present level.
 struct Shared {
@@ -53,8 +24,9 @@ struct Shared {
 
 pub(super) struct Descent {
     pub rows: Rows,
-    pub levels: Vec<Level>,
-    pub losses: Vec<Vec<(Option<u32>, f32)>>, pub whole: Vec<Interpolation>, pub lower: Vec<Interpolation>, pub tied: Option<Csr>,
+    pub finest: Option<Finest>,
+    /// The interpolations of the levels below the finest.
+    pub lower: Vec<Interpolation>,
     pub exchanges_left: u32,
     /// How many own points are few enough.
     aim: f64,
@@ -64,14 +36,18 @@ pub(super) struct Descent {
     pub owners: Vec<BlockId>,
     own: usize,
     shared: Vec<Shared>,
-    /// The own points, and those that they interpolate from.
-    core: Vec<u32>,
-    /// The Galerkin product of the couplings between own rows, once there is a level above it.
+    /// The Galerkin product of the couplings between own rows, from the second level on...
     pub inner: Option<Csr>,
-    sealed_outer: Csr,
-    tied_outer: Csr,
+    /// ...and that of the rest of the sealed patch.
+    outer: Csr,
+    choice: Option<Choice>,
+}
+
+struct Choice {
+    /// The sum of the inner and the outer product, from the second level on.
     sealed: Option<Csr>,
-    choice: Option<(Strength, Vec<bool>)>,
+    strength: Strength,
+    is_coarse: Vec<bool>,
 }
 
 impl Descent {
@@ -86,61 +62,42 @@ impl Descent {
             shared.push(Shared { imports, exports });
         }
 
-        let patch_edge = overlap.checked_sub(1).map_or(0, |inside| patch.within[inside] as usize);
         let rows = Rows::new(patch);
-        let a = rows.view();
-        let (mut sealed_outer, mut tied_outer) = (Csr::new(stored), Csr::new(stored));
-        for i in 0..stored {
-            let to_ring: f64 = if i >= patch_edge { a.entries(i).filter(|&(j, _)| j >= stored).map(|(_, value)| value).sum() } else { 0.0 };
-            for (j, value) in a.entries(i).filter(|&(j, _)| j < stored && (i.max(j) >= own || j == i && to_ring != 0.0)) {
-                let value = if i.max(j) >= own { value } else { 0.0 };
-                tied_outer.push(j as u32, value);
-                sealed_outer.push(j as u32, if j == i { value + to_ring } else { value });
-            }
-            sealed_outer.end_row();
-            tied_outer.end_row();
-        }
         Self {
+            outer: rows.outer(true),
             rows,
-            levels: Vec::new(), lower: Vec::new(), whole: Vec::new(), losses: Vec::new(), tied: None,
+            finest: None,
+            lower: Vec::new(),
             exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
             aim: NEAR_ENOUGH * own as f64 / ratio,
             points: (0..stored as u32).collect(),
             owners,
             own,
             shared,
-inner: None, sealed: None, sealed_outer, tied_outer, core: (0..own as u32).collect(),
+            inner: None,
             choice: None,
         }
     }
 
-    /// The present level's matrix, sealed by folding its columns past the last row onto the diagonal.
-    pub fn matrix(&self) -> CsrView<'_> {
-        self.sealed.as_ref().map_or_else(|| self.rows.view(), Csr::view)
-    }
-
-    pub fn inner(&self) -> CsrView<'_> {
-        self.inner.as_ref().map_or_else(|| self.rows.view().top(self.own), Csr::view)
+    fn or_rows<'a>(&'a self, product: &'a Option<Csr>) -> CsrView<'a> {
+        product.as_ref().map_or_else(|| self.rows.view(), Csr::view)
     }
 
     /// Chooses among the own points, and tells each neighbour of those in its patch.
     pub fn choose(&mut self) -> Vec<Bytes> {
-        let strength = Strength::of(self.matrix());
-        let is_coarse = if self.levels.is_empty() || self.own as f64 > self.aim {
-            let defer = true;
-            coarsen(&strength, self.own, |point| defer && self.owners[point] < self.rows.patch.block)
-        } else {
-            vec![true; self.own]
-        };
+        let sealed = self.inner.as_ref().map(|inner| inner.view().sum(self.outer.view()));
+        let strength = Strength::of(self.or_rows(&sealed));
+        let goes_on = self.finest.is_none() || self.own as f64 > self.aim;
+        let is_coarse = if goes_on { coarsen(&strength, self.own) } else { vec![true; self.own] };
         let byte = |points: &[u32]| points.iter().rfold(0, |byte, &i| byte << 1 | u8::from(is_coarse[i as usize]));
         let messages = self.shared.iter().map(|shared| shared.exports.chunks(8).map(byte).collect()).collect();
-        self.choice = Some((strength, is_coarse));
+        self.choice = Some(Choice { sealed, strength, is_coarse });
         messages
     }
 
     /// Makes the next level from everyone's choices. `None` if a message is malformed.
     pub fn descend(&mut self, heard: &[Bytes]) -> Option<()> {
-        let (strength, mut is_coarse) = self.choice.take()?;
+        let Choice { sealed, strength, mut is_coarse } = self.choice.take()?;
         is_coarse.resize(self.points.len(), false);
         (heard.len() == self.shared.len()).then_some(())?;
         for (shared, bits) in self.shared.iter().zip(heard) {
@@ -150,54 +107,24 @@ inner: None, sealed: None, sealed_outer, tied_outer, core: (0..own as u32).colle
             }
         }
         self.exchanges_left -= 1;
-        if !self.levels.is_empty() && is_coarse.iter().all(|&is_coarse| is_coarse) {
+        if self.finest.is_some() && is_coarse.iter().all(|&is_coarse| is_coarse) {
             return Some(());
         }
 
-        let mut p = Interpolation::new(self.matrix(), &strength, &is_coarse);
-        drop(strength);
-        let (inner, sealed_outer) = (p.galerkin(self.inner()), p.galerkin(self.sealed_outer.view()));
-        self.sealed = None;
-        self.keep_points(&p);
-        let sum = self.inner.as_ref().filter(|_| self.tied.is_none()).map(|inner| inner.view().sum(self.tied_outer.view()));
-        if self.levels.len() < freewheel_numerics::knob!("SPLIT", 2.0) as usize {
-            let tied = sum.as_ref().map_or_else(|| self.rows.view(), Csr::view);
-            let mut is_free = vec![true; p.height()];
-            self.core.iter().chain(p.points()).for_each(|&i| is_free[i as usize] = false);
-self.whole.push(p.clone());
-            let mut losses: Vec<(Option<u32>, f32)> = (0..p.height()).map(|i| (p.entries(i).next().map(|(j, _)| j as u32), 0.0)).collect();
-            for i in (0..p.height()).filter(|&i| is_free[i]) {
-                let row_sum = |a: &Csr| a.row(i).1.iter().sum::<f64>();
-                let tie = row_sum(&self.tied_outer) - row_sum(&self.sealed_outer);
-                let diagonal = tied.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
-                if tie > 1e-4 * diagonal {
-                    let rest = (diagonal - tie).max(0.0) * freewheel_numerics::knob!("TH", 2.0);
-                    let before = p.row_sum(i);
- p.shrink_row(i, rest / (rest + tie));
- losses[i].1 = (before - p.row_sum(i)) as f32;
-                }
-            }
-self.losses.push(losses);
-            self.core = p.sources_of(&self.core);
-            let smoother = Smoother::new(tied);
-            self.tied_outer = p.galerkin(self.tied_outer.view());
-            let sweeps = if self.levels.is_empty() { knob("S0", 2.0) } else if self.levels.len() == 1 { knob("S1", 2.0) } else { knob("S2", 2.0) };
-            self.levels.push(Level::new(smoother, p, sweeps as u32));
-        } else {
-            self.tied = self.tied.take().or(sum);
-            self.lower.push(p);
+        let p = Interpolation::new(self.or_rows(&sealed), &strength, &is_coarse);
+        drop((sealed, strength));
+        let inner = p.galerkin(self.inner.as_ref().map_or_else(|| self.rows.view().top(self.own), Csr::view));
+        self.outer = p.galerkin(self.outer.view());
+        self.keep(p.points());
+        match self.finest {
+            None => self.finest = Some(Finest::new(&self.rows, p, &inner)),
+            Some(_) => self.lower.push(p),
         }
-        self.sealed = Some(inner.view().sum(sealed_outer.view()));
-        (self.inner, self.sealed_outer) = (Some(inner), sealed_outer);
+        self.inner = Some(inner);
         Some(())
     }
 
-    pub fn tie(&self) -> Csr {
-        self.inner().sum(self.tied_outer.view())
-    }
-
-    fn keep_points(&mut self, p: &Interpolation) {
-        let kept = p.points();
+    fn keep(&mut self, kept: &[u32]) {
         let mut numbers = vec![None; self.points.len()];
         kept.iter().zip(0u32..).for_each(|(&point, number)| numbers[point as usize] = Some(number));
         for list in self.shared.iter_mut().flat_map(|shared| [&mut shared.imports, &mut shared.exports]) {
@@ -208,8 +135,8 @@ self.losses.push(losses);
         self.owners = kept.iter().map(|&point| self.owners[point as usize]).collect();
     }
 
-    /// The rows of `P` for some points of the patch.
+    /// The rows of `P` for some own points.
     pub fn interpolation(&self, points: &[u32]) -> Csr {
-        Interpolation::composed(self.levels.iter().map(|level| &level.interpolation).chain(&self.lower), points)
+        Interpolation::composed(self.finest.iter().map(|finest| &finest.interpolation).chain(&self.lower), points)
     }
 }

@@ -10,23 +10,38 @@
 
 mod border;
 mod descent;
+mod finest;
+mod rows;
 mod sweep;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_model::Patch;
+use freewheel_model::{Layout, Patch};
 
 use self::{border::Border, descent::Descent, sweep::Sweeper};
 use super::{Progress, SetUp};
 
-/// Makes a set-up that aims at one coarse point for every `ratio` rows. Neighbours must be given the same ratio.
-pub fn set_up(patch: Arc<Patch>, ratio: f64) -> Box<dyn SetUp> {
-    Box::new(Stage::Start { patch, ratio })
+/// A coarse point costs a parent about as much as eight rows cost a block. With this many rows to a coarse point for
+/// each block, a parent's cycle takes half as long as a block's sweep.
+const RATIO_FOR_EACH_BLOCK: f64 = 16.0;
+/// Beyond this, coarse points lie further apart than the overlap is wide, and sweeps are lost.
+const LARGEST_RATIO: f64 = 400.0;
+/// A block keeps about this many coarse points at least, so that they stand for its inside and not just its border.
+const FEWEST_COARSE_POINTS: f64 = 20.0;
+
+pub fn set_up(layout: &Layout, patch: Arc<Patch>) -> Box<dyn SetUp> {
+    let blocks = layout.blocks.len() as f64;
+    let ratio = (RATIO_FOR_EACH_BLOCK * blocks).min(layout.unknowns as f64 / blocks / FEWEST_COARSE_POINTS);
+    Box::new(Stage::Start { patch, ratio: ratio.min(LARGEST_RATIO) })
 }
 
 enum Stage {
-    Start { patch: Arc<Patch>, ratio: f64 },
+    /// Aiming at one coarse point for every `ratio` rows.
+    Start {
+        patch: Arc<Patch>,
+        ratio: f64,
+    },
     /// The next level's own coarse points are chosen, and the neighbours' are awaited.
     Choosing(Descent),
     /// The rows of `P` on the neighbours' borders are awaited.

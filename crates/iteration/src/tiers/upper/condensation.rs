@@ -46,14 +46,14 @@ impl Condensation {
             }
             let held = with_identity_rows(matrix, is_pinned);
             let strength = Strength::of(held.view());
-            let mut is_coarse = coarsen(&strength, kept.len(), |_| false);
+            let mut is_coarse = coarsen(&strength, kept.len());
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() * 10 > free * 9 {
                 break;
             }
             pinned[levels.len()].iter().for_each(|&i| is_coarse[i as usize] = true);
-            let interpolation = Interpolation::new(&strength, &is_coarse);
+            let interpolation = Interpolation::new(held.view(), &strength, &is_coarse);
             coarse = Some(interpolation.galerkin(matrix.view()));
-            let smoother = Smoother::new(held.view(), &vec![0.0; kept.len()]);
+            let smoother = Smoother::new(held.view());
             kept = interpolation.points().iter().map(|&i| kept[i as usize]).collect();
             levels.push(Level::new(smoother, interpolation, knob("USWEEPS", SWEEPS.into()) as u32));
         }
@@ -88,7 +88,7 @@ impl Condensation {
         let mut pinned = self.pinned[0].iter().peekable();
         let free = (0..).zip(&*residual).filter(|(i, _)| pinned.next_if_eq(&i).is_none());
         let residual_squared = free.map(|(_, r)| r * r).sum();
-        Level::restrict(&mut self.levels, &mut coarse);
+        Level::restrict(&mut self.levels, u.len(), &mut coarse);
         coarse.truncate(self.kept.len());
         (coarse, residual_squared)
     }
