@@ -7,7 +7,7 @@ use freewheel_model::Layout;
 use super::{Coordinator, sites::Sites};
 use crate::{
     DatasetId, ModelId, Time,
-    notice::{DatasetOrder, Live, Notice, Orders, Recipe, Work},
+    notice::{DatasetOrder, Live, ModelOrder, Notice, Orders, Recipe, Work},
     post::Post,
 };
 
@@ -20,7 +20,7 @@ impl Coordinator {
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live { horizon: self.ledger.horizon(), numbers }),
-            models: layouts.iter().map(|(&model, (rows, _))| (model, *rows)).collect(),
+            models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
             work: Work {
                 run: self.latest_run,
@@ -46,15 +46,24 @@ impl Coordinator {
         }
     }
 
-    /// Every model that is or may come to be in the catalog, with the dataset of its rows.
-    fn layouts(&self) -> BTreeMap<ModelId, (DatasetId, &Arc<Layout>)> {
+    /// Every model that is or may come to be in the catalog.
+    fn layouts(&self) -> BTreeMap<ModelId, (ModelOrder, &Arc<Layout>)> {
         let recorded = self.ledger.possible_catalogs().flat_map(|catalog| {
-            catalog
-                .models
-                .values()
-                .filter_map(|model| Some((model.id, (model.rows.id, catalog.layouts.get(&model.id)?))))
+            catalog.models.values().filter_map(|model| {
+                Some((
+                    model.id,
+                    (ModelOrder { rows: model.rows.id, rhs: model.rhs.id }, catalog.layouts.get(&model.id)?),
+                ))
+            })
         });
-        recorded.chain(self.drafts.loads.iter().map(|(&model, load)| (model, (load.rows, &load.layout)))).collect()
+        recorded
+            .chain(
+                self.drafts
+                    .loads
+                    .iter()
+                    .map(|(&model, load)| (model, (ModelOrder { rows: load.rows, rhs: load.rhs }, &load.layout))),
+            )
+            .collect()
     }
 
     /// Every dataset that is or may come to be needed. Any other is deleted.

@@ -20,7 +20,7 @@ use task::{Done, Work};
 
 use crate::{
     BlobName, Config, DatasetId, Input, Output, SnapshotNumber, Time,
-    notice::{Briefing, Notice, Profile, Progress, Pulse, Recipe, Tallied},
+    notice::{Briefing, Notice, Profile, Progress, Pulse, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
 };
@@ -149,9 +149,8 @@ impl Host {
             (Done::Made(make, made), _) => {
                 self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));
                 if let Some((name, bytes)) = made {
-                    if matches!(make.recipe, Recipe::Rhs(_)) {
-                        self.shelf.handle_loaded(name, bytes.clone());
-                    }
+                    self.shelf.handle_loaded(name, bytes.clone());
+                    self.changed = true;
                     self.unsaved.push((name, bytes, make.mirror));
                 }
             }
@@ -232,7 +231,7 @@ impl Host {
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, work, copies, released, duties, .. } = &*self.briefing;
+        let Briefing { live, work, copies, released, duties, warm, .. } = &*self.briefing;
         for resident in self.residents.values_mut() {
             resident.cut.take_if(|cut| work.snapshot.is_none_or(|order| order.number > cut.snapshot));
             if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), work.snapshot)
@@ -244,7 +243,7 @@ impl Host {
         }
         self.shelf.offer(now, copies, out);
         self.shelf.discard_dead(live, out);
-        self.shelf.keep_in_memory(|name| {
+        self.shelf.keep_in_memory(warm, out, |name| {
             let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
             let unused_guess = duties[&resident.id].guess == Some(*name) && !resident.has_begun(run.run);
             name.dataset == run.rows || name.dataset == run.rhs || unused_guess

@@ -7,8 +7,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use freewheel_model::BlockId;
 
-use crate::{BlobName, Output, Time, WorkerId, notice::Live, worker::Outputs};
+use crate::{BlobName, DatasetId, Output, Time, WorkerId, notice::Live, worker::Outputs};
 
 /// How long after a copy is offered, or a write fails, it is tried again.
 pub(super) const RETRY: Duration = Duration::from_secs(1);
@@ -79,8 +80,18 @@ impl Shelf {
         bytes
     }
 
-    pub fn keep_in_memory(&mut self, wanted: impl Fn(&BlobName) -> bool) {
-        self.in_memory.retain(|name, _| wanted(name));
+    /// Keeps the blobs that are in use, and reads ahead those that should be `warm`.
+    pub fn keep_in_memory(
+        &mut self,
+        warm: &BTreeSet<(DatasetId, BlockId)>,
+        out: &mut Outputs,
+        in_use: impl Fn(&BlobName) -> bool,
+    ) {
+        let is_warm = |name: &BlobName| warm.contains(&(name.dataset, name.block));
+        self.in_memory.retain(|name, _| is_warm(name) || in_use(name));
+        for &name in self.on_disk.clone().iter().filter(|name| is_warm(name)) {
+            self.fetch(name, out);
+        }
     }
 
     pub fn offer(&mut self, now: Time, copies: &[(BlobName, WorkerId)], out: &mut Outputs) {

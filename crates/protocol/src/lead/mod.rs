@@ -29,7 +29,7 @@ use plan::Plan;
 
 use crate::{
     BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
-    notice::{Briefing, Bulletin, Notice, Orders, Routes, RunOrder, Storage, Tallied},
+    notice::{Briefing, Bulletin, ModelOrder, Notice, Orders, Routes, RunOrder, Storage, Tallied},
     post::Post,
     worker::Directory,
 };
@@ -200,6 +200,7 @@ impl Lead {
         if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
             self.direct(&orders, run, &post.library, &mut plan);
         }
+        self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
         self.reduce(post);
         self.storage = self.repair(now, &orders, &post.library, &mut plan);
@@ -233,7 +234,7 @@ impl Lead {
     fn place(&mut self, now: Time, orders: &Orders, post: &Post) {
         self.placements.retain(|model, _| orders.models.contains_key(model));
         self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
-        for (&model, &rows) in &orders.models {
+        for (&model, &ModelOrder { rows, .. }) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
             let run = orders.work.run.filter(|run| run.model == model);
             let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
@@ -257,6 +258,19 @@ impl Lead {
                 self.balance_is_owed = false;
                 self.next_balance = now + BALANCE_PAUSE_PER_MEMBER * self.members.alive.len() as u32;
             }
+        }
+    }
+
+    /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.
+    fn warm(&self, orders: &Orders, plan: &mut Plan) {
+        let newest = orders.models.last_key_value();
+        let next = newest.filter(|(model, _)| orders.work.run.is_none_or(|run| run.job.0 < model.0));
+        let Some((placement, order)) = next.and_then(|(model, order)| Some((self.placements.get(model)?, order)))
+        else {
+            return;
+        };
+        for (block, home) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?))) {
+            plan.of(home).warm.extend([(order.rows, block), (order.rhs, block)]);
         }
     }
 

@@ -15,8 +15,7 @@ use crate::{BlobName, DatasetId, Incarnation, JobId, ModelId, RunId, SetupId, Sn
 pub(crate) struct Orders {
     pub term: Term,
     pub live: Arc<Live>,
-    /// Each model, with the dataset of its rows.
-    pub models: BTreeMap<ModelId, DatasetId>,
+    pub models: BTreeMap<ModelId, ModelOrder>,
     pub datasets: BTreeMap<DatasetId, DatasetOrder>,
     pub work: Work,
     /// Blocks have swept, so any unit that starts now is late.
@@ -58,6 +57,12 @@ pub(crate) struct SnapshotOrder {
     pub number: SnapshotNumber,
     /// Store the frozen values. May be turned on after the tally is known.
     pub keep: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ModelOrder {
+    pub rows: DatasetId,
+    pub rhs: DatasetId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,6 +124,8 @@ pub(crate) struct Briefing {
     pub live: Arc<Live>,
     pub work: Work,
     pub duties: BTreeMap<UnitId, Duty>,
+    /// Blobs to keep in memory, since the next job is likely to want them.
+    pub warm: BTreeSet<(DatasetId, BlockId)>,
     pub makes: Vec<Make>,
     pub copies: Vec<(BlobName, WorkerId)>,
     /// It is draining, and nothing depends on it any more.

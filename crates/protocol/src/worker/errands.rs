@@ -13,6 +13,7 @@ use crate::{
 
 const REPEAT: Duration = Duration::from_secs(1);
 const MOST_HOPS: u8 = 4;
+const MOST_HELD: usize = 1000;
 
 pub(super) struct Asked {
     request: Request,
@@ -48,7 +49,15 @@ impl Running {
             Some(stop) if errand.hops < MOST_HOPS => {
                 self.post.send(stop, Message::Errand(Box::new(Errand { hops: errand.hops + 1, ..errand })));
             }
-            _ => {}
+            Some(_) => {}
+            None => self.hold(now, errand),
+        }
+    }
+
+    /// Word of who leads, or the orders that it asks about, may be right behind it.
+    fn hold(&mut self, now: Time, errand: Errand) {
+        if self.unanswered.len() < MOST_HELD {
+            self.unanswered.push((now + REPEAT, errand));
         }
     }
 
@@ -73,8 +82,7 @@ impl Running {
         };
         match reply {
             Some(reply) => self.pass_on(now, errand.answered(Ok(reply))),
-            // The orders that it asks about may be right behind it.
-            None => self.unanswered.push((now + REPEAT, errand)),
+            None => self.hold(now, errand),
         }
     }
 
