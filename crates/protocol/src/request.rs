@@ -109,7 +109,7 @@ pub enum Reply {
     Uploads { rhs: DatasetId, guess: DatasetId },
     Job(Box<JobRecord>),
     Cluster(ClusterView),
-    Workers(Vec<WorkerView>),
+    Workers(Vec<WorkerView>, Vec<LinkView>),
     Locations(Vec<Location>),
 }
 
@@ -155,6 +155,7 @@ pub struct SiteView {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
     pub job: JobId,
+    pub elapsed_s: f64,
     /// The mean over blocks.
     pub sweeps: f64,
     /// Known once every block has swept.
@@ -175,6 +176,30 @@ pub struct WorkerView {
     pub sweeps: u64,
     pub blobs: u32,
     pub trouble: Option<String>,
+    /// Of those of its blocks that have swept in the present run.
+    pub progress: Vec<BlockView>,
+}
+
+/// Live values, for people to look at. Nothing is decided by them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BlockView {
+    pub block: BlockId,
+    pub sweeps: u32,
+    /// Its own estimate of `‖b − A x‖₂` on its rows.
+    pub residual: f32,
+    /// Since it last completed a round, with news from all of its sources.
+    pub age_s: f32,
+}
+
+/// One direction of the link between two sites' leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LinkView {
+    pub to: String,
+    /// Since this lead began to talk to that one.
+    pub sent_bytes: u64,
+    pub waiting_messages: u32,
+    /// The latest, or the time for which an answer has been owed if that is longer.
+    pub round_trip_s: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The cluster as it is right now. None of this is agreed or committed.
 
-use freewheel_protocol::{Activity, ClusterView, SiteView, WorkerView};
+use freewheel_protocol::{Activity, BlockView, ClusterView, LinkView, SiteView, WorkerView};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -13,6 +13,7 @@ pub struct Cluster {
     pub sites: Vec<Site>,
     /// Those of every site that answered.
     pub workers: Vec<Worker>,
+    pub links: Vec<Link>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -48,12 +49,38 @@ pub struct Worker {
     pub sweeps: u64,
     pub blobs: u32,
     pub trouble: Option<String>,
+    /// Of those of its blocks that have swept in the running job.
+    pub progress: Vec<BlockProgress>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BlockProgress {
+    pub block: u32,
+    pub sweeps: u32,
+    /// Its own estimate of the absolute residual of its rows, if that is finite.
+    pub estimated_residual: Option<f32>,
+    /// Seconds since it last had news from all of its sources.
+    pub age_s: f32,
+}
+
+/// One direction of the link between two sites.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Link {
+    pub from: String,
+    pub to: String,
+    /// Starts again when either site has a new lead.
+    pub sent_bytes: u64,
+    /// Each is the newest of its kind, so their number is bounded.
+    pub waiting_messages: u32,
+    /// The latest, or the time for which an answer has been owed if that is longer.
+    pub round_trip_s: f64,
 }
 
 /// What the running job seems to be doing, from live values. Never a report, and never certified.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Estimate {
     pub job: u64,
+    pub elapsed_s: f64,
     /// The mean over blocks.
     pub sweeps: f64,
     /// Known once every block has swept.
@@ -61,7 +88,7 @@ pub struct Estimate {
 }
 
 impl Cluster {
-    pub(crate) fn new(view: ClusterView, workers: Vec<WorkerView>) -> Self {
+    pub(crate) fn new(view: ClusterView, workers: Vec<WorkerView>, links: Vec<Link>) -> Self {
         let coordinator = workers.iter().find(|worker| worker.id == view.coordinator);
         Self {
             coordinator: view.coordinator.to_string(),
@@ -69,6 +96,7 @@ impl Cluster {
             estimate: view.activity.map(Estimate::from),
             sites: view.sites.into_iter().map(Site::from).collect(),
             workers: workers.into_iter().map(Worker::from).collect(),
+            links,
         }
     }
 }
@@ -97,12 +125,30 @@ impl From<WorkerView> for Worker {
             sweeps,
             blobs,
             trouble,
+            progress: view.progress.into_iter().map(BlockProgress::from).collect(),
         }
     }
 }
 
+impl From<BlockView> for BlockProgress {
+    fn from(BlockView { block, sweeps, residual, age_s }: BlockView) -> Self {
+        Self { block: block.0, sweeps, estimated_residual: Some(residual).filter(|it| it.is_finite()), age_s }
+    }
+}
+
+impl Link {
+    pub(crate) fn new(from: &str, LinkView { to, sent_bytes, waiting_messages, round_trip_s }: LinkView) -> Self {
+        Self { from: from.into(), to, sent_bytes, waiting_messages, round_trip_s }
+    }
+}
+
 impl From<Activity> for Estimate {
-    fn from(Activity { job, sweeps, estimated_relative_residual, .. }: Activity) -> Self {
-        Self { job: job.0, sweeps, estimated_relative_residual: estimated_relative_residual.filter(|r| r.is_finite()) }
+    fn from(Activity { job, elapsed_s, sweeps, estimated_relative_residual, .. }: Activity) -> Self {
+        Self {
+            job: job.0,
+            elapsed_s,
+            sweeps,
+            estimated_relative_residual: estimated_relative_residual.filter(|r| r.is_finite()),
+        }
     }
 }

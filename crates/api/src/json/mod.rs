@@ -5,7 +5,7 @@ mod job;
 mod model;
 mod transfer;
 
-pub use cluster::{Cluster, Estimate, Site, Worker};
+pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use job::{Event, Job, JobState, Milestone, News, Report, Residual, Submission, Verification};
 pub use model::{GalleryLoad, Model};
 pub(crate) use transfer::*;

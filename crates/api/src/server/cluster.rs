@@ -12,7 +12,10 @@ use super::{
     Gateway, Routes, Worker,
     gateway::{PATIENCE, ask},
 };
-use crate::{Error, Result, json::Cluster};
+use crate::{
+    Error, Result,
+    json::{Cluster, Link},
+};
 
 /// A site that takes longer is shown without its workers.
 const SITE_PATIENCE: Duration = Duration::from_millis(1500);
@@ -29,16 +32,15 @@ async fn cluster(State(gateway): Worker) -> Result<Json<Cluster>> {
 
 pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
     let view = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view)?;
-    let workers_at = async |site: &SiteView| match gateway
-        .handle
-        .request(Request::Workers { site: site.name.clone() }, SITE_PATIENCE)
-        .await
-    {
-        Ok(Reply::Workers(workers)) => workers,
-        _ => Vec::new(),
-    };
-    let workers = join_all(view.sites.iter().map(workers_at).collect::<Vec<_>>()).await.concat();
-    Ok(Cluster::new(view, workers))
+    let ask = |site: &SiteView| gateway.handle.request(Request::Workers { site: site.name.clone() }, SITE_PATIENCE);
+    let (mut workers, mut links) = (Vec::new(), Vec::new());
+    for (site, reply) in view.sites.iter().zip(join_all(view.sites.iter().map(ask).collect::<Vec<_>>()).await) {
+        if let Ok(Reply::Workers(its_workers, its_links)) = reply {
+            workers.extend(its_workers);
+            links.extend(its_links.into_iter().map(|link| Link::new(&site.name, link)));
+        }
+    }
+    Ok(Cluster::new(view, workers, links))
 }
 
 /// Answers if this process is running. Needs no token.

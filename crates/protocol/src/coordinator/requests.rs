@@ -69,7 +69,7 @@ impl Coordinator {
             Request::Cancel(job) => self.cancel(*job),
             Request::DeleteJob(job) => self.delete_job(*job),
             Request::Cluster => {
-                let activity = self.run.as_ref().map(|run| run.activity());
+                let activity = self.run.as_ref().map(|run| run.activity(now));
                 Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activity })))
             }
             Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),

@@ -60,11 +60,16 @@ impl Run {
         self.progress.sweeps as f64 / self.layout.blocks.len() as f64
     }
 
-    pub fn activity(&self) -> Activity {
+    pub fn activity(&self, now: Time) -> Activity {
         let relative = (self.progress.residual_squared / self.progress.rhs_squared).sqrt();
         let estimated_relative_residual =
             Some(relative).filter(|relative| self.all_have_swept() && relative.is_finite());
-        Activity { job: self.order.job, sweeps: self.sweeps(), estimated_relative_residual }
+        Activity {
+            job: self.order.job,
+            elapsed_s: self.elapsed_s(now),
+            sweeps: self.sweeps(),
+            estimated_relative_residual,
+        }
     }
 
     fn note(&mut self, now: Time, text: String) {

@@ -275,7 +275,9 @@ impl Host {
             let mut progress = self.effort;
             self.residents.values().for_each(|resident| progress.include(&resident.progress));
             progress.sweep_s = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
-            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps }));
+            let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
+            let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
+            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps, blocks }));
         }
     }
 

@@ -7,7 +7,7 @@ use freewheel_iteration::{Channel, Payload, Readiness, Step, Unit, UnitId, Updat
 
 use super::{cut::Cut, task::Begun};
 use crate::{
-    RunId, SetupId, Time,
+    BlockView, RunId, SetupId, Time,
     notice::{Duty, Progress},
     post::{Lane, Letter, Mailbox, Stamp},
 };
@@ -26,6 +26,8 @@ pub(super) struct Resident {
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
+    /// When it began the step that completed its latest round.
+    round_at: Time,
     /// Whether each live source has been heard from in this round.
     sources: BTreeMap<(UnitId, Channel), bool>,
     letters_written: u64,
@@ -46,6 +48,7 @@ impl Resident {
             stepped_at,
             failure,
             rhs_squared,
+            round_at: Time::ZERO,
             sources,
             letters_written,
         }
@@ -94,11 +97,19 @@ impl Resident {
                 if self.sources.values().all(|&heard| heard) {
                     self.sources.values_mut().for_each(|heard| *heard = false);
                     progress.rounds += 1;
+                    self.round_at = self.stepped_at;
                 }
             }
             Step::Unsuited => self.progress.unsuited = true,
             Step::Swept { .. } | Step::Preparing => {}
         }
+    }
+
+    /// Of a block that has swept in this run.
+    pub fn view(&self, now: Time, run: RunId) -> Option<BlockView> {
+        let block = self.id.block().filter(|_| self.progress.run == run && self.progress.rounds > 0)?;
+        let (sweeps, residual) = (self.progress.sweeps as u32, self.progress.residual_squared.sqrt() as f32);
+        Some(BlockView { block, sweeps, residual, age_s: now.saturating_sub(self.round_at).as_secs_f32() })
     }
 
     pub fn write(&mut self, to: UnitId, lane: Lane, occasion: u64, payload: Payload, mailbox: &mut Mailbox) {

@@ -1,7 +1,7 @@
 //! What a lead tells clients about its site.
 
 use super::Lead;
-use crate::{DatasetId, Location, WorkerView, post::Post};
+use crate::{DatasetId, LinkView, Location, Time, WorkerView, post::Post, worker::Directory};
 
 impl Lead {
     pub fn workers(&self, post: &Post) -> Vec<WorkerView> {
@@ -17,12 +17,18 @@ impl Lead {
                 draining: profile.draining,
                 speed: profile.speed,
                 units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
-                sweeps: heard.pulse.map_or(0, |pulse| pulse.steps),
+                sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.len() as u32),
                 trouble: profile.trouble.clone(),
+                progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
             })
         };
         self.members.known.iter().filter_map(view).collect()
+    }
+
+    pub fn links(&self, now: Time, directory: &Directory, post: &Post) -> Vec<LinkView> {
+        let others = directory.leads.iter().filter(|(site, _)| **site != self.site);
+        others.filter_map(|(site, lead)| post.link_view(now, lead.worker, site)).collect()
     }
 
     /// `None` until it has planned for this dataset.

@@ -8,7 +8,7 @@ use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Tenure};
-use crate::{DatasetId, RunId, SnapshotNumber, Term};
+use crate::{BlockView, DatasetId, RunId, SnapshotNumber, Term};
 
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,11 +25,13 @@ pub(crate) struct Profile {
     pub units: Vec<(UnitId, Tenure)>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pulse {
     pub progress: Progress,
     /// Steps of its blocks since it started.
     pub steps: u64,
+    /// These go no further than the lead, unless a client asks.
+    pub blocks: Vec<BlockView>,
 }
 
 /// Live estimates from some blocks in one run. They time snapshots, and are never reported as residuals.

@@ -21,7 +21,7 @@ pub(crate) use message::{Errand, Message, Slot};
 use suspicion::Suspicion;
 
 use crate::{
-    Incarnation, Output, Time, WorkerId,
+    Incarnation, LinkView, Output, Time, WorkerId,
     notice::{Heard, Library, Notice, Topic},
 };
 
@@ -209,6 +209,10 @@ impl Post {
 
     pub fn restarts_of(&self, id: WorkerId) -> u32 {
         self.peers.get(&id).map_or(0, |peer| peer.restarts)
+    }
+
+    pub fn link_view(&self, now: Time, id: WorkerId, site: &str) -> Option<LinkView> {
+        Some(self.peers.get(&id)?.link.view(now, site))
     }
 
     pub fn round_trip(&self, id: WorkerId) -> Time {

@@ -23,7 +23,7 @@ use outbox::{Outbox, Stub};
 use window::Window;
 
 use super::{Message, Slot, encode, message::Class};
-use crate::{Incarnation, Time};
+use crate::{Incarnation, LinkView, Time};
 
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
 const NEAR_FRAME_BYTES: usize = 96 << 10;
@@ -46,6 +46,7 @@ pub(super) struct Link {
     inbox: Inbox,
     window: Window,
     frames_sent: u64,
+    bytes_sent: u64,
     in_flight: BTreeMap<u64, Flight>,
     bytes_in_flight: usize,
     acks: Vec<Ack>,
@@ -106,6 +107,7 @@ impl Link {
             return None;
         }
         self.frames_sent += 1;
+        self.bytes_sent += flight.bytes as u64;
         if !pieces.is_empty() {
             self.bytes_in_flight += flight.bytes;
             self.in_flight.insert(self.frames_sent, flight);
@@ -211,6 +213,12 @@ impl Link {
 
     pub fn least_round_trip(&self) -> Duration {
         self.window.least_round_trip.unwrap_or_default()
+    }
+
+    pub fn view(&self, now: Time, to: &str) -> LinkView {
+        let round_trip = self.window.latest_round_trip.max(now.saturating_sub(self.unanswered_since.unwrap_or(now)));
+        let (sent_bytes, waiting_messages) = (self.bytes_sent, self.outbox.waiting_messages() as u32);
+        LinkView { to: to.into(), sent_bytes, waiting_messages, round_trip_s: round_trip.as_secs_f64() }
     }
 
     fn window_bytes(&self) -> usize {

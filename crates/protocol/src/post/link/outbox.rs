@@ -72,6 +72,10 @@ impl Outbox {
         }
     }
 
+    pub fn waiting_messages(&self) -> usize {
+        self.waiting.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.queues.iter().all(Queue::is_empty)
     }

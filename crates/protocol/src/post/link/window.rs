@@ -22,11 +22,18 @@ pub(super) struct Window {
     least_delay_s: [f64; 2],
     period_ends: Time,
     pub least_round_trip: Option<Duration>,
+    pub latest_round_trip: Duration,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, least_delay_s: [f64::INFINITY; 2], period_ends: Time::ZERO, least_round_trip: None }
+        Self {
+            bytes: FIRST_BYTES,
+            least_delay_s: [f64::INFINITY; 2],
+            period_ends: Time::ZERO,
+            least_round_trip: None,
+            latest_round_trip: Duration::ZERO,
+        }
     }
 }
 
@@ -38,6 +45,7 @@ impl Window {
     /// `was_full` says whether the window held anything back. If not, a short delay is no reason to widen it.
     pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, was_full: bool) {
         let round_trip = now.saturating_sub(ack.sent_at);
+        self.latest_round_trip = round_trip;
         self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
 
         if now >= self.period_ends {
