@@ -40,7 +40,7 @@ impl Mesh {
     pub fn new(basin: Basin) -> Self {
         let side = basin.side.div_ceil(BASIN_CELLS);
         let parcels = Grid { rows: side, columns: side, layers: (CELLS * DEPTH) as u32 };
-        Self { basin: Basin { side: side * BASIN_CELLS, ..basin }, parcels }
+        Self { basin: Basin { side: side.saturating_mul(BASIN_CELLS), ..basin }, parcels }
     }
 
     /// A layout without a grid records no tiles, but they follow from how many blocks each site has.
