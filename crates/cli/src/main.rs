@@ -11,6 +11,7 @@ use clap::Parser;
 use commands::Command;
 use display::Output;
 use exit::{Exit, Failure};
+use tokio::signal::unix::{SignalKind, signal};
 
 const AFTER_HELP: &str = "\
 Examples:
@@ -32,6 +33,10 @@ struct Cli {
     json: bool,
 }
 
+async fn termination() -> Option<()> {
+    signal(SignalKind::terminate()).ok()?.recv().await
+}
+
 fn main() {
     freewheel_node::tune_allocator();
     let Cli { command, json } = Cli::parse();
@@ -43,6 +48,7 @@ fn main() {
         tokio::select! {
             biased;
             Ok(()) = tokio::signal::ctrl_c() => Ok(Exit::Interrupted),
+            Some(()) = termination(), if !command.handles_termination() => Ok(Exit::Interrupted),
             outcome = command.run(output) => outcome,
         }
     });

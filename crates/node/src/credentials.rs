@@ -18,6 +18,7 @@ use std::{
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use freewheel_model::Hash;
@@ -28,8 +29,8 @@ use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
     crypto::{CryptoProvider, ring},
-    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
-    server::WebPkiClientVerifier,
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
 };
 
 use crate::{Error, Result, error::Context};
@@ -43,6 +44,8 @@ pub struct Credentials {
     authority: Hash,
     token: String,
     client: Arc<ClientConfig>,
+    certificate: CertificateDer<'static>,
+    verifier: Arc<dyn ClientCertVerifier>,
     peer_server: Arc<ServerConfig>,
     api_server: Arc<ServerConfig>,
 }
@@ -105,13 +108,16 @@ impl Credentials {
             server.send_tls13_tickets = 0;
             Ok(Arc::new(server))
         };
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
         Ok(Self {
             folder: std::path::absolute(folder)?,
             authority: Hash::of(&authority),
             token,
             client: Arc::new(client),
-            peer_server: server(WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?)?,
+            peer_server: server(verifier.clone())?,
             api_server: server(WebPkiClientVerifier::no_client_auth())?,
+            certificate: worker,
+            verifier,
         })
     }
 
@@ -137,6 +143,12 @@ impl Credentials {
     /// The name by which to dial any worker, wherever it is.
     pub fn server_name() -> ServerName<'static> {
         WORKER_NAME.try_into().expect("the name is well formed")
+    }
+
+    /// Whether the other workers will still accept this one's certificate so long from now.
+    pub(crate) fn lasts(&self, time: Duration) -> bool {
+        let then = UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
+        self.verifier.verify_client_cert(&self.certificate, &[], then).is_ok()
     }
 
     pub(crate) fn etcd_name() -> ServerName<'static> {

@@ -3,6 +3,7 @@
 //! [`start`] runs a worker of a cluster, and [`start_embedded`] runs several in this process with none of those
 //! services. Either way, all that the rest of the program sees of a worker is its [`Handle`].
 
+mod checkup;
 mod credentials;
 mod error;
 pub mod etcd;
@@ -12,6 +13,7 @@ mod runtime;
 mod storage;
 mod transport;
 
+pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
 pub use runtime::{Handle, NodeOptions, start, start_embedded, tune_allocator, wake_promptly};

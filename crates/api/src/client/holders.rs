@@ -5,6 +5,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
+use axum::http::Method;
 use bytes::Bytes;
 use freewheel_model::{BlockId, Hash, Layout, Slab};
 
@@ -48,6 +49,14 @@ impl Holders {
         let hash = self.pinned.blob(block).hash;
         let call = Call::get(self.path(block)).query(Hashed { hash }).bulk(Bytes::new());
         self.ask(block, &call, move |bytes| (Hash::of(&bytes) == hash).then_some(bytes)).await
+    }
+
+    /// The values at some positions in a block of a vector. It is the holder that checks the hash.
+    pub async fn pick(&self, block: BlockId, positions: Slab<u32>) -> Result<Slab<f64>> {
+        let call =
+            Call::new(Method::POST, self.path(block) + "/picks").query(Hashed { hash: self.pinned.blob(block).hash });
+        let (call, wanted) = (call.bulk(positions.bytes().clone()), positions.len());
+        self.ask(block, &call, move |bytes| Slab::from_bytes(bytes).filter(|values| values.len() == wanted)).await
     }
 
     /// The row numbers of a block, if this dataset is a model's rows.

@@ -2,6 +2,7 @@
 
 mod holders;
 mod load;
+mod map;
 mod read;
 mod submit;
 mod transport;
@@ -31,7 +32,7 @@ use transport::{Call, Transport};
 
 use crate::{
     Error, Result,
-    json::{Cluster, Job, Model},
+    json::{Checkup, Cluster, Job, Model},
     server::{Gateway, router},
 };
 
@@ -95,8 +96,18 @@ impl Client {
         &self.shared.endpoints
     }
 
+    /// The one that has answered lately.
+    pub fn endpoint_in_use(&self) -> &str {
+        self.endpoint().api
+    }
+
     pub async fn cluster(&self) -> Result<Cluster> {
         self.ask(Call::get("/v1/cluster")).await
+    }
+
+    /// One try at the worker with this address.
+    pub async fn checkup(&self, api: &str) -> Result<Checkup> {
+        self.json_from(api, &Call::get("/v1/checkup")).await
     }
 
     pub async fn models(&self) -> Result<Vec<Model>> {

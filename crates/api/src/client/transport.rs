@@ -154,7 +154,7 @@ impl Client {
     }
 
     /// Whether the process at this address answers at all.
-    pub async fn probe(&self, api: &str, limit: Duration) -> Result<()> {
+    async fn probe(&self, api: &str, limit: Duration) -> Result<()> {
         let health = async { read_all(api, self.send(api, &Call::get("/v1/health")).await?).await };
         timeout(limit, health).await.unwrap_or_else(|_| Err(silent(api))).map(drop)
     }

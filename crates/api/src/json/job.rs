@@ -163,7 +163,21 @@ pub struct Verification {
     pub limit: f64,
 }
 
+/// Every `stride`th cell of one layer, each way.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Map {
+    pub layer: u32,
+    pub stride: u32,
+    pub rows: u32,
+    pub columns: u32,
+    /// Row by row.
+    pub values: Vec<f64>,
+}
+
 impl JobState {
+    pub const ALL: [Self; 6] =
+        [Self::Queued, Self::Running, Self::Paused, Self::Converged, Self::NotCertified, Self::Cancelled];
+
     pub fn has_ended(self) -> bool {
         matches!(self, Self::Converged | Self::NotCertified | Self::Cancelled)
     }

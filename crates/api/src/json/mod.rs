@@ -1,12 +1,14 @@
 //! What users send and get back. These shapes are a promise; the protocol's own records are free to change.
 
+mod checkup;
 mod cluster;
 mod job;
 mod model;
 mod transfer;
 
+pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
-pub use job::{Event, Job, JobState, Milestone, News, Report, Residual, Submission, Verification};
+pub use job::{Event, Job, JobState, Map, Milestone, News, Report, Residual, Submission, Verification};
 pub use model::{GalleryLoad, Model};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};

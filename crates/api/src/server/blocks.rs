@@ -35,6 +35,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(put_rows))
         .routes(routes!(put_vector))
         .routes(routes!(block))
+        .routes(routes!(pick))
         .routes(routes!(ids))
         .routes(routes!(check))
 }
@@ -131,6 +132,20 @@ async fn put_vector(
 async fn block(State(gateway): Worker, Path(at): BlockPath, Query(Hashed { hash }): Query<Hashed>) -> Result<Bytes> {
     let _turn = gateway.turns.acquire().await;
     Ok(gateway.handle.load(name(at, hash)).await?)
+}
+
+/// Some values of one block of a vector. The body has their positions in the block, as little-endian uint32.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/blocks/{block}/picks", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn pick(State(gateway): Worker, Path(at): BlockPath, Query(of): Query<Hashed>, body: Bytes) -> Result<Bytes> {
+    let _turn = gateway.turns.acquire().await;
+    let values = Slab::<f64>::from_bytes(gateway.handle.load(name(at, of.hash)).await?);
+    let picked = values.zip(Slab::<u32>::from_bytes(body)).and_then(|(values, positions)| {
+        positions.iter().map(|&position| values.get(position as usize).copied()).collect::<Option<Slab<f64>>>()
+    });
+    Ok(picked.ok_or(Error::invalid("those positions are not all in the block"))?.bytes().clone())
 }
 
 /// The row numbers of a block of a model's rows, as little-endian uint64.

@@ -1,8 +1,9 @@
 //! Routes about the cluster, and about the worker that answers.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
+use freewheel_node::NodeOptions;
 use freewheel_protocol::{Reply, Request, SiteView};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -14,14 +15,19 @@ use super::{
 };
 use crate::{
     Error, Result,
-    json::{Cluster, Link},
+    json::{Checkup, Cluster, Link},
 };
 
 /// A site that takes longer is shown without its workers.
 const SITE_PATIENCE: Duration = Duration::from_millis(1500);
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(cluster)).routes(routes!(health)).routes(routes!(drain)).routes(routes!(description))
+    Routes::new()
+        .routes(routes!(cluster))
+        .routes(routes!(health))
+        .routes(routes!(checkup))
+        .routes(routes!(drain))
+        .routes(routes!(description))
 }
 
 /// The sites and workers as they are now.
@@ -47,6 +53,12 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 #[utoipa::path(get, path = "/v1/health", tag = "cluster", security(()), responses((status = 200, body = String)))]
 async fn health() -> Json<&'static str> {
     Json("running")
+}
+
+/// This worker's examination of its disk, its certificate and each member of etcd.
+#[utoipa::path(get, path = "/v1/checkup", tag = "cluster", responses((status = 200, body = Checkup)))]
+async fn checkup(Extension(options): Extension<Arc<NodeOptions>>) -> Json<Checkup> {
+    Json(freewheel_node::Checkup::of(&options).await.into())
 }
 
 /// Has this worker hand over its work and data, and then exit.

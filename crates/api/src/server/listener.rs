@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Extension, Router, middleware};
 use freewheel_model::Hash;
-use freewheel_node::{Credentials, Handle};
+use freewheel_node::{Handle, NodeOptions};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{Gateway, guard, router};
+use super::{Gateway, guard, page, router};
 use crate::{Access, Client};
 
 /// Further connections wait in the kernel's queue.
@@ -31,13 +31,17 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn new(handle: Handle, credentials: &Credentials) -> Self {
+    /// For the worker that was started with these options.
+    pub fn new(handle: Handle, options: NodeOptions) -> Self {
+        let credentials = &options.credentials.clone();
         let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));
         let token = Hash::of(credentials.token().as_bytes());
         let gateway = Gateway::new(handle);
         let router = router(gateway.clone())
             .layer(Extension(own_client))
-            .layer(middleware::from_fn_with_state(token, guard::require_token));
+            .layer(Extension(Arc::new(options)))
+            .layer(middleware::from_fn_with_state(token, guard::require_token))
+            .merge(page::router());
         Self { gateway, router, tls: credentials.api_server().into() }
     }
 

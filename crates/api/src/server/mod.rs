@@ -6,7 +6,9 @@ mod gateway;
 mod guard;
 mod jobs;
 mod listener;
+mod metrics;
 mod models;
+mod page;
 mod vectors;
 mod watch;
 
@@ -41,7 +43,8 @@ type Worker = axum::extract::State<Arc<Gateway>>;
 struct Description;
 
 fn routes() -> Routes {
-    let parts = [cluster::routes(), models::routes(), jobs::routes(), vectors::routes(), blocks::routes()];
+    let parts =
+        [cluster::routes(), metrics::routes(), models::routes(), jobs::routes(), vectors::routes(), blocks::routes()];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }
 

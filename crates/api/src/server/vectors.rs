@@ -14,13 +14,14 @@ use utoipa_axum::routes;
 use super::{Routes, Worker};
 use crate::{
     Client, Error, Progress, Result,
-    json::{Job, JobState, StoredVector, Verification, Which},
+    json::{Job, JobState, Map, StoredVector, Verification, Which},
 };
 
 const MAX_VALUES: u64 = 8 << 20;
+const MAP_SIDE: u32 = 320;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(vector)).routes(routes!(values)).routes(routes!(verify))
+    Routes::new().routes(routes!(vector)).routes(routes!(values)).routes(routes!(map)).routes(routes!(verify))
 }
 
 /// The hashes that pin a vector, for a client that reads its blocks where they lie.
@@ -78,6 +79,25 @@ async fn values(
     }
     let _turn = gateway.windows.acquire().await;
     Ok(Slab::from(reader.values(range).await?).bytes().clone())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Layer {
+    /// Counting from 0, which is the default.
+    layer: Option<u32>,
+}
+
+/// One layer of a grid's result, thinned to at most 320 values each way.
+#[utoipa::path(get, path = "/v1/jobs/{job}/map", tag = "results", params(("job" = u64, Path), Layer, Which),
+    responses((status = 200, body = Map)))]
+async fn map(
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+    Query(Layer { layer }): Query<Layer>,
+    Query(which): Query<Which>,
+) -> Result<Json<Map>> {
+    Ok(Json(client.reader(id, which).await?.map(layer.unwrap_or(0), MAP_SIDE).await?))
 }
 
 /// Recomputes the residual from what is stored, on the workers that hold it.

@@ -2,6 +2,7 @@
 
 use std::{net::IpAddr, path::PathBuf};
 
+use freewheel_api::Access;
 use freewheel_node::Credentials;
 use serde_json::json;
 
@@ -47,6 +48,33 @@ impl Workers {
     pub async fn run(self, output: Output) -> Result {
         let cluster = self.connection.client()?.cluster().await?;
         output.result(&cluster, || display::cluster(&cluster));
+        Ok(Exit::Done)
+    }
+}
+
+/// Print a link to the live page, which every worker serves
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel page
+  xdg-open \"$(freewheel page --json | jq -r .url)\"
+
+The link carries the cluster's token, so share it as you would the token.")]
+pub struct Page {
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Page {
+    pub async fn run(self, output: Output) -> Result {
+        let (client, credentials) = (self.connection.client()?, self.connection.address()?.credentials);
+        client.cluster().await?;
+        let url = format!("{}/#token={}", client.endpoint_in_use(), Access::load(&credentials)?.token());
+        let advice = format!(
+            "A browser warns of it unless it is told to trust {}.",
+            credentials.join("authority.pem").display()
+        );
+        output.result(&json!({ "url": url }), || format!("{url}\n") + &display::hint(advice));
         Ok(Exit::Done)
     }
 }

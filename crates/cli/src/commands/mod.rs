@@ -1,6 +1,7 @@
 //! The commands. Each is its arguments, its help, and a `run`.
 
 mod cluster;
+mod doctor;
 mod jobs;
 mod models;
 mod options;
@@ -27,6 +28,7 @@ pub enum Command {
     Jobs(jobs::Jobs),
     Cancel(jobs::Cancel),
     Delete(jobs::Delete),
+    Page(cluster::Page),
     Fetch(results::Fetch),
     Verify(results::Verify),
     Gallery(models::Export),
@@ -37,6 +39,7 @@ pub enum Command {
     Worker(worker::Worker),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
+    Doctor(doctor::Doctor),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
     Completions {
@@ -45,6 +48,11 @@ pub enum Command {
 }
 
 impl Command {
+    /// A worker drains on SIGTERM. Any other command takes it as it takes Ctrl-C.
+    pub fn handles_termination(&self) -> bool {
+        matches!(self, Self::Worker(_))
+    }
+
     pub async fn run(self, output: Output) -> Result {
         match self {
             Self::Solve(command) => command.run(output).await,
@@ -64,6 +72,8 @@ impl Command {
             Self::Worker(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,
+            Self::Doctor(command) => command.run(output).await,
+            Self::Page(command) => command.run(output).await,
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Cli::command(), "freewheel", &mut script);

@@ -3,10 +3,10 @@
 use std::{path::PathBuf, time::Instant};
 
 use freewheel_api::{Source, json::Model};
-use freewheel_model::{Gallery, SiteShare, System};
+use freewheel_model::Gallery;
 use serde::Serialize;
 
-use super::{blocking, options::InputOptions};
+use super::{blocking, cores, options::InputOptions};
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count, seconds},
@@ -107,13 +107,7 @@ impl Export {
                 "{name} is too large for one file; `load` it on a cluster instead"
             )));
         }
-        blocking(move || {
-            // With one block, a patch's points are the rows themselves.
-            let whole = gallery.parts(&gallery.layout(&SiteShare::equal(["local"]), Some(1))?);
-            let patch = &whole.patches[0];
-            Ok(System::from_csr(&patch.starts, &patch.columns, &patch.values, whole.rhs[0].to_vec())?.save(folder)?)
-        })
-        .await?;
+        blocking(move || Ok(gallery.system(cores())?.save(folder)?)).await?;
         output.result(
             &serde_json::json!({ "gallery": name, "unknowns": unknowns, "out": self.out.to_string_lossy() }),
             || display::done(format!("Wrote {name} to {}: {} unknowns.", self.out.display(), count(unknowns))),

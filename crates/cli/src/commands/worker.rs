@@ -102,18 +102,18 @@ impl Worker {
             machine,
             api: format!("https://{api}"),
             folder: data,
-            credentials: credentials.clone(),
+            credentials,
             etcd,
             prefix,
             copies: COPIES,
             checkpoint_interval,
         };
-        let worker = std::mem::ManuallyDrop::new(freewheel_node::start(options).await?);
+        let worker = std::mem::ManuallyDrop::new(freewheel_node::start(options.clone()).await?);
 
         // This thread serves the API, and a submitted job should not wait for a sweep to end.
         freewheel_node::wake_promptly();
         let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
-        let (server, config) = (Server::new((*worker).clone(), &credentials), worker.config());
+        let (server, config) = (Server::new((*worker).clone(), options), worker.config());
         let ready = json!({ "id": config.id, "site": config.site, "machine": config.machine, "api": config.api });
         output.result(&ready, || {
             format!("Worker {} is ready at {}, with its API at {}\n", config.id, config.site, config.api)

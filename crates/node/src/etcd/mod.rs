@@ -32,6 +32,16 @@ use crate::{Credentials, Error, Result, credentials::random};
 const IDENTITY: &str = "identity";
 const JOIN_GAP: Duration = Duration::from_millis(200);
 
+/// A linearizable read through one member, on a new connection.
+pub(crate) async fn time_a_read(credentials: Credentials, member: SocketAddr) -> Result<Duration, String> {
+    let (gateway, started) = (Gateway::new(&credentials, &[member]), std::time::Instant::now());
+    let txn = Txn { success: vec![Operation::get(IDENTITY)], ..Txn::default() };
+    match gateway.call::<TxnResponse>("kv/txn", &txn, Repeat::Harmless).await {
+        Ok(_) => Ok(started.elapsed()),
+        Err(gateway::Failure::Unsent(_, why) | gateway::Failure::Unknown(_, why)) => Err(why),
+    }
+}
+
 pub(crate) struct Etcd {
     gateway: Arc<Gateway>,
     prefix: String,

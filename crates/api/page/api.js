@@ -1,0 +1,35 @@
+// The HTTP API, as this page uses it. The token stays in this tab.
+
+export class Refusal extends Error {
+  constructor({ kind, message }) {
+    super(message);
+    this.kind = kind;
+  }
+}
+
+export const keepToken = (token) => sessionStorage.setItem("token", token.trim());
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+async function call(path, signal) {
+  const headers = { Authorization: `Bearer ${sessionStorage.getItem("token")}` };
+  const response = await fetch(`/v1/${path}`, { headers, signal });
+  if (!response.ok) throw new Refusal((await response.json()).error);
+  return response;
+}
+
+/** A worker that is paused must not leave the page looking live. */
+export const get = async (path, limitMs = 10_000) => (await call(path, AbortSignal.timeout(limitMs))).json();
+
+/** Server-sent events as [name, value]. EventSource cannot send a token. */
+export async function* events(path, signal) {
+  const reader = (await call(path, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
+  let unread = "";
+  for (let chunk; !(chunk = await reader.read()).done; ) {
+    const whole = (unread + chunk.value).split("\n\n");
+    unread = whole.pop();
+    for (const event of whole) {
+      const [name, data] = [/^event: (.*)$/m.exec(event), /^data: (.*)$/m.exec(event)];
+      if (name && data) yield [name[1], JSON.parse(data[1])];
+    }
+  }
+}

@@ -1,0 +1,108 @@
+// One job: its figures, its chart, its maps and its certificate.
+
+import { events, get, sleep } from "./api.js";
+import { BlockMap } from "./blocks.js";
+import { drawChart, forecast } from "./chart.js";
+import { byId, count, duration, faint, html, many, scientific, show } from "./dom.js";
+import { HeadMap } from "./heads.js";
+
+const MOST_ESTIMATES = 2000;
+
+export const stateName = (job) => (job.certified ? "certified" : job.state.replace("-", " "));
+const hasEnded = (job) => ["converged", "not-certified", "cancelled"].includes(job.state);
+
+export class JobView {
+  estimates = [];
+  closing = new AbortController();
+
+  constructor(job, model) {
+    Object.assign(this, { id: job.id, job, model });
+    for (const map of ["blocks", "heads"]) show(byId(map));
+    this.draw();
+    this.follow();
+  }
+
+  close() {
+    this.closing.abort();
+    this.heads?.close();
+  }
+
+  async follow() {
+    const { signal } = this.closing;
+    while (!signal.aborted) {
+      try {
+        const layout = this.blocks ? null : await get(`models/${this.job.model}/layout`);
+        signal.throwIfAborted();
+        if (layout) [this.blocks, this.heads] = [new BlockMap(layout), new HeadMap(layout, this.id)];
+        for await (const [name, value] of events(`jobs/${this.id}/events?live=true`, signal)) this.hear(name, value);
+        if (hasEnded(this.job) || signal.aborted) return this.draw();
+      } catch {
+        // The header says when the cluster is out of reach.
+      }
+      await sleep(1000);
+    }
+  }
+
+  hear(name, value) {
+    if (name === "job" && value.version >= this.job.version) this.job = value;
+    if (name === "estimate") {
+      if (this.estimates.length >= MOST_ESTIMATES) this.estimates = this.estimates.filter((_, at) => at % 2);
+      this.estimates.push(value);
+    }
+    this.draw();
+  }
+
+  hearCluster(cluster) {
+    if (cluster.estimate?.job === this.id && !hasEnded(this.job)) this.blocks?.hear(cluster.workers);
+  }
+
+  draw() {
+    if (this.closing.signal.aborted) return;
+    const { job, model } = this;
+    const live = job.state === "running" ? this.estimates.at(-1) : undefined;
+    const tolerance = Math.max(job.rtol, job.atol / (job.rhs_norm || 1));
+    const reports = job.history.filter((report) => report.snapshot !== job.snapshot).map((report) => [report.elapsed_s, report.relative_residual]);
+    if (job.snapshot !== undefined) reports.push([job.tallied_s, job.relative_residual]);
+    const estimates = this.estimates.filter((it) => it.estimated_relative_residual !== null).map((it) => [it.elapsed_s, it.estimated_relative_residual]);
+    const now = Math.max(job.elapsed_s, live?.elapsed_s ?? 0);
+    const finish = job.state === "running" ? forecast(estimates.length > 2 ? estimates : reports, tolerance) : null;
+
+    show(byId("headline"),
+      html("b", {}, `Job ${job.id}`),
+      html("span", { class: `badge ${job.state}` }, stateName(job)),
+      html("span", { class: "faint" }, model && `${model.name} · ${many(model.unknowns, "unknown")} in ${many(model.blocks, "block")} · `, job.method));
+    show(byId("message"), job.message);
+
+    const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"));
+    show(byId("figures"),
+      figure(job.certified ? "certified residual" : "reported residual", job.snapshot === undefined ? null : scientific(job.relative_residual)),
+      figure("tolerance", scientific(tolerance, 0)),
+      figure("time", duration(now)),
+      figure("sweeps", (live ?? job).sweeps?.toFixed(0)),
+      live && figure("estimated residual", live.estimated_relative_residual?.toExponential(1)),
+      job.state === "running" && figure("estimated finish", finish && (finish[0] > now ? `in ${duration(finish[0] - now)}` : "any moment")));
+
+    drawChart(byId("chart"), { reports, estimates, tolerance, finish, now, events: job.events, certified: job.certified });
+    this.blocks?.draw(job);
+    this.heads?.offer(job);
+    showRecord(job);
+  }
+}
+
+function showRecord(job) {
+  const pairs = (list) => list.map(([name, value]) => [html("dt", {}, name), html("dd", {}, value)]);
+  const hash = (text) => html("span", { class: "hash", title: text }, text.slice(0, 16));
+  show(byId("record-title"), job.certified ? "Certificate" : "Latest report");
+  show(byId("certificate"), job.snapshot === undefined ? faint("No snapshot has been taken yet.") : pairs([
+    ["snapshot", job.snapshot],
+    ["absolute residual", `${scientific(job.absolute_residual)} ± ${scientific(job.rounding_bound, 0)}`],
+    ["worst row", `${scientific(job.worst_residual)} in row ${count(job.worst_row)}`],
+    ["budget error", scientific(job.budget_error)],
+    ["work on snapshots", `${(100 * job.detection_share).toFixed(1)}%`],
+    ["hash of A", hash(job.matrix_hash)],
+    ["hash of b", hash(job.rhs_hash)],
+    ["hash of x", hash(job.vector_hash)],
+  ]));
+  const happenings = job.events.map((event) => [duration(event.elapsed_s), event.text]).reverse();
+  show(byId("events"), happenings.length ? pairs(happenings) : faint("No takeover, and no change of method."));
+}

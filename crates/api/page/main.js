@@ -1,0 +1,88 @@
+// Keeps the page in step with the cluster. Everything is read; nothing here can change a job.
+
+import { Refusal, get, keepToken, sleep } from "./api.js";
+import { showCluster } from "./cluster.js";
+import { byId, duration, faint, html, scientific, show } from "./dom.js";
+import { JobView, stateName } from "./job.js";
+
+const MOST_JOBS_LISTED = 200;
+
+let [jobs, models, view] = [[], [], null];
+const troubles = new Map();
+
+const fragment = () => new URLSearchParams(location.hash.slice(1));
+
+/** The job in the address, or else the one at work, or else the newest. */
+function chosenJob() {
+  const named = jobs.find((job) => job.id === Number(fragment().get("job")));
+  return named ?? jobs.find((job) => ["running", "paused"].includes(job.state)) ?? jobs.at(-1);
+}
+
+function showJobs() {
+  const chosen = chosenJob();
+  const modelOf = (job) => models.find((model) => model.id === job.model);
+  if (view?.id !== chosen?.id) {
+    view?.close();
+    view = chosen && new JobView(chosen, modelOf(chosen));
+  }
+  byId("job").hidden = byId("maps").hidden = !view;
+
+  const row = (job) =>
+    html("a", { href: `#job=${job.id}`, "aria-current": job === chosen && "true" },
+      html("b", {}, `${job.id} · ${modelOf(job)?.name ?? job.model}`),
+      html("span", { class: job.state }, stateName(job)),
+      html("span", { class: "faint" }, job.snapshot === undefined ? "" : scientific(job.relative_residual)),
+      html("span", { class: "faint" }, duration(job.elapsed_s)));
+  const rows = jobs.slice(-MOST_JOBS_LISTED).reverse().map(row);
+  // Rebuilt only when it differs, so that a click is not lost between the press and the release.
+  const list = html("div", {}, rows.length ? rows : faint("None yet. Start one with ", html("code", {}, "freewheel submit"), "."));
+  if (list.innerHTML !== byId("jobs").innerHTML) show(byId("jobs"), [...list.children]);
+}
+
+async function refreshJobs() {
+  const listed = await get("jobs");
+  if (listed.some((job) => !models.some((model) => model.id === job.model))) models = await get("models");
+  jobs = listed;
+  showJobs();
+}
+
+async function refreshCluster() {
+  const cluster = await get("cluster");
+  showCluster(cluster);
+  view?.hearCluster(cluster);
+}
+
+/** Spends at most a fifth of the time asking, so a large or busy cluster is asked less often. */
+async function keepDoing(refresh, leastPauseMs) {
+  for (;;) {
+    const started = performance.now();
+    try {
+      if (!document.hidden) await refresh();
+      troubles.delete(refresh);
+      [byId("door").hidden, byId("room").hidden] = [true, false];
+    } catch (error) {
+      if (error.kind === "unauthorized") [byId("door").hidden, byId("room").hidden] = [false, true];
+      else troubles.set(refresh, error instanceof Refusal ? error.message : "this worker does not answer; any other serves the same page");
+    }
+    show(byId("trouble"), troubles.size > 0 && `Out of date: ${[...troubles.values()][0]}`);
+    await sleep(Math.max(leastPauseMs, Math.min(4 * (performance.now() - started), 5000)));
+  }
+}
+
+function readAddress() {
+  if (fragment().has("token")) {
+    keepToken(fragment().get("token"));
+    history.replaceState(null, "", fragment().has("job") ? `#job=${fragment().get("job")}` : location.pathname);
+  }
+  showJobs();
+}
+
+byId("door").onsubmit = (event) => {
+  event.preventDefault();
+  keepToken(byId("token").value);
+};
+addEventListener("hashchange", readAddress);
+addEventListener("resize", () => view?.draw());
+readAddress();
+keepDoing(refreshJobs, 700);
+keepDoing(refreshCluster, 400);

@@ -1,0 +1,58 @@
+//! One worker's examination of its own machine.
+
+use std::time::SystemTime;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Checkup {
+    pub version: String,
+    /// Its clock, in seconds since 1970. Only certificates and logs depend on it.
+    pub clock_s: f64,
+    /// Whether its certificate will still be valid in 30 days.
+    pub certificate_lasts: bool,
+    pub disk: Option<Disk>,
+    /// Why nothing can be written to its data folder.
+    pub disk_trouble: Option<String>,
+    /// The members that it was told of, the nearest first.
+    pub etcd: Vec<EtcdMember>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Disk {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+    /// To write and sync one small file.
+    pub sync_s: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct EtcdMember {
+    pub address: String,
+    /// To connect and make a linearizable read.
+    pub read_s: Option<f64>,
+    pub trouble: Option<String>,
+}
+
+impl From<freewheel_node::Checkup> for Checkup {
+    fn from(freewheel_node::Checkup { disk, certificate_lasts, etcd }: freewheel_node::Checkup) -> Self {
+        let members = etcd.into_iter().map(|(address, read)| EtcdMember {
+            address: address.to_string(),
+            read_s: read.as_ref().ok().map(|took| took.as_secs_f64()),
+            trouble: read.err(),
+        });
+        Self {
+            version: env!("CARGO_PKG_VERSION").into(),
+            clock_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            certificate_lasts,
+            disk_trouble: disk.as_ref().err().map(ToString::to_string),
+            disk: disk.ok().map(|disk| Disk {
+                free_bytes: disk.free_bytes,
+                total_bytes: disk.total_bytes,
+                sync_s: disk.sync.as_secs_f64(),
+            }),
+            etcd: members.collect(),
+        }
+    }
+}

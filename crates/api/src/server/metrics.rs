@@ -1,0 +1,113 @@
+//! Metrics for Prometheus. They are of the whole cluster and gathered when asked for, so scrape one worker a site.
+
+use std::sync::atomic::AtomicU64;
+
+use axum::{extract::State, http::header, response::IntoResponse};
+use freewheel_protocol::keys;
+use prometheus_client::{
+    encoding::text,
+    metrics::{counter::Counter, family::Family, gauge::Gauge},
+    registry::Registry,
+};
+use utoipa_axum::routes;
+
+use super::{Routes, Worker, cluster::survey};
+use crate::json::{Cluster, Job, JobState, Link, Site};
+
+type Labels = Vec<(&'static str, String)>;
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(metrics))
+}
+
+/// The cluster's metrics, in OpenMetrics form. What cannot be learnt now is left out.
+#[utoipa::path(get, path = "/metrics", tag = "cluster",
+    responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
+async fn metrics(State(gateway): Worker) -> impl IntoResponse {
+    let (cluster, catalog) = tokio::join!(survey(&gateway), gateway.read(keys::JOBS));
+    let mut page = Page(Registry::with_prefix("freewheel"));
+    page.gauge(
+        "coordinator_reachable",
+        "Whether this worker can reach a coordinator",
+        [(vec![], cluster.is_ok().into())],
+    );
+    page.gauge("etcd_readable", "Whether this worker can make a linearizable read", [(vec![], catalog.is_ok().into())]);
+    if let Ok(cluster) = cluster {
+        page.cluster(&cluster);
+    }
+    if let Ok(catalog) = catalog {
+        page.jobs(&catalog.jobs.values().map(|job| Job::from(&**job)).collect::<Vec<_>>());
+    }
+    let mut body = String::new();
+    text::encode(&mut body, &page.0).expect("a string has room");
+    ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], body)
+}
+
+struct Page(Registry);
+
+impl Page {
+    fn cluster(&mut self, cluster: &Cluster) {
+        let sites = |of: fn(&Site) -> f64| cluster.sites.iter().map(move |it| (labels([("site", &it.name)]), of(it)));
+        self.gauge("site_reachable", "Whether the coordinator hears the site", sites(|site| site.reachable.into()));
+        self.gauge("site_workers", "Workers that can be given work", sites(|site| site.workers.into()));
+        self.gauge("site_machines", "Machines that can hold a copy", sites(|site| site.machines.into()));
+        self.gauge(
+            "site_blobs_short_of_copies",
+            "Blobs on too few machines",
+            sites(|site| site.short_of_copies.into()),
+        );
+
+        let workers = || {
+            let workers = cluster.workers.iter();
+            workers.map(|it| (labels([("site", &it.site), ("machine", &it.machine), ("worker", &it.id)]), it))
+        };
+        self.gauge("worker_alive", "Whether its lead hears it", workers().map(|(at, it)| (at, it.alive.into())));
+        self.gauge("worker_speed", "As it measured itself", workers().map(|(at, it)| (at, it.speed)));
+        self.gauge("worker_blocks", "Blocks that it runs", workers().map(|(at, it)| (at, it.blocks.len() as f64)));
+        let troubled = workers().map(|(at, it)| (at, it.trouble.is_some().into()));
+        self.gauge("worker_in_trouble", "Whether it has lately failed to write or to start a block", troubled);
+        self.counter("worker_sweeps", "Steps of its blocks", workers().map(|(at, it)| (at, it.sweeps)));
+
+        let links = || cluster.links.iter().map(|it: &Link| (labels([("from", &it.from), ("to", &it.to)]), it));
+        self.counter("link_sent_bytes", "Sent from one site to another", links().map(|(at, it)| (at, it.sent_bytes)));
+        let waiting = links().map(|(at, it)| (at, it.waiting_messages.into()));
+        self.gauge("link_waiting_messages", "Messages waiting for the link", waiting);
+        self.gauge("link_round_trip_seconds", "The latest", links().map(|(at, it)| (at, it.round_trip_s)));
+
+        let estimate = cluster.estimate.and_then(|estimate| Some((vec![], estimate.estimated_relative_residual?)));
+        self.gauge("estimated_relative_residual", "Of the running job, from live values: never certified", estimate);
+    }
+
+    fn jobs(&mut self, jobs: &[Job]) {
+        let count = |state| jobs.iter().filter(|job| job.state == state).count() as f64;
+        let by_state = JobState::ALL.map(|state| (labels([("state", &state.name().replace(' ', "-"))]), count(state)));
+        self.gauge("jobs", "Jobs that have not been deleted", by_state);
+
+        let running = jobs.iter().find(|job| job.state == JobState::Running).and_then(|job| job.report);
+        let reported = running.map(|report| (vec![], report.residual.relative_residual));
+        self.gauge("reported_relative_residual", "Of the running job's latest snapshot", reported);
+        let latest = jobs.iter().rfind(|job| job.certified).map(|job| (vec![], job.elapsed_s));
+        self.gauge("last_certified_job_seconds", "How long the newest certified job ran", latest);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, f64)>) {
+        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+        for (labels, value) in samples {
+            family.get_or_create(&labels).set(value);
+        }
+        self.0.register(name, help, family);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Counter>::default();
+        for (labels, value) in samples {
+            family.get_or_create(&labels).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+/// The library leaves escaping to its user.
+fn labels<const N: usize>(labels: [(&'static str, &str); N]) -> Labels {
+    labels.map(|(name, value)| (name, value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))).into()
+}
