@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
-    hierarchy::{SetUp, algebraic},
+    hierarchy::{SetUp, algebraic, layered},
     plain::{PlainBlock, Sweep},
     tiers::{TieredBlock, Tree, UpperUnit},
 };
@@ -48,8 +48,9 @@ impl Method {
     }
 
     /// The methods to try on a system, in order.
-    pub fn ladder(_layout: &Layout) -> Vec<Method> {
-        vec![Method::Tiers, Method::Plain, Method::GaussSeidel]
+    pub fn ladder(layout: &Layout) -> Vec<Method> {
+        let grid = layered::suits(layout).then_some(Method::GridTiers);
+        grid.into_iter().chain([Method::Tiers, Method::Plain, Method::GaussSeidel]).collect()
     }
 
     /// Every unit of the method, in order of id.
@@ -64,7 +65,7 @@ impl Method {
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         let Some(patch) = patch else { return Box::new(UpperUnit::new(&layout, id)) };
         let set_up: Box<dyn SetUp> = match self {
-            Method::GridTiers => Box::new(Missing),
+            Method::GridTiers => layered::set_up(Arc::clone(&layout), Arc::clone(&patch)),
             Method::Tiers => algebraic::set_up(&layout, Arc::clone(&patch)),
             Method::Plain => return Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
             Method::GaussSeidel => return Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
@@ -75,14 +76,6 @@ impl Method {
 
     fn is_tiered(self) -> bool {
         matches!(self, Method::GridTiers | Method::Tiers)
-    }
-}
-
-struct Missing;
-
-impl SetUp for Missing {
-    fn advance(&mut self, _: &[bytes::Bytes]) -> crate::hierarchy::Progress {
-        crate::hierarchy::Progress::Failed
     }
 }
 

@@ -42,9 +42,8 @@ impl System {
         match self.survey.grid.map(|grid| (grid, GridCut::choose(grid, blocks))) {
             Some((grid, GridCut::Tiles)) => {
                 let tiled = Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?;
-                let overlap = overlap.unwrap_or_else(|| overlap::for_tiles(&tiled));
-                let layout =
-                    Layout { nonzeros: self.survey.nonzeros, symmetric: self.survey.symmetric, overlap, ..tiled };
+                let tiled = Layout { nonzeros: self.survey.nonzeros, symmetric: self.survey.symmetric, ..tiled };
+                let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
                 Ok(Input { system: self.clone(), layout, irregular: None })
             }
             Some((grid, GridCut::Turned)) => self.cut_among(

@@ -2,5 +2,6 @@
 
 pub mod algebraic;
 mod csr;
+pub mod grid;
 
 pub use csr::{Csr, CsrView, Real};

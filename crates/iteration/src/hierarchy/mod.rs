@@ -8,6 +8,7 @@
 //! A [`SetUp`] builds a block's part of `P`, tells the tier above its [`CoarsePart`], and leaves a [`Hierarchy`].
 
 pub mod algebraic;
+pub mod layered;
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Slab};
@@ -61,14 +62,17 @@ pub trait Hierarchy: Send {
     /// Sets `d = x − P u` on the patch, and to exactly 0 at coarse points. `x` has a value for each stored row.
     fn start_from(&mut self, x: &[f64], u: &[f64]);
 
+    /// Takes what the patch's `neighbour`-th neighbour [exported](Self::export), unless it has the wrong length. Until
+    /// then, that part of the ring has no detail.
+    fn import(&mut self, neighbour: usize, detail: &[f64]);
+
     /// Runs one cycle on the residual of `d + P u` over the patch, and adds the correction `z` to the detail, less its
     /// coarse part: `d += z − P z[coarse points]`, where `z` is 0 off the patch.
     ///
-    /// `ring` is the neighbours' detail at the points of distance `overlap + 1`, in the patch's order. Returns the
-    /// squared norm, on the own rows, of the residual that the cycle started from.
-    fn relax(&mut self, ring: &[f64], u: &[f64]) -> f64;
+    /// Returns the squared norm, on the own rows, of a residual that the cycle met.
+    fn relax(&mut self, u: &[f64]) -> f64;
 
-    /// The detail on the ring of the patch's `neighbour`-th neighbour: at its `exports[overlap]`, in that order.
+    /// The detail on the ring of the patch's `neighbour`-th neighbour.
     fn export(&self, neighbour: usize) -> Vec<f64>;
 
     /// `Pᵀ(b_own − A[:, own] d_own)`. Asked for after `begin`, after `start_from`, and after nearly every `relax`.

@@ -189,7 +189,7 @@ impl Source for Mesh {
             // A planar graph has fewer than six edges a vertex.
             nonzeros: 9 * self.unknowns(),
             grid: None,
-            overlap: overlap::for_tiles(&like_the_basin),
+            overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
             blocks: tiled.blocks.into_iter().map(block).collect(),
             ..tiled
         })

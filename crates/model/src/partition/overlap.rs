@@ -1,8 +1,9 @@
 //! Choosing the overlap: the widest that does not make patches much larger than their blocks.
 
+use super::tiles::alignment;
 use crate::{BlockId, Layout, parallel, patch::Partitioned};
 
-/// The overlap that suits the tiles of a thin grid, and the widest that is chosen for anything.
+/// The widest overlap that is chosen for anything but a symmetric grid.
 pub const DEFAULT_OVERLAP: u32 = 8;
 
 /// How many entries the patches of so many blocks, with so many entries of their own, may hold.
@@ -12,16 +13,15 @@ fn budget(entries: u64, blocks: usize) -> u64 {
     entries + entries * 3 / 5 + FREE_ENTRIES * blocks as u64
 }
 
-/// For a layout whose blocks are tiles.
+/// For a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid.
 pub(crate) fn for_tiles(layout: &Layout) -> u32 {
     let entries = |overlap| -> u64 {
         let tiles = layout.blocks.iter().filter_map(|block| layout.grid.zip(block.tile.as_ref()));
         tiles.map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
     };
-    (2..=DEFAULT_OVERLAP)
-        .rev()
-        .find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()))
-        .unwrap_or(1)
+    let affordable = (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
+    let coarse_cell = layout.grid.filter(|_| layout.symmetric).map(|grid| alignment(grid, layout.blocks.len()));
+    affordable.max(coarse_cell).unwrap_or(1)
 }
 
 /// Judged from a sample of the blocks. It is 0 where one step reaches much of the graph.

@@ -50,7 +50,7 @@ pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec
         blocks -= 1;
     };
 
-    let step = alignment((grid.whole().area() / u64::from(blocks)).isqrt());
+    let step = alignment(grid, blocks as usize);
     let mut tiles = Vec::new();
     for (site, (rows, &count)) in divide(grid.rows, &bands, step).zip(&counts).enumerate() {
         let band = Tile { rows, columns: 0..grid.columns };
@@ -61,10 +61,10 @@ pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec
     Ok((names, tiles))
 }
 
-/// Edges at multiples of a power of two stay edges on a multigrid's coarser levels. This moves them by at most 2.5% of
-/// a tile's side.
-fn alignment(side: u64) -> u32 {
-    1 << (side / 20).clamp(1, 16).ilog2()
+/// Tiles' edges lie at multiples of this, so that they can be the lines of a coarse grid.
+pub(super) fn alignment(grid: Grid, blocks: usize) -> u32 {
+    let side = (grid.whole().area() / blocks as u64).isqrt();
+    1 << (side / 4).clamp(1, 16).ilog2()
 }
 
 fn cut_band(band: &Tile, count: u32, step: u32) -> Vec<Tile> {

@@ -9,7 +9,7 @@ mod interim;
 use std::sync::Arc;
 
 use exchanges::Exchanges;
-use freewheel_model::Patch;
+use freewheel_model::{Neighbour, Patch};
 use interim::Interim;
 
 use super::{
@@ -46,7 +46,6 @@ struct Run {
     has_started: bool,
     /// Until the first sweep.
     interim: Option<Interim>,
-    ring: Vec<f64>,
     sweeps_on_these_values: u32,
 }
 
@@ -63,12 +62,8 @@ enum Task {
 
 impl TieredBlock {
     pub(crate) fn new(patch: Arc<Patch>, set_up: Box<dyn SetUp>, parent: UnitId) -> Self {
-        let mut contacts = Vec::new();
-        for neighbour in &patch.neighbours {
-            let mut contact = Contact::new(neighbour.block.into(), Channel::Ring, Channel::Ring);
-            contact.expect(neighbour.imports[patch.overlap()].len());
-            contacts.push(contact);
-        }
+        let ring = |neighbour: &Neighbour| Contact::new(neighbour.block.into(), Channel::Ring, Channel::Ring);
+        let mut contacts: Vec<_> = patch.neighbours.iter().map(ring).collect();
         contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share));
         let stage = Stage::SettingUp(Exchanges::new(set_up, &patch));
         Self { patch, stage, coarse_rows: None, circle: Circle::new(contacts), run: Run::default() }
@@ -156,21 +151,19 @@ impl TieredBlock {
             neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         }
         parent.say(hierarchy.share());
-        run.ring = vec![0.0; patch.ids.len() - patch.stored_rows()];
         run.has_started = true;
     }
 
     fn sweep(&mut self) -> Step {
-        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
+        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
             unreachable!("it has started")
         };
         let is_news = circle.contacts.iter().any(|contact| contact.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
-        for (neighbour, contact) in patch.neighbours.iter().zip(&mut *neighbours).filter(|(_, c)| c.run.is_fresh) {
-            let (points, values) = (&neighbour.imports[patch.overlap()], contact.take().expect("it is fresh"));
-            points.iter().zip(&*values).for_each(|(&point, &d)| run.ring[point as usize - patch.stored_rows()] = d);
+        for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
+            hierarchy.import(i, &neighbour.take().expect("it is fresh"));
         }
-        let residual_squared = hierarchy.relax(&run.ring, &parent.take().expect("the parent has spoken"));
+        let residual_squared = hierarchy.relax(&parent.take().expect("the parent has spoken"));
         parent.say(hierarchy.share());
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         run.interim = None;

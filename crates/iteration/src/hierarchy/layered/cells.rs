@@ -1,0 +1,116 @@
+//! Reading a patch's sparse rows as the cells of a grid.
+//!
+//! A frame wants positive diagonals, and no row at all for an inactive cell: an identity row at a coarse place would pin
+//! the active cells that interpolate from it. So signs are turned here, and inactive cells are solved here.
+
+use std::{ops::Range, sync::Arc};
+
+use freewheel_model::{Layout, Patch, Tile};
+use freewheel_numerics::grid::Cell;
+
+pub(super) struct Cells {
+    patch: Arc<Patch>,
+    stored: Tile,
+    layers: usize,
+    /// The top point of each of the stored places.
+    tops: Vec<u32>,
+    /// Whether any active cell's diagonal is positive, and whether any is negative.
+    signs: [bool; 2],
+    /// A bit for each point, once any is inactive.
+    inactive: Vec<u64>,
+}
+
+impl Cells {
+    pub fn new(layout: &Layout, patch: Arc<Patch>) -> Self {
+        let (grid, own) = layout.grid.zip(layout.block(patch.block).tile.as_ref()).expect("the layout is of a grid");
+        let (stored, layers) = (grid.around(own, layout.overlap), grid.layers as usize);
+        // Points come by distance and then in the natural order, and counting them is quicker than reading their ids.
+        let mut next: Vec<u32> = [0].into_iter().chain(patch.within.iter().copied()).collect();
+        let top = |(row, column)| {
+            let next = &mut next[own.distance(row, column) as usize];
+            std::mem::replace(next, *next + grid.layers)
+        };
+        let tops = stored.places().map(top).collect();
+        Self { patch, stored, layers, tops, signs: [false; 2], inactive: Vec::new() }
+    }
+
+    #[inline]
+    pub fn points(&self, row: usize, column: usize) -> Range<usize> {
+        let top = self.tops[self.stored.index(row as u32, column as u32)] as usize;
+        top..top + self.layers
+    }
+
+    #[inline]
+    pub fn read_matrix(&mut self, row: usize, column: usize, line: &mut [Cell]) {
+        let points = self.points(row, column);
+        let entries = self.patch.starts[points.start] as usize..self.patch.starts[points.end] as usize;
+        if entries.len() == 7 * self.layers - 2 {
+            read_full_line(&self.patch.values[entries], line);
+        } else {
+            points.zip(&mut *line).for_each(|(point, cell)| *cell = self.read_cell(point));
+        }
+        for cell in line {
+            if cell.diagonal < 0.0 {
+                *cell = Cell { diagonal: -cell.diagonal, below: -cell.below, east: -cell.east, south: -cell.south };
+                self.signs[1] = true;
+            } else if cell.diagonal > 0.0 {
+                self.signs[0] = true;
+            }
+        }
+    }
+
+    fn read_cell(&mut self, point: usize) -> Cell {
+        let (columns, values) = self.patch.row(point);
+        if values.iter().filter(|&&value| value != 0.0).count() == 1 {
+            self.inactive.resize(self.patch.stored_rows().div_ceil(64), 0);
+            self.inactive[point / 64] |= 1 << (point % 64);
+            return Cell::default();
+        }
+        let (mut cell, id, layers) = (Cell::default(), self.patch.ids[point], self.layers as u64);
+        for (&column, &value) in columns.iter().zip(values) {
+            match self.patch.ids[column as usize].checked_sub(id) {
+                None => {}
+                Some(0) => cell.diagonal = value,
+                Some(step) if step < layers => cell.below = value,
+                Some(step) if step == layers => cell.east = value,
+                Some(_) => cell.south = value,
+            }
+        }
+        cell
+    }
+
+    pub fn have_one_sign(&self) -> bool {
+        self.signs != [true; 2]
+    }
+
+    #[inline]
+    pub fn read_rhs(&self, rhs: &[f64], row: usize, column: usize, line: &mut [f64]) {
+        let sign = if self.signs[1] { -1.0 } else { 1.0 };
+        for (point, b) in self.points(row, column).zip(line) {
+            *b = if self.is_inactive(point) { 0.0 } else { sign * rhs[point] };
+        }
+    }
+
+    /// Sets the inactive cells among the own rows.
+    pub fn solve_inactive(&self, rhs: &[f64], own: &mut [f64]) {
+        for point in (0..own.len().min(64 * self.inactive.len())).filter(|&point| self.is_inactive(point)) {
+            own[point] = rhs[point] / self.patch.row(point).1.iter().sum::<f64>();
+        }
+    }
+
+    fn is_inactive(&self, point: usize) -> bool {
+        self.inactive.get(point / 64).is_some_and(|bits| bits >> (point % 64) & 1 == 1)
+    }
+}
+
+/// With every face open, each entry's place is known without its column: north, west, above unless it is the top cell,
+/// the diagonal, below unless it is the bottom one, east, south.
+#[inline]
+fn read_full_line(values: &[f64], line: &mut [Cell]) {
+    let (bottom, upper) = line.split_last_mut().expect("a grid has a layer");
+    for (cell, &[diagonal, below, east, south, ..]) in upper.iter_mut().zip(values[2..].as_chunks::<7>().0) {
+        *cell = Cell { diagonal, below, east, south };
+    }
+    let &[diagonal, east, south] = values.last_chunk().expect("a full line has five entries or more");
+    *bottom = Cell { diagonal, below: 0.0, east, south };
+}

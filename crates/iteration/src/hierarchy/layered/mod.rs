@@ -1,0 +1,117 @@
+//! The hierarchy of a layered grid: a [`Frame`] of structured multigrid, built from the block's own patch with no
+//! exchange. A successor builds the very same one.
+
+mod cells;
+mod geometry;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cells::Cells;
+use freewheel_model::{Layout, Patch, Slab};
+use freewheel_numerics::grid::{Frame, Shape};
+use geometry::Geometry;
+pub(crate) use geometry::suits;
+
+use super::{CoarsePart, Hierarchy, Progress, SetUp};
+
+pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
+    Box::new(LayeredSetUp { layout, patch, built: None })
+}
+
+struct LayeredSetUp {
+    layout: Arc<Layout>,
+    patch: Arc<Patch>,
+    built: Option<Layered>,
+}
+
+impl SetUp for LayeredSetUp {
+    fn advance(&mut self, _: &[Bytes]) -> Progress {
+        if let Some(built) = self.built.take() {
+            return Progress::Done(Box::new(built));
+        }
+        let Some(geometry) = Geometry::of(&self.layout) else { return Progress::Failed };
+        let Some(built) = Layered::new(&geometry, Arc::clone(&self.patch)) else { return Progress::Failed };
+        let shape = built.frame.shape();
+        let place: Vec<u32> = own_coarse_cells(shape).map(|cell| cell as u32).collect();
+        let mut entries = built.frame.matrix().entries();
+        entries.iter_mut().for_each(|(i, j, _)| (*i, *j) = (place[*i as usize], place[*j as usize]));
+        let part = CoarsePart { points: geometry.coarse_points(&self.patch, shape), entries };
+        self.built = Some(built);
+        Progress::Coarse(part)
+    }
+}
+
+struct Layered {
+    frame: Frame,
+    cells: Cells,
+    rhs: Slab<f64>,
+    /// For each neighbour, which of the ring's places it owns, and the own places on its ring.
+    imports: Vec<Vec<usize>>,
+    exports: Vec<Vec<(usize, usize)>>,
+}
+
+impl Layered {
+    /// `None` if the rows' signs show that the matrix is not definite.
+    fn new(geometry: &Geometry, patch: Arc<Patch>) -> Option<Self> {
+        let shape = geometry.shape(patch.block);
+        let (ring, mut imports, mut exports) = (shape.ring(), Vec::new(), Vec::new());
+        for theirs in patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)) {
+            imports.push((0..ring.len()).filter(|&index| theirs.owns(ring[index])).collect());
+            exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
+        }
+        let mut cells = Cells::new(geometry.layout, patch);
+        let frame = Frame::new(shape, |row, column, line| cells.read_matrix(row, column, line));
+        cells.have_one_sign().then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
+    }
+}
+
+impl Hierarchy for Layered {
+    fn begin(&mut self, rhs: Slab<f64>) {
+        self.frame.begin(|row, column, line| self.cells.read_rhs(&rhs, row, column, line));
+        self.rhs = rhs;
+    }
+
+    fn start_from(&mut self, x: &[f64], u: &[f64]) {
+        self.frame.start_from(|row, column, line| line.copy_from_slice(&x[self.cells.points(row, column)]), u);
+    }
+
+    fn import(&mut self, neighbour: usize, detail: &[f64]) {
+        let (places, layers) = (&self.imports[neighbour], self.frame.shape().layers);
+        if detail.len() == places.len() * layers {
+            for (&place, line) in places.iter().zip(detail.chunks_exact(layers)) {
+                self.frame.ring_detail(place).copy_from_slice(line);
+            }
+        }
+    }
+
+    fn relax(&mut self, u: &[f64]) -> f64 {
+        self.frame.sweep(u)
+    }
+
+    fn export(&self, neighbour: usize) -> Vec<f64> {
+        let mut detail = Vec::with_capacity(self.exports[neighbour].len() * self.frame.shape().layers);
+        self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(place)));
+        detail
+    }
+
+    fn share(&mut self) -> Vec<f64> {
+        let (own, shape) = (self.frame.share(), self.frame.shape());
+        let mut share = vec![0.0; shape.coarse_extent().cells()];
+        own_coarse_cells(shape).zip(own).for_each(|(cell, value)| share[cell] = value);
+        share
+    }
+
+    fn values(&mut self, u: &[f64]) -> Vec<f64> {
+        let mut values = self.frame.values(u);
+        self.cells.solve_inactive(&self.rhs, &mut values);
+        values
+    }
+}
+
+/// Where the coarse cells that the tile touches lie among all of its frame's.
+fn own_coarse_cells(shape: &Shape) -> impl Iterator<Item = usize> + use<> {
+    let (all, (top, left)) = (shape.coarse_extent(), shape.own_coarse_start());
+    let line = move |(row, column)| all.index(top + row, left + column, 0)..all.index(top + row, left + column + 1, 0);
+    shape.own_coarse_extent().places().flat_map(line)
+}

@@ -1,0 +1,89 @@
+//! One tile's part of the coarse matrix, small enough to send.
+//!
+//! It is kept as a network: a conductance between each pair of neighbouring coarse cells, and one from each to ground.
+//! Rounding those cannot make a leak, as rounding a diagonal would, and rounding them *up* keeps the matrix at least as
+//! stiff as the true one, so it stays positive and never overcorrects.
+
+use super::{
+    field::Extent,
+    stencil::{DIAGONAL, FORWARD, Stencil, forward_pairs},
+};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CoarseMatrix {
+    extent: Extent,
+    /// In the order of [`forward_pairs`]. The first plane's lead to ground.
+    conductances: Vec<f32>,
+}
+
+impl CoarseMatrix {
+    /// The part of `a` from a (row, column) on, which must be coupled to nothing else.
+    pub(super) fn cut_from(a: &Stencil<f64>, (top, left): (usize, usize), extent: Extent) -> Self {
+        let mut exact: Vec<f64> = Vec::with_capacity(FORWARD.len() * extent.cells());
+        forward_pairs(extent, a.planes).for_each(|(plane, [row, column, layer], other)| {
+            let value = a.entries.get(plane, top + row, left + column, layer);
+            if plane == DIAGONAL {
+                // The margin covers the rounding of the sum that follows, and gives an inactive cell a diagonal.
+                exact.push(value * (1.0 + 1e-14) + 1e-32);
+            } else {
+                exact.push(-value);
+                exact[extent.index(row, column, layer)] += value;
+                exact[other] += value;
+            }
+        });
+        let up = |exact: f64| if f64::from(exact as f32) < exact { (exact as f32).next_up() } else { exact as f32 };
+        Self { extent, conductances: exact.into_iter().map(up).collect() }
+    }
+
+    pub fn extent(&self) -> Extent {
+        self.extent
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.conductances.iter().flat_map(|conductance| conductance.to_le_bytes()).collect()
+    }
+
+    /// `None` unless the bytes are those of a matrix of that extent.
+    pub fn from_bytes(extent: Extent, bytes: &[u8]) -> Option<Self> {
+        let (numbers, []) = bytes.as_chunks() else { return None };
+        let conductances: Vec<_> = numbers.iter().copied().map(f32::from_le_bytes).collect();
+        let is_whole = conductances.len() == forward_pairs(extent, FORWARD.len()).count();
+        (is_whole && conductances.iter().all(|conductance| conductance.is_finite())).then_some(Self { extent, conductances })
+    }
+
+    /// Calls `visit` with each plane, cell, natural index of the other cell, and conductance.
+    #[inline]
+    pub(super) fn for_each_link(&self, mut visit: impl FnMut(usize, [usize; 3], usize, f64)) {
+        forward_pairs(self.extent, FORWARD.len()).enumerate().for_each(|(k, (plane, cell, other))| {
+            visit(plane, cell, other, self.conductances[k].into());
+        });
+    }
+
+    /// The nonzero entries as (row, column, value), with cells in the natural order.
+    pub fn entries(&self) -> Vec<(u32, u32, f64)> {
+        let mut entries: Vec<_> = (0..self.extent.cells() as u32).map(|i| (i, i, 0.0)).collect();
+        self.for_each_link(|plane, [row, column, layer], j, conductance| {
+            let i = self.extent.index(row, column, layer);
+            entries[i].2 += conductance;
+            if plane != DIAGONAL && conductance != 0.0 {
+                entries[j].2 += conductance;
+                entries.extend([(i as u32, j as u32, -conductance), (j as u32, i as u32, -conductance)]);
+            }
+        });
+        entries
+    }
+
+    /// `y += C u`.
+    pub(super) fn add_product(&self, y: &mut [f64], u: &[f64]) {
+        self.for_each_link(|plane, [row, column, layer], j, conductance| {
+            let i = self.extent.index(row, column, layer);
+            if plane == DIAGONAL {
+                y[i] += conductance * u[i];
+            } else {
+                let flow = conductance * (u[i] - u[j]);
+                y[i] += flow;
+                y[j] -= flow;
+            }
+        });
+    }
+}

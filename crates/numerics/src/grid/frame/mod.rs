@@ -1,0 +1,214 @@
+//! One block of a two-level iteration on a grid: a tile with its overlap, and a *ring* of boundary values around that.
+//!
+//! The frame holds `x`, and the coarse values `û` that it stands for. The *detail* `x − P û` is never formed. Given newer
+//! coarse values `u`, a sweep starts its coarsest level from `u − û`, so that moving to `u` and improving the detail are
+//! one cycle. The ring lies on coarse lines, so one hierarchy serves as both `P` and the cycle.
+//!
+//! The share is `Pᵀ(b − A x) + C û`, with the tile's parts of `A`, `b` and the coarse matrix `C`. It would be
+//! `Pᵀ(b − A d)` if `C` were exactly `PᵀA P`. Written this way, the iteration stops only at a residual of zero whatever
+//! `C` is, and whatever `P` is away from the tile's border. So all but the finest level can be in single precision.
+
+mod border;
+mod set_up;
+mod shape;
+
+pub use set_up::Cell;
+pub use shape::{Shape, Span};
+
+use self::border::Border;
+use super::{
+    CoarseMatrix,
+    field::Field,
+    interpolation::Interpolation,
+    kernels,
+    level::Level,
+    multigrid::{Multigrid, knob},
+};
+
+pub struct Frame {
+    shape: Shape,
+    fine: Level<f64>,
+    p: Interpolation,
+    /// Between sweeps, the first level's `b` is the restricted residual of `x`.
+    coarser: Multigrid<f32>,
+    /// `û`, in the natural order.
+    coarse: Vec<f64>,
+    ring: Vec<(usize, usize)>,
+    ring_detail: Vec<f64>,
+    /// A row with 1 in the tile's columns.
+    own_columns: Vec<f32>,
+    /// The residual on the tile alone, restricted to each coarser level.
+    own_residuals: Vec<Field<f32>>,
+    border: Border,
+    matrix: CoarseMatrix,
+}
+
+impl Frame {
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    /// The tile's part of the coarse matrix.
+    pub fn matrix(&self) -> &CoarseMatrix {
+        &self.matrix
+    }
+
+    /// Starts from `x = 0`. `read` is asked for `b` under each (row, column) within the ring.
+    pub fn begin(&mut self, read: impl FnMut(usize, usize, &mut [f64])) {
+        fill_within_ring(&self.shape, &mut self.fine.b, read);
+        self.fine.x.clear();
+        self.coarse.fill(0.0);
+        self.ring_detail.fill(0.0);
+        self.pass(false, 0);
+    }
+
+    /// Moves to the `x` that `read` gives within the ring, as standing for the coarse values `u`.
+    pub fn start_from(&mut self, read: impl FnMut(usize, usize, &mut [f64]), u: &[f64]) {
+        fill_within_ring(&self.shape, &mut self.fine.x, read);
+        self.coarse.copy_from_slice(u);
+        self.pass(false, 0);
+    }
+
+    /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail) gave.
+    pub fn ring_detail(&mut self, index: usize) -> &mut [f64] {
+        &mut self.ring_detail[index * self.shape.layers..][..self.shape.layers]
+    }
+
+    /// How far `x` is from the straight line between the coarse values, under a place on a coarse line.
+    pub fn detail(&self, place: (usize, usize)) -> impl Iterator<Item = f64> {
+        let (row, column) = self.shape.local(place);
+        self.fine.x.line(row, column).zip(straight(&self.shape, &self.coarse, row, column)).map(|(x, line)| x - line)
+    }
+
+    /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
+    pub fn sweep(&mut self, u: &[f64]) -> f64 {
+        self.move_ring();
+        let mut change: Option<Vec<_>> = Some(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32).collect());
+        self.coarser.cycle(&mut |level| {
+            match change.take() {
+                Some(change) => level.x.load(change),
+                None => level.x.clear(),
+            }
+            level.pass::<f32>(None, knob("SB", 2), None);
+        });
+        let residual_squared = self.pass(true, knob("S0", 2));
+        self.coarse.copy_from_slice(u);
+        self.read_coarse_values();
+        residual_squared
+    }
+
+    /// Sets `û` to `x` at the coarse places within the ring, so that the detail is zero there. Were it not, two
+    /// frames' details could drift apart by a smooth function, which no share would show.
+    fn read_coarse_values(&mut self) {
+        let Shape { spacing, layers, .. } = self.shape;
+        let (fine, ring) = (self.shape.extent(), self.shape.ring_lines(0));
+        for ((row, column), line) in self.shape.coarse_extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
+            let (row, column) = (row * spacing, column * spacing);
+            if row < fine.rows && column < fine.columns && !ring.rows.contains(&row) && !ring.columns.contains(&column) {
+                line.iter_mut().zip(self.fine.x.line(row, column)).for_each(|(coarse, x)| *coarse = x);
+            }
+        }
+    }
+
+    /// The tile's part of the coarse right-hand side, on [`Shape::own_coarse_extent`].
+    pub fn share(&mut self) -> Vec<f64> {
+        for (level, p) in self.coarser.interpolations.iter().enumerate() {
+            let [fine, coarse, ..] = &mut self.own_residuals[level..] else { unreachable!("each level has one") };
+            p.restrict_all(coarse, fine);
+        }
+        let restricted = self.own_residuals.last().expect("there is a coarser level");
+        let (own, all, (top, left)) = (self.matrix.extent(), restricted.extent, self.shape.own_coarse_start());
+        let (mut share, mut coarse) = (Vec::with_capacity(own.cells()), Vec::with_capacity(own.cells()));
+        for (row, column) in own.places() {
+            share.extend(restricted.line(top + row, left + column).map(f64::from));
+            coarse.extend_from_slice(&self.coarse[all.index(top + row, left + column, 0)..][..own.layers]);
+        }
+        self.border.add_outflow(&mut share, &self.fine.x);
+        self.matrix.add_product(&mut share, &coarse);
+        share
+    }
+
+    /// The tile's cells in the natural order, as they would be with the coarse values `u`.
+    pub fn values(&mut self, u: &[f64]) -> Vec<f64> {
+        let Multigrid { levels, interpolations, .. } = &mut self.coarser;
+        let coarsest = levels.last_mut().expect("there is a coarser level");
+        coarsest.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32 * knob("NEWEST", 1) as f32));
+        for (level, p) in interpolations.iter().enumerate().rev() {
+            let [fine, coarse, ..] = &mut levels[level..] else { unreachable!("it lies between two levels") };
+            p.prolong_all(&mut fine.x, &coarse.x);
+        }
+        let (extent, rows, columns) = (self.shape.extent(), self.shape.rows.inner(), self.shape.columns.inner());
+        let mut values = Vec::with_capacity(rows.len() * columns.len() * extent.layers);
+        let (mut x, mut merged, stride) = (vec![0.0; 2 * extent.run()], self.p.scratch(), extent.stride());
+        for row in rows {
+            x.copy_from_slice(self.fine.x.row(0, row));
+            self.p.prolong(&mut x, row, &levels[0].x, &mut merged);
+            for top in columns.clone().map(|column| extent.in_row(column, 0)) {
+                values.extend((0..extent.layers).map(|layer| x[top + layer * stride]));
+            }
+        }
+        values
+    }
+
+    /// Gives the ring its latest detail, and the restricted residual the effect of that on the cells next to it.
+    fn move_ring(&mut self) {
+        use super::stencil::{EAST, SOUTH};
+        let (Level { a, x, .. }, extent) = (&mut self.fine, self.shape.extent());
+        let (restricted, lines) = (&mut self.coarser.levels[0].b, self.shape.ring_lines(0));
+        for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(extent.layers)) {
+            let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
+            let (plane, next) =
+                if lines.rows.contains(&row) { (SOUTH, (inwards(row), column)) } else { (EAST, (row, inwards(column))) };
+            for (layer, line) in straight(&self.shape, &self.coarse, row, column).enumerate() {
+                let new = line + detail[layer];
+                let change = new - std::mem::replace(x.get_mut(0, row, column, layer), new);
+                let inflow = (-a.entries.get(plane, row.min(next.0), column.min(next.1), layer) * change) as f32;
+                self.p.for_each_parent([next.0, next.1, layer], |row, column, weight| {
+                    *restricted.get_mut(0, row, column, layer) += weight * inflow;
+                });
+            }
+        }
+    }
+
+    /// The pass over the finest level. Returns the squared norm of the residual on the tile.
+    fn pass(&mut self, corrects: bool, smoothings: usize) -> f64 {
+        let (Level { x: correction, b: restricted, .. }, p) = (&mut self.coarser.levels[0], &self.p);
+        let (own, own_rows, own_columns) = (&mut self.own_residuals[0], self.shape.rows.inner(), &self.own_columns);
+        restricted.clear();
+        own.clear();
+        let (mut rounded, mut masked) = (vec![0.0; own_columns.len()], vec![0.0; own_columns.len()]);
+        let (mut merged, mut residual_squared) = (p.scratch(), 0.0);
+        let mut restrict = |row: usize, r: &[f64]| {
+            kernels::convert(&mut rounded, r);
+            p.restrict(restricted, row, &rounded, &mut merged);
+            if own_rows.contains(&row) {
+                residual_squared += kernels::mask(&mut masked, &rounded, own_columns);
+                p.restrict(own, row, &masked, &mut merged);
+            }
+        };
+        self.fine.pass(corrects.then_some((p, &*correction)), smoothings, Some(&mut restrict));
+        residual_squared
+    }
+}
+
+/// The coarse values interpolated linearly, under a place on a coarse line.
+fn straight(shape: &Shape, coarse: &[f64], row: usize, column: usize) -> impl Iterator<Item = f64> {
+    let (extent, spacing) = (shape.coarse_extent(), shape.spacing);
+    let first = &coarse[extent.index(row / spacing, column / spacing, 0)..][..extent.layers];
+    let second = &coarse[extent.index(row.div_ceil(spacing), column.div_ceil(spacing), 0)..];
+    let along = (row % spacing + column % spacing) as f64 / spacing as f64;
+    first.iter().zip(second).map(move |(first, second)| first + along * (second - first))
+}
+
+fn fill_within_ring(shape: &Shape, field: &mut Field<f64>, mut read: impl FnMut(usize, usize, &mut [f64])) {
+    let (extent, ring) = (shape.extent(), shape.ring_lines(0));
+    let (mut line, stride) = (vec![0.0; extent.layers], extent.stride());
+    for row in (0..extent.rows).filter(|row| !ring.rows.contains(row)) {
+        let out = field.row_mut(0, row);
+        for column in (0..extent.columns).filter(|column| !ring.columns.contains(column)) {
+            read(shape.rows.all.start + row, shape.columns.all.start + column, &mut line);
+            let top = extent.in_row(column, 0);
+            line.iter().enumerate().for_each(|(layer, &value)| out[top + layer * stride] = value);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+//! One level of a cycle, and the single pass over its memory that does all its work.
+//!
+//! With every core busy, the time of a cycle is the time to fetch the stencils. So correcting, smoothing and taking the
+//! residual follow each other down the grid, each a row behind the last, while those rows are still in the cache
+//! (Douglas, Hu, Kowarschik, Rüde and Weiss, 2000).
+
+use super::{
+    field::{Extent, Field},
+    interpolation::Interpolation,
+    kernels::{self, Number},
+    pages::Pages,
+    stencil::{BELOW, DIAGONAL, FACES, Stencil, runs},
+    weights::{Straight, factor_lines},
+};
+
+pub(super) struct Level<T> {
+    pub a: Stencil<T>,
+    /// Zero for cells that keep their values: inactive ones, the padding, and the ring.
+    inverse_pivots: Field<f32>,
+    pub x: Field<T>,
+    pub b: Field<T>,
+}
+
+/// Takes each row of the residual that a pass leaves.
+pub(super) type Residuals<'a, T> = Option<&'a mut dyn FnMut(usize, &[T])>;
+
+impl<T: Number> Level<T> {
+    /// The cells on the `ring` hold boundary values.
+    pub fn new(a: Stencil<T>, ring: &Straight, pages: &mut Pages) -> Self {
+        let extent = a.extent();
+        let mut inverse_pivots = Field::zeros(extent, 1, pages);
+        let [mut diagonal, mut below, mut inverse] = [(); 3].map(|()| vec![0.0; extent.run()]);
+        for at in runs(extent).filter(|at| !ring.rows.contains(&(at[0] as usize))) {
+            kernels::convert(&mut diagonal, a.entries.run(DIAGONAL, at));
+            kernels::convert(&mut below, a.entries.run(BELOW, at));
+            factor_lines(&mut inverse, &diagonal, &below, extent.stride());
+            kernels::convert(inverse_pivots.run_mut(0, at), &inverse);
+        }
+        for (row, layer) in (0..extent.rows).flat_map(|row| (0..extent.layers).map(move |layer| (row, layer))) {
+            ring.columns.iter().for_each(|&column| *inverse_pivots.get_mut(0, row, column, layer) = 0.0);
+        }
+        Self { a, inverse_pivots, x: Field::zeros(extent, 1, pages), b: Field::zeros(extent, 1, pages) }
+    }
+
+    pub fn extent(&self) -> Extent {
+        self.a.extent()
+    }
+
+    /// Adds a coarser level's `correction` to `x`, smooths, and hands over the residual.
+    pub fn pass<C: Number>(
+        &mut self,
+        correction: Option<(&Interpolation, &Field<C>)>,
+        smoothings: usize,
+        mut residuals: Residuals<T>,
+    ) {
+        let (rows, run) = (self.extent().rows, self.extent().run());
+        let mut merged = correction.map_or_else(Vec::new, |(p, _)| p.scratch());
+        let mut r = vec![T::default(); 2 * run];
+        let stages = 2 * smoothings;
+        for front in 0..=rows + stages {
+            let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < rows);
+            if let (Some(row), Some((p, coarse))) = (behind(0), correction) {
+                p.prolong(self.x.row_mut(0, row), row, coarse, &mut merged);
+            }
+            for stage in 0..stages {
+                if let Some(row) = behind(stage + 1) {
+                    self.relax_half(row, stage % 2, &mut r[..run]);
+                }
+            }
+            if let (Some(row), Some(take)) = (behind(stages + 1), &mut residuals) {
+                for (parity, r) in r.chunks_exact_mut(run).enumerate() {
+                    self.a.residual(r, &self.b, &self.x, [row as isize, parity as isize, 0]);
+                }
+                take(row, &r);
+            }
+        }
+    }
+
+    /// A row's part of one half of a smoothing: red or black where only faces are coupled, else two of four colours.
+    fn relax_half(&mut self, row: usize, half: usize, r: &mut [T]) {
+        let parities: &[isize] = match (self.a.planes == FACES, (row + half) % 2) {
+            (true, 0) => &[0],
+            (true, _) => &[1],
+            (false, 0) => &[half as isize, 1 - half as isize],
+            (false, _) => &[],
+        };
+        for &parity in parities {
+            let (at, stride) = ([row as isize, parity, 0], self.extent().stride());
+            self.a.residual(r, &self.b, &self.x, at);
+            let (below, inverse_pivots) = (self.a.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
+            kernels::solve_lines(self.x.run_mut(0, at), r, below, inverse_pivots, stride);
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A symmetric matrix that couples each cell only to the 26 around it. Each coupling is stored once, with the cell that
+//! it leads *forward* from, and is zero where it would leave the grid.
+
+use arrayvec::ArrayVec;
+
+use super::{
+    field::{Extent, Field, Offset, plus},
+    kernels::{self, Number},
+    pages::Pages,
+};
+
+/// The forward offsets, each with a plane of its own. The finest level has only the first [`FACES`].
+#[rustfmt::skip]
+pub(super) const FORWARD: [Offset; 14] = [
+    [0, 0, 0], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, -1, 0], [1, 1, 0],
+    [-1, -1, 1], [-1, 0, 1], [-1, 1, 1], [0, -1, 1], [0, 1, 1], [1, -1, 1], [1, 0, 1], [1, 1, 1],
+];
+pub(super) const FACES: usize = 4;
+pub(super) const DIAGONAL: usize = 0;
+pub(super) const BELOW: usize = 1;
+pub(super) const EAST: usize = 2;
+pub(super) const SOUTH: usize = 3;
+
+/// For each of the 27 offsets, its plane, and whether it or its opposite is the forward one.
+const PLANES: [(usize, bool); 27] = {
+    let (mut planes, mut plane) = ([(0, true); 27], 0);
+    while plane < FORWARD.len() {
+        planes[26 - slot(FORWARD[plane])] = (plane, false);
+        planes[slot(FORWARD[plane])] = (plane, true);
+        plane += 1;
+    }
+    planes
+};
+
+const fn slot([row, column, layer]: Offset) -> usize {
+    (13 + 9 * row + 3 * column + layer) as usize
+}
+
+pub(super) struct Stencil<T> {
+    pub entries: Field<T>,
+    pub planes: usize,
+}
+
+impl<T: Number> Stencil<T> {
+    pub fn zeros(extent: Extent, planes: usize, pages: &mut Pages) -> Self {
+        Self { entries: Field::zeros(extent, planes, pages), planes }
+    }
+
+    /// Room for the Galerkin product of a finer level. One layer needs no planes that lead below.
+    pub fn coarse(extent: Extent, pages: &mut Pages) -> Self {
+        Self::zeros(extent, if extent.layers == 1 { 6 } else { FORWARD.len() }, pages)
+    }
+
+    pub fn extent(&self) -> Extent {
+        self.entries.extent
+    }
+
+    /// How the cells of the run `at` are coupled to those `offset` away, unless the stencil has no such entry.
+    #[inline]
+    pub fn coupling(&self, at: Offset, offset: Offset) -> Option<&[T]> {
+        let (plane, is_forward) = PLANES[slot(offset)];
+        (plane < self.planes).then(|| self.entries.run(plane, if is_forward { at } else { plus(at, offset) }))
+    }
+
+    /// `A x` on one run, as products.
+    #[inline]
+    fn terms<'a>(&'a self, x: &'a Field<T>, at: Offset) -> ArrayVec<kernels::Term<'a, T>, 27> {
+        let mut terms = ArrayVec::new();
+        terms.push((self.entries.run(DIAGONAL, at), x.run(0, at)));
+        for (plane, &forward) in FORWARD[..self.planes].iter().enumerate().skip(1) {
+            let behind = plus(at, forward.map(|step| -step));
+            terms.push((self.entries.run(plane, at), x.run(0, plus(at, forward))));
+            terms.push((self.entries.run(plane, behind), x.run(0, behind)));
+        }
+        terms
+    }
+
+    /// `r = b − A x` on one run.
+    pub fn residual(&self, r: &mut [T], b: &Field<T>, x: &Field<T>, at: Offset) {
+        kernels::subtract_products(r, b.run(0, at), &self.terms(x, at));
+    }
+
+    /// `y = A x`.
+    pub fn multiply(&self, y: &mut Field<T>, x: &Field<T>) {
+        for at in runs(self.extent()) {
+            kernels::sum_products(y.run_mut(0, at), &self.terms(x, at));
+        }
+    }
+
+    /// Every stored entry, as (plane, cell, other cell, value) with the cells in the natural order.
+    pub fn stored(&self) -> impl Iterator<Item = (usize, usize, usize, T)> {
+        let extent = self.extent();
+        forward_pairs(extent, self.planes).map(move |(plane, [row, column, layer], other)| {
+            (plane, extent.index(row, column, layer), other, self.entries.get(plane, row, column, layer))
+        })
+    }
+}
+
+impl Stencil<f64> {
+    pub fn rounded<T: Number>(&self, pages: &mut Pages) -> Stencil<T> {
+        let mut rounded = Stencil::zeros(self.extent(), self.planes, pages);
+        kernels::convert(rounded.entries.all_mut(), self.entries.all());
+        rounded
+    }
+}
+
+/// The first cell of every run.
+pub(super) fn runs(extent: Extent) -> impl Iterator<Item = Offset> {
+    (0..extent.rows as isize).flat_map(|row| [[row, 0, 0], [row, 1, 0]])
+}
+
+/// Every plane and cell whose forward offset stays in the grid, with the natural index of the cell that it leads to.
+pub(super) fn forward_pairs(extent: Extent, planes: usize) -> impl Iterator<Item = (usize, [usize; 3], usize)> {
+    let inside = |step: isize, length: usize| usize::from(step < 0)..length - usize::from(step > 0);
+    FORWARD[..planes].iter().enumerate().flat_map(move |(plane, &[down, across, below])| {
+        let step = (down * extent.columns as isize + across) * extent.layers as isize + below;
+        inside(down, extent.rows).flat_map(move |row| {
+            inside(across, extent.columns).flat_map(move |column| {
+                inside(below, extent.layers).map(move |layer| {
+                    (plane, [row, column, layer], extent.index(row, column, layer).wrapping_add_signed(step))
+                })
+            })
+        })
+    })
+}

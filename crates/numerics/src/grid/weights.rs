@@ -1,0 +1,263 @@
+//! Choosing the interpolation from the matrix.
+//!
+//! A cell between two coarse places collapses its stencil onto the line through them, and a cell between four solves
+//! its own equation (Dendy, 1982). Two things are added, and on layered aquifers each decides between a cycle that
+//! halves the error and one that stalls:
+//!
+//! - The cells of a vertical line find their weights together, by a tridiagonal solve (as in Schaffer, 1998). Layers
+//!   that are tied to each other then get the same weights, and a clay follows the aquifers around it.
+//! - A diagonal neighbour stands in for the coarse place beside it only as far as it is connected to that place, as
+//!   two conductances in series would be. Plain collapsing interpolates straight across a thin oblique barrier.
+
+use arrayvec::ArrayVec;
+
+use super::{
+    field::{Offset, plus},
+    interpolation::{Interpolation, ONE, corner},
+    kernels::{self, Term, vectorised},
+    pages::Pages,
+    stencil::{BELOW, DIAGONAL, Stencil},
+};
+
+/// A sum that is less than this fraction of the diagonal is rounding noise.
+const NOISE: f64 = 1e-12;
+
+#[derive(Clone, Copy)]
+enum Line {
+    WestToEast,
+    NorthToSouth,
+}
+
+impl Line {
+    fn offset(self, along: isize, across: isize, layer: isize) -> Offset {
+        match self {
+            Self::WestToEast => [across, along, layer],
+            Self::NorthToSouth => [along, across, layer],
+        }
+    }
+}
+
+/// Rows and columns whose cells interpolate linearly, whatever the matrix says.
+#[derive(Default)]
+pub(super) struct Straight {
+    pub rows: Vec<usize>,
+    pub columns: Vec<usize>,
+}
+
+pub(super) fn interpolation(a: &Stencil<f64>, straight: &Straight, pages: &mut Pages) -> Interpolation {
+    let extent = a.extent();
+    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 13 * extent.run()] };
+    for row in (0..=extent.rows).step_by(2) {
+        if row < extent.rows {
+            chooser.p.weights.run_mut(corner(0, 0), [row as isize, 0, 0]).fill(ONE);
+            chooser.between_two([row as isize, 1, 0], Line::WestToEast);
+            if straight.rows.contains(&row) {
+                (1..extent.columns).step_by(2).for_each(|column| chooser.halve(row, column, corner(0, 1)));
+            }
+        }
+        if row > 0 {
+            chooser.between_two([row as isize - 1, 0, 0], Line::NorthToSouth);
+            straight.columns.iter().for_each(|&column| chooser.halve(row - 1, column, corner(1, 0)));
+            chooser.between_four([row as isize - 1, 1, 0]);
+        }
+    }
+    chooser.p
+}
+
+struct Chooser<'a> {
+    a: &'a Stencil<f64>,
+    p: Interpolation,
+    scratch: Vec<f64>,
+}
+
+impl Chooser<'_> {
+    fn halve(&mut self, row: usize, column: usize, far: usize) {
+        for layer in 0..self.a.extent().layers {
+            *self.p.weights.get_mut(corner(0, 0), row, column, layer) = ONE / 2;
+            *self.p.weights.get_mut(far, row, column, layer) = ONE / 2;
+        }
+    }
+
+    fn between_two(&mut self, at: Offset, line: Line) {
+        let Self { a, p, scratch } = self;
+        let [above, below, sink, near, far, sum, pivots] = runs_of(scratch, a.extent().run());
+        let add_up = |out: &mut [f64], offsets: &mut dyn Iterator<Item = Offset>| {
+            out.fill(0.0);
+            kernels::add_runs(out, &offsets.filter_map(|offset| a.coupling(at, offset)).collect::<ArrayVec<_, 9>>());
+        };
+        for (out, layer) in [(&mut *above, -1), (&mut *sink, 0), (&mut *below, 1)] {
+            add_up(out, &mut (0..9).map(|place| [place / 3 - 1, place % 3 - 1, layer]));
+        }
+        for (towards, side) in [(&mut *near, -1), (&mut *far, 1)] {
+            add_up(towards, &mut (-1..=1).map(|layer| line.offset(side, 0, layer)));
+            for across in [-1, 1] {
+                let Some(to_cell) = a.coupling(at, line.offset(side, across, 0)) else { continue };
+                let beside = plus(at, line.offset(side, 0, 0));
+                let to_coarse = a.coupling(beside, line.offset(0, across, 0)).expect("every stencil has faces");
+                add_up(sum, &mut (-1..=1).map(|layer| line.offset(side, across, layer)));
+                add_in_series(towards, sum, to_coarse, to_cell);
+            }
+        }
+        collapse([above, below, sink, near, far], a.entries.run(DIAGONAL, at));
+        solve_collapsed([above, below, sink, near, far, pivots], a.extent().stride());
+        let far_corner = match line {
+            Line::WestToEast => corner(0, 1),
+            Line::NorthToSouth => corner(1, 0),
+        };
+        sum.fill(0.0);
+        round_on(p.weights.run_mut(corner(0, 0), at), near, sum);
+        round_on(p.weights.run_mut(far_corner, at), far, sum);
+    }
+
+    fn between_four(&mut self, at: Offset) {
+        let Self { a, p, scratch } = self;
+        let (run, stride) = (a.extent().run(), a.extent().stride());
+        let (scratch, neighbours) = scratch.split_at_mut(6 * run);
+        let [ones, inverse_pivots, weights, sum, ..] = runs_of::<6>(scratch, run);
+        let below = a.entries.run(BELOW, at);
+        ones.fill(1.0);
+        sum.fill(0.0);
+        factor_lines(inverse_pivots, a.entries.run(DIAGONAL, at), below, stride);
+        for (south, east) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
+            let (down, across) = (2 * south as isize - 1, 2 * east as isize - 1);
+            // Each has a layer of zeros on both sides, or of numbers that meet only couplings of zero.
+            let (in_row, in_column) = neighbours.split_at_mut(3 * run);
+            p.widen(&mut in_row[stride..][..run], corner(0, east), plus(at, [down, 0, 0]));
+            p.widen(&mut in_column[stride..][..run], corner(south, 0), plus(at, [0, across, 0]));
+            let mut terms = ArrayVec::<Term<f64>, 9>::new();
+            for layer in -1..=1 {
+                let shift = (layer + 1) as usize * stride;
+                terms.extend(a.coupling(at, [down, across, layer]).map(|coupling| (coupling, &*ones)));
+                terms.extend(a.coupling(at, [down, 0, layer]).map(|coupling| (coupling, &in_row[shift..][..run])));
+                terms.extend(a.coupling(at, [0, across, layer]).map(|coupling| (coupling, &in_column[shift..][..run])));
+            }
+            kernels::sum_products(weights, &terms);
+            solve_negated(weights, below, inverse_pivots, stride);
+            round_on(p.weights.run_mut(corner(south, east), at), weights, sum);
+        }
+    }
+}
+
+fn runs_of<const N: usize>(scratch: &mut [f64], run: usize) -> [&mut [f64]; N] {
+    let mut runs = scratch.chunks_exact_mut(run);
+    std::array::from_fn(|_| runs.next().expect("the scratch is long enough"))
+}
+
+#[inline(always)]
+fn at_least_zero(value: f64) -> f64 {
+    if value > 0.0 { value } else { 0.0 }
+}
+
+/// A cell whose pivot is lost in rounding, or in the range of single precision, is left alone.
+#[inline(always)]
+fn inverse(pivot: f64, diagonal: f64) -> f64 {
+    if pivot > NOISE * diagonal && pivot > 1e-30 { 1.0 / pivot } else { 0.0 }
+}
+
+/// Runs `step` on each layer but the first, with the one above it. The two are indexed by the same lane.
+#[inline(always)]
+fn downwards(run: &mut [f64], stride: usize, mut step: impl FnMut(&mut [f64], &[f64], usize)) {
+    for start in (stride..run.len()).step_by(stride) {
+        let (above, rest) = run.split_at_mut(start);
+        step(&mut rest[..stride], &above[start - stride..], start);
+    }
+}
+
+#[inline(always)]
+fn upwards(run: &mut [f64], stride: usize, mut step: impl FnMut(&mut [f64], &[f64], usize)) {
+    for start in (0..run.len() - stride).step_by(stride).rev() {
+        let (upper, below) = run.split_at_mut(start + stride);
+        step(&mut upper[start..], &below[..stride], start);
+    }
+}
+
+vectorised! {
+    /// Adds the part of a diagonal neighbour's `coupling` that reaches the coarse place beside it.
+    fn add_in_series(towards: &mut [f64], coupling: &[f64], to_coarse: &[f64], to_cell: &[f64]) {
+        for (((towards, coupling), to_coarse), to_cell) in towards.iter_mut().zip(coupling).zip(to_coarse).zip(to_cell) {
+            let (to_coarse, to_cell) = (at_least_zero(-to_coarse), at_least_zero(-to_cell));
+            let part = if to_coarse >= to_cell { 1.0 } else { 2.0 * to_coarse / (to_coarse + to_cell) };
+            *towards += part * coupling;
+        }
+    }
+
+    /// Turns sums of couplings into the conductances of a ladder: up, down, to ground and to the two coarse places.
+    fn collapse(runs: [&mut [f64]; 5], diagonal: &[f64]) {
+        let n = diagonal.len();
+        let [above, below, sink, near, far] = runs.map(|run| &mut run[..n]);
+        for i in 0..n {
+            let noise = NOISE * diagonal[i];
+            sink[i] = at_least_zero(sink[i] + above[i] + below[i] - noise);
+            (above[i], below[i]) = (at_least_zero(-above[i]), at_least_zero(-below[i]));
+            // A cell with inactive cells on both sides must still follow a constant, so it borrows their places.
+            let (to_near, to_far) = (at_least_zero(-near[i]), at_least_zero(-far[i]));
+            let borrowed = if to_near + to_far > noise { 0.0 } else { noise };
+            (near[i], far[i]) = (to_near + borrowed, to_far + borrowed);
+        }
+    }
+
+    /// Replaces `near` and `far` by the ladder's potentials when that side is at 1. Nothing is ever subtracted, so the
+    /// weights lie between 0 and 1 at any contrast.
+    fn solve_collapsed(runs: [&mut [f64]; 6], stride: usize) {
+        let n = runs[0].len();
+        let [above, below, sink, near, far, inverse_pivots] = runs.map(|run| &mut run[..n]);
+        for start in (0..n).step_by(stride) {
+            if start > 0 {
+                for run in [&mut *sink, &mut *near, &mut *far] {
+                    let (upper, here) = run.split_at_mut(start);
+                    let (here, upper, above) = (&mut here[..stride], &upper[start - stride..], &above[start..][..stride]);
+                    (0..stride).for_each(|i| here[i] += above[i] * upper[i]);
+                }
+            }
+            let [sink, near, far, below, inverse_pivots] =
+                [&mut *sink, &mut *near, &mut *far, &mut *below, &mut *inverse_pivots].map(|run| &mut run[start..][..stride]);
+            for i in 0..stride {
+                inverse_pivots[i] = inverse(sink[i] + near[i] + far[i] + below[i], 0.0);
+                let scale = inverse_pivots[i];
+                (sink[i], near[i], far[i], below[i]) = (sink[i] * scale, near[i] * scale, far[i] * scale, below[i] * scale);
+            }
+        }
+        for run in [near, far] {
+            upwards(run, stride, |here, next, start| {
+                here.iter_mut().zip(next).zip(&below[start..]).for_each(|((here, next), below)| *here += below * next);
+            });
+        }
+    }
+
+    /// The inverse pivots of each vertical line in a run.
+    pub(super) fn factor_lines(inverse_pivots: &mut [f64], diagonal: &[f64], below: &[f64], stride: usize) {
+        inverse_pivots.iter_mut().zip(&diagonal[..stride]).for_each(|(out, &diagonal)| *out = inverse(diagonal, diagonal));
+        downwards(inverse_pivots, stride, |here, above, start| {
+            for (((here, above), &diagonal), coupling) in here.iter_mut().zip(above).zip(&diagonal[start..]).zip(&below[start - stride..]) {
+                *here = inverse(diagonal - coupling * coupling * above, diagonal);
+            }
+        });
+    }
+
+    /// `f = −T⁻¹ f`.
+    fn solve_negated(f: &mut [f64], below: &[f64], inverse_pivots: &[f64], stride: usize) {
+        f[..stride].iter_mut().zip(inverse_pivots).for_each(|(f, inverse)| *f *= -inverse);
+        downwards(f, stride, |here, above, start| {
+            for (((here, above), inverse), coupling) in here.iter_mut().zip(above).zip(&inverse_pivots[start..]).zip(&below[start - stride..]) {
+                *here = -(*here + coupling * above) * inverse;
+            }
+        });
+        upwards(f, stride, |here, next, start| {
+            for (((here, next), inverse), coupling) in here.iter_mut().zip(next).zip(&inverse_pivots[start..]).zip(&below[start..]) {
+                *here -= coupling * inverse * next;
+            }
+        });
+    }
+
+    /// Rounds a cell's next weight so that the running `sum` of its weights is right to the nearest unit.
+    fn round_on(rounded: &mut [i16], weights: &[f64], sum: &mut [f64]) {
+        // Adding this leaves the nearest whole number in the low bits.
+        const SHIFT: f64 = (3_u64 << 51) as f64;
+        let units = |sum: f64| (sum * f64::from(ONE) + SHIFT).to_bits() as i16;
+        for ((rounded, &weight), sum) in rounded.iter_mut().zip(weights).zip(sum) {
+            let before = units(*sum);
+            *sum += if weight > 1.99 { 1.99 } else if weight < -1.99 { -1.99 } else { weight };
+            *rounded = units(*sum).wrapping_sub(before);
+        }
+    }
+}
