@@ -61,10 +61,11 @@ pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec
     Ok((names, tiles))
 }
 
-/// Tiles' edges lie at multiples of this, so that they can be the lines of a coarse grid.
+/// Tiles' edges lie at multiples of this, so that they can be the lines of a coarse grid. That moves an edge by at most
+/// a sixteenth of a tile's side, or an eighth if tiles are tiny.
 pub(super) fn alignment(grid: Grid, blocks: usize) -> u32 {
     let side = (grid.whole().area() / blocks as u64).isqrt();
-    1 << (side / 4).clamp(1, 16).ilog2()
+    1 << (side / 8).clamp(4, 16).min(side / 4).max(1).ilog2()
 }
 
 fn cut_band(band: &Tile, count: u32, step: u32) -> Vec<Tile> {

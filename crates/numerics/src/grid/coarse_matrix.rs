@@ -48,7 +48,8 @@ impl CoarseMatrix {
         let (numbers, []) = bytes.as_chunks() else { return None };
         let conductances: Vec<_> = numbers.iter().copied().map(f32::from_le_bytes).collect();
         let is_whole = conductances.len() == forward_pairs(extent, FORWARD.len()).count();
-        (is_whole && conductances.iter().all(|conductance| conductance.is_finite())).then_some(Self { extent, conductances })
+        (is_whole && conductances.iter().all(|conductance| conductance.is_finite()))
+            .then_some(Self { extent, conductances })
     }
 
     /// Calls `visit` with each plane, cell, natural index of the other cell, and conductance.

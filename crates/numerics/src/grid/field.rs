@@ -104,7 +104,8 @@ impl<T: Pod> Field<T> {
     #[inline]
     fn start(&self, plane: usize, [row, column, layer]: Offset) -> usize {
         let runs = 2 * (row + GUARD_ROWS as isize) + (column & 1);
-        (plane * self.plane).wrapping_add_signed(runs * self.run as isize + layer * self.stride as isize + (column >> 1))
+        (plane * self.plane)
+            .wrapping_add_signed(runs * self.run as isize + layer * self.stride as isize + (column >> 1))
     }
 
     /// The run that starts at a cell. Where it leaves the grid sideways it holds zeros, and where it leaves above or

@@ -64,7 +64,12 @@ impl Interpolation {
         for south in 0..=row % 2 {
             restrict(merged, self.weights.row(corner(south, 0), row), self.eastern(south, row), fine);
             let stride = coarse.extent.stride();
-            kernels::add_deinterleaved(coarse.row_mut(0, row / 2 + south), stride, merged, self.weights.extent.stride());
+            kernels::add_deinterleaved(
+                coarse.row_mut(0, row / 2 + south),
+                stride,
+                merged,
+                self.weights.extent.stride(),
+            );
         }
     }
 

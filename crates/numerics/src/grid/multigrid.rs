@@ -1,10 +1,6 @@
 //! A cycle over some levels. It smooths only on the way up, so that each visit to a level is a single pass.
 
-use super::{
-    interpolation::Interpolation,
-    kernels::Number,
-    level::Level,
-};
+use super::{interpolation::Interpolation, kernels::Number, level::Level};
 
 pub(super) fn knob(name: &str, default: usize) -> usize {
     static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {

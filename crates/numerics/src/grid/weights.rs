@@ -256,7 +256,7 @@ vectorised! {
         let units = |sum: f64| (sum * f64::from(ONE) + SHIFT).to_bits() as i16;
         for ((rounded, &weight), sum) in rounded.iter_mut().zip(weights).zip(sum) {
             let before = units(*sum);
-            *sum += if weight > 1.99 { 1.99 } else if weight < -1.99 { -1.99 } else { weight };
+            *sum += weight.clamp(-1.99, 1.99);
             *rounded = units(*sum).wrapping_sub(before);
         }
     }

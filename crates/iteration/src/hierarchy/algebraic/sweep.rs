@@ -36,6 +36,8 @@ pub(super) struct Sweeper {
     rhs: Slab<f64>,
     /// On the patch and the ring.
     x: Vec<f64>,
+    /// The neighbours' latest detail.
+    ring: Vec<f64>,
     /// Whether the ring's values belong with the patch's. A guess comes without them.
     has_ring: bool,
     /// On the second level, the restriction of `b_own − A[own, own] x_own`, and `‖b − A x‖₂²` on the own rows.
@@ -56,6 +58,7 @@ impl Sweeper {
             finest: Level::new(Smoother::new(a), interpolation, SWEEPS),
             cycle: Multigrid::new(second.view()),
             x: vec![0.0; a.width],
+            ring: vec![0.0; a.width - a.height()],
             rows,
             faded,
             second,
@@ -94,9 +97,9 @@ impl Sweeper {
     }
 
     /// Moves the ring to its new values. Rows that fade follow it by as much as they will fail to follow the news.
-    fn move_ring(&mut self, detail: &[f64], u: &[f64]) {
+    fn move_ring(&mut self, u: &[f64]) {
         let (a, p) = (self.rows.view(), self.border.ring.view());
-        let ring: Vec<f64> = detail.iter().enumerate().map(|(k, detail)| detail + p.dot(k, u)).collect();
+        let ring: Vec<f64> = self.ring.iter().enumerate().map(|(k, detail)| detail + p.dot(k, u)).collect();
         for &(i, share) in self.faded.iter().filter(|_| self.has_ring) {
             let ties = a.entries(i as usize).filter(|&(j, _)| j >= a.height());
             let pull: f64 = ties.map(|(j, value)| value * (self.x[j] - ring[j - a.height()])).sum();
@@ -110,6 +113,7 @@ impl Sweeper {
 impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {
         self.x.fill(0.0);
+        self.ring.fill(0.0);
         (self.rhs, self.has_ring, self.restricted) = (self.rows.signed(rhs), true, None);
     }
 
@@ -119,9 +123,17 @@ impl Hierarchy for Sweeper {
         (self.has_ring, self.restricted) = (false, None);
     }
 
-    fn relax(&mut self, ring: &[f64], u: &[f64]) -> f64 {
+    fn import(&mut self, neighbour: usize, detail: &[f64]) {
+        let patch = &self.rows.patch;
+        let points = &patch.neighbours[neighbour].imports[patch.overlap()];
+        if points.len() == detail.len() {
+            points.iter().zip(detail).for_each(|(&point, &d)| self.ring[point as usize - patch.stored_rows()] = d);
+        }
+    }
+
+    fn relax(&mut self, u: &[f64]) -> f64 {
         let (mut restricted, residual_squared) = self.restricted.take().unwrap_or_else(|| self.restrict_own());
-        self.move_ring(ring, u);
+        self.move_ring(u);
         let (a, own, x) = (self.rows.view(), self.rows.patch.own_rows(), &self.x);
         let inner = self.outward_rows.iter().enumerate().map(|(k, &i)| (i as usize, -self.outward.view().dot(k, x)));
         let outer = (own..a.height()).map(|i| (i, self.rhs[i] - a.dot(i, x)));

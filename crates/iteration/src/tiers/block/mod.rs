@@ -155,9 +155,7 @@ impl TieredBlock {
     }
 
     fn sweep(&mut self) -> Step {
-        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
-            unreachable!("it has started")
-        };
+        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
         let is_news = circle.contacts.iter().any(|contact| contact.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {

@@ -63,9 +63,14 @@ impl Border {
             let (inside, outside) = if face.is_own { (face.before, face.after) } else { (face.after, face.before) };
             for layer in 0..shape.layers {
                 let mut conductances = [0.0; 2];
-                for_each_ancestor(interpolations, [row, column, layer], -face.coupling(a, layer), &mut |place, weight| {
-                    conductances[usize::from(place != first)] += weight;
-                });
+                for_each_ancestor(
+                    interpolations,
+                    [row, column, layer],
+                    -face.coupling(a, layer),
+                    &mut |place, weight| {
+                        conductances[usize::from(place != first)] += weight;
+                    },
+                );
                 let position = |(row, column)| a.entries.position(row, column, layer) as u32;
                 let ends = [first, second].map(|(row, column)| extent.index(row - top, column - left, layer) as u32);
                 links.push(Link { inside: position(inside), outside: position(outside), ends, conductances });

@@ -104,7 +104,8 @@ impl Frame {
         let (fine, ring) = (self.shape.extent(), self.shape.ring_lines(0));
         for ((row, column), line) in self.shape.coarse_extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
             let (row, column) = (row * spacing, column * spacing);
-            if row < fine.rows && column < fine.columns && !ring.rows.contains(&row) && !ring.columns.contains(&column) {
+            if row < fine.rows && column < fine.columns && !ring.rows.contains(&row) && !ring.columns.contains(&column)
+            {
                 line.iter_mut().zip(self.fine.x.line(row, column)).for_each(|(coarse, x)| *coarse = x);
             }
         }
@@ -157,8 +158,11 @@ impl Frame {
         let (restricted, lines) = (&mut self.coarser.levels[0].b, self.shape.ring_lines(0));
         for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(extent.layers)) {
             let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
-            let (plane, next) =
-                if lines.rows.contains(&row) { (SOUTH, (inwards(row), column)) } else { (EAST, (row, inwards(column))) };
+            let (plane, next) = if lines.rows.contains(&row) {
+                (SOUTH, (inwards(row), column))
+            } else {
+                (EAST, (row, inwards(column)))
+            };
             for (layer, line) in straight(&self.shape, &self.coarse, row, column).enumerate() {
                 let new = line + detail[layer];
                 let change = new - std::mem::replace(x.get_mut(0, row, column, layer), new);

@@ -29,7 +29,8 @@ impl Frame {
     /// `read` is asked for the cells under each (row, column) of the frame, but for the ring's last row and column.
     pub fn new(shape: Shape, read: impl FnMut(usize, usize, &mut [Cell])) -> Self {
         let extent = shape.extent();
-        let (mut pages, mut scratch) = (Pages::expecting(112 * extent.padded()), Pages::expecting(96 * extent.padded()));
+        let (mut pages, mut scratch) =
+            (Pages::expecting(112 * extent.padded()), Pages::expecting(96 * extent.padded()));
         let a = finest(&shape, read, &mut pages);
 
         let (mut interpolations, mut exact) = (Vec::new(), Vec::<Stencil<f64>>::new());
@@ -137,7 +138,12 @@ fn own_part(shape: &Shape, a: &Stencil<f64>, pages: &mut Pages) -> Stencil<f64> 
 }
 
 /// `room` has a stencil for each coarser level, to be overwritten.
-fn coarse_matrix(shape: &Shape, own: Stencil<f64>, interpolations: &[Interpolation], room: Vec<Stencil<f64>>) -> CoarseMatrix {
+fn coarse_matrix(
+    shape: &Shape,
+    own: Stencil<f64>,
+    interpolations: &[Interpolation],
+    room: Vec<Stencil<f64>>,
+) -> CoarseMatrix {
     let coarsest = interpolations.iter().zip(room).fold(own, |fine, (p, mut coarse)| {
         galerkin::multiply(&mut coarse, &fine, p);
         coarse
