@@ -171,11 +171,16 @@ impl std::fmt::Debug for Credentials {
 }
 
 /// AES-128 first: it is the cheapest where there are AES instructions, and every stored byte passes through it.
+/// The key exchange is named for the same reason as the keys are: see [`new_key`].
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
 pub fn provider() -> CryptoProvider {
     let cipher_suites =
         vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256, ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256];
-    CryptoProvider { cipher_suites, ..ring::default_provider() }
+    CryptoProvider {
+        cipher_suites,
+        kx_groups: vec![ring::kx_group::X25519, ring::kx_group::SECP256R1],
+        ..ring::default_provider()
+    }
 }
 
 /// 256 bits that nobody can guess.

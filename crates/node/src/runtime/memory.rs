@@ -1,19 +1,86 @@
 //! Keeping page faults off the job's clock.
 //!
 //! Touching a megabyte of new memory costs about 0.8 ms in small pages, 0.09 ms in huge ones, and up to 3 ms when a
-//! virtual machine must first get it from its host. So the heap is mimalloc's, which asks for huge pages, and what is
-//! freed is kept for a while.
+//! virtual machine must first get it from its host. So large arrays come from mimalloc, which asks for huge pages and
+//! keeps what is freed for a while. Small things stay with the system: in huge pages they double an idle worker's size.
+
+use std::alloc::{GlobalAlloc, Layout, System};
 
 use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use mimalloc::MiMalloc;
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
+/// Up to this size, mimalloc would set 4 MiB aside for each size and thread.
+const SMALL_BYTES: usize = 512 << 10;
 /// Large blocks are kept four times as long.
 const KEEP_FREED_MS: libc::c_long = 5000;
 
-/// For a process that is there only to solve. Call it first in `main`.
+#[global_allocator]
+static ALLOCATOR: BySize = BySize;
+
+struct BySize;
+
+fn is_small(size: usize) -> bool {
+    size <= SMALL_BYTES
+}
+
+// SAFETY: a block is always freed with the size that it was last given, and so by the allocator that it came from.
+unsafe impl GlobalAlloc for BySize {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: the caller's promises are passed on.
+        unsafe { if is_small(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        // SAFETY: as above.
+        unsafe { if is_small(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        // SAFETY: as above.
+        unsafe { if is_small(layout.size()) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        // SAFETY: as above. A block that changes allocator is copied into a new one, no further than the shorter's end.
+        unsafe {
+            match (is_small(layout.size()), is_small(size)) {
+                (true, true) => System.realloc(block, layout, size),
+                (false, false) => MiMalloc.realloc(block, layout, size),
+                _ => {
+                    let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+                    if !moved.is_null() {
+                        moved.copy_from_nonoverlapping(block, size.min(layout.size()));
+                        self.dealloc(block, layout);
+                    }
+                    moved
+                }
+            }
+        }
+    }
+}
+
+/// Keeps freed memory for reuse, as suits a process that is there only to solve. Call it first in `main`.
 pub fn tune_allocator() {
-    // SAFETY: it only stores a number, and takes any value.
-    unsafe { mi_option_set_default(mi_option_purge_delay, KEEP_FREED_MS) }
+    // SAFETY: these calls only store numbers, and take any value.
+    unsafe {
+        mi_option_set_default(mi_option_purge_delay, KEEP_FREED_MS);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 2 * SMALL_BYTES as i32);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 8 << 20);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn an_array_keeps_its_contents_as_it_moves_between_allocators() {
+        let mut numbers = Vec::new();
+        (0..1_000_000_u32).for_each(|number| numbers.push(number));
+        assert!(numbers.iter().copied().eq(0..1_000_000));
+        numbers.truncate(100);
+        numbers.shrink_to_fit();
+        assert!(numbers.into_iter().eq(0..100));
+    }
 }
