@@ -22,8 +22,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Large calls are given time to cross a slow link as well.
 const SLOWEST_BYTES_PER_SECOND: f64 = 500e3;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// For this long after failing, a member is asked last.
-const DISGRACE: Duration = Duration::from_secs(10);
+/// After a failure a member is asked last, for this many times as long as the failure wasted.
+const DISGRACE: u32 = 8;
 const MAX_IDLE_CONNECTIONS: usize = 4;
 const MAX_RESPONSE_BYTES: usize = 512 << 20;
 
@@ -52,7 +52,7 @@ impl Gateway {
     pub fn new(credentials: &Credentials, members: &[SocketAddr]) -> Self {
         let endpoint = |&address| {
             let connector = credentials.client().into();
-            Arc::new(Endpoint { address, connector, idle: Mutex::default(), failed: Mutex::default() })
+            Arc::new(Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Mutex::default() })
         };
         Self { endpoints: members.iter().map(endpoint).collect() }
     }
@@ -63,8 +63,9 @@ impl Gateway {
         body: &impl Serialize,
         repeat: Repeat,
     ) -> Result<T, Failure> {
-        let mut endpoints: Vec<_> = self.endpoints.iter().map(|endpoint| (endpoint.disgraced_at(), endpoint)).collect();
-        endpoints.sort_by_key(|&(disgraced_at, _)| disgraced_at);
+        let mut endpoints: Vec<_> =
+            self.endpoints.iter().map(|endpoint| (endpoint.disgraced_until(), endpoint)).collect();
+        endpoints.sort_by_key(|&(until, _)| until);
         let mut last = None;
         for (_, endpoint) in endpoints {
             match endpoint.call(method, body).await {
@@ -82,18 +83,19 @@ pub struct Endpoint {
     address: SocketAddr,
     connector: TlsConnector,
     idle: Mutex<Vec<Connection>>,
-    failed: Mutex<Option<Instant>>,
+    disgrace_ends: Mutex<Option<Instant>>,
 }
 
 type Connection = SendRequest<Full<Bytes>>;
 type Cause = Box<dyn std::error::Error + Send + Sync>;
 
 impl Endpoint {
-    pub fn disgraced_at(&self) -> Option<Instant> {
-        self.failed.lock().unwrap().filter(|failed| failed.elapsed() < DISGRACE)
+    fn disgraced_until(&self) -> Option<Instant> {
+        self.disgrace_ends.lock().unwrap().filter(|&end| Instant::now() < end)
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &str, body: &impl Serialize) -> Result<T, Failure> {
+        let started = Instant::now();
         let answer = match self.connection().await {
             Ok(connection) => {
                 let answer = self.post(connection, method, serde_json::to_vec(body).expect("calls have a JSON form"));
@@ -101,7 +103,7 @@ impl Endpoint {
             }
             Err(cause) => Err(Failure::Unsent(self.address, cause.to_string())),
         };
-        *self.failed.lock().unwrap() = answer.is_err().then(Instant::now);
+        *self.disgrace_ends.lock().unwrap() = answer.is_err().then(|| Instant::now() + DISGRACE * started.elapsed());
         if answer.is_err() {
             // Whatever befell that connection has probably befallen the others.
             self.idle.lock().unwrap().clear();

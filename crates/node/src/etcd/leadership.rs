@@ -27,8 +27,8 @@ impl Leadership {
     /// In the background, and only now and then.
     pub fn attract(&self, gateway: &Arc<Gateway>) {
         let mut checked = self.checked.lock().unwrap();
-        let nearest_is_well = gateway.endpoints[0].disgraced_at().is_none();
-        if gateway.endpoints.len() > 1 && nearest_is_well && checked.is_none_or(|at| at.elapsed() > CHECK_GAP) {
+
+        if gateway.endpoints.len() > 1 && checked.is_none_or(|at| at.elapsed() > CHECK_GAP) {
             *checked = Some(Instant::now());
             tokio::spawn(transfer(gateway.clone()));
         }
@@ -36,6 +36,8 @@ impl Leadership {
 }
 
 async fn transfer(gateway: Arc<Gateway>) -> Result<(), Failure> {
+    // A member answers this only if it is in touch with a majority. Handing over to any other would stall the leader.
+    gateway.endpoints[0].call::<IgnoredAny>("kv/range", &json!({ "key": "AA==" })).await?;
     let nearest: Status = gateway.endpoints[0].call("maintenance/status", &json!({})).await?;
     if nearest.leader == nearest.header.member_id {
         return Ok(());
