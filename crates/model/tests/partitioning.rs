@@ -49,7 +49,8 @@ fn tiles_are_even_and_square_and_close_ids_are_close() {
         let tiles: Vec<_> = layout.blocks.iter().map(|block| block.tile.clone().unwrap()).collect();
         assert!(tiles.iter().all(|tile| (0.6..1.7).contains(&(tile.rows.len() as f64 / tile.columns.len() as f64))));
         let step = |pair: &[Tile]| pair[0].distance(pair[1].rows.start, pair[1].columns.start) as usize;
-        let leaps = tiles.windows(2).filter(|pair| step(pair) > 3 * pair[0].rows.len()).count();
+        let mean_side = (layout.grid.unwrap().whole().area() / tiles.len() as u64).isqrt() as usize;
+        let leaps = tiles.windows(2).filter(|pair| step(pair) > 3 * mean_side).count();
         assert!(leaps <= 2, "only a new site may start far away, but there are {leaps} leaps");
     }
 }

@@ -106,7 +106,11 @@ impl Frame {
             let (row, column) = (row * spacing, column * spacing);
             if row < fine.rows && column < fine.columns && !ring.rows.contains(&row) && !ring.columns.contains(&column)
             {
-                line.iter_mut().zip(self.fine.x.line(row, column)).for_each(|(coarse, x)| *coarse = x);
+                let cells = self.fine.x.line(row, column).zip(self.fine.a.entries.line(row, column));
+                line.iter_mut()
+                    .zip(cells)
+                    .filter(|(_, (_, diagonal))| *diagonal > 0.0)
+                    .for_each(|(coarse, (x, _))| *coarse = x);
             }
         }
     }
