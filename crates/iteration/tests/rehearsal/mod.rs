@@ -58,7 +58,7 @@ pub struct Member {
     pub steps: u32,
     pub busy_s: f64,
     pub is_unsuited: bool,
-    unit: Box<dyn Unit>,
+    pub unit: Box<dyn Unit>,
     worker: usize,
     paused_until: f64,
     hint: f64,

@@ -1,0 +1,175 @@
+//! The tiers in simulated time: what delays, guesses and faults may cost.
+
+mod rehearsal;
+
+use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
+use freewheel_model::{Gallery, Parts};
+use rehearsal::{Fleet, Rehearsal, basin, block, line};
+
+const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
+/// A sweep of a worker takes about a quarter of the delay between sites, as it does in the nightly solve.
+const FLEET: Fleet = Fleet { workers_a_site: 2, slowdown: 1.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(500e-9) };
+
+fn parts() -> Parts {
+    basin(128, 12)
+}
+
+/// A second run, stopped when its residual is under 1e-5, and how long a whole one takes.
+fn halfway(parts: &Parts, method: Method) -> (Rehearsal, f64) {
+    let mut rehearsal = Rehearsal::new(parts, method, FLEET);
+    assert!(rehearsal.solve(1e-8, 5.0).residual <= 1e-8, "{method}");
+    rehearsal.begin(parts.rhs.clone(), |_| None);
+    let seconds = rehearsal.solve(1e-8, 5.0).seconds;
+    rehearsal.begin(parts.rhs.clone(), |_| None);
+    rehearsal.solve(1e-5, 5.0);
+    (rehearsal, seconds)
+}
+
+fn top(site: u32) -> UnitId {
+    UnitId { tier: 1, index: site }
+}
+
+#[test]
+fn another_night_needs_no_set_up() {
+    for method in TIERED {
+        let parts = parts();
+        let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
+        let first = rehearsal.solve(1e-8, 3.0);
+        assert!(first.residual <= 1e-8 && first.set_up_bytes > 0, "{method}: {first:?}");
+        rehearsal.begin(Gallery::basin(128, 3).on_night(1).parts(&parts.layout).rhs, |_| None);
+        let second = rehearsal.solve(1e-8, 3.0);
+        assert!(second.residual <= 1e-8 && second.set_up_bytes == 0, "{method}: {second:?}");
+    }
+}
+
+#[test]
+fn a_good_guess_is_not_spoilt() {
+    for method in TIERED {
+        let parts = parts();
+        let answer = halfway(&parts, method).0.values();
+        let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
+        rehearsal.begin(parts.rhs.clone(), |block| Some(answer[block].clone()));
+        assert!(rehearsal.worst_residual_over(0.6) < 1e-4, "{method}");
+        assert!(rehearsal.solve(1e-8, 3.0).residual <= 1e-8, "{method}");
+    }
+}
+
+#[test]
+fn a_guess_that_only_some_blocks_have_does_no_harm() {
+    for method in TIERED {
+        let parts = parts();
+        let (mut rehearsal, _) = halfway(&parts, method);
+        let answer = rehearsal.values();
+        rehearsal.begin(parts.rhs.clone(), |block| (block % 2 == 0 && block < 8).then(|| answer[block].clone()));
+        assert!(rehearsal.solve(1e-8, 3.0).residual <= 1e-8, "{method}");
+    }
+}
+
+#[test]
+fn successors_do_not_throw_the_others_back() {
+    let parts = parts();
+    for method in TIERED {
+        for lost in [&[block(5)][..], &[block(3), block(4), block(5)], &[top(1)], &[block(5), top(1)], &[top(0), top(1)]] {
+            let (mut rehearsal, undisturbed_s) = halfway(&parts, method);
+            let answer = rehearsal.values();
+            rehearsal.lose(lost, 0.05);
+            let mut drift: f64 = 0.0;
+            for _ in 0..40 {
+                rehearsal.run_for(0.01);
+                let blocks = (0..).zip(rehearsal.values().into_iter().zip(&answer));
+                for (_, (now, before)) in blocks.filter(|&(index, _)| !lost.contains(&block(index))) {
+                    drift = now.iter().zip(before.iter()).fold(drift, |drift, (a, b)| drift.max((a - b).abs()));
+                }
+            }
+            assert!(drift < 0.05, "{method}: losing {lost:?} moved a head by {drift} m");
+            let outcome = rehearsal.solve(1e-8, undisturbed_s + 1.0);
+            assert!(outcome.residual <= 1e-8, "{method}, losing {lost:?}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn any_units_may_be_lost_together_at_any_time() {
+    let parts = basin(64, 6);
+    for method in TIERED {
+        let all: Vec<UnitId> = method.roles(&parts.layout).iter().map(|role| role.unit).collect();
+        for trial in 0..16_u32 {
+            let chosen = if trial % 4 == 0 { u32::MAX } else { trial.wrapping_mul(0x9E37_79B9) >> 16 };
+            let lost: Vec<UnitId> = (0..).zip(&all).filter(|(i, _)| chosen >> i & 1 == 1).map(|(_, &id)| id).collect();
+            let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
+            rehearsal.run_for(0.03 * f64::from(trial));
+            rehearsal.lose(&lost, 0.1);
+            let outcome = rehearsal.solve(1e-8, 8.0);
+            assert!(outcome.residual <= 1e-8, "{method}, trial {trial}, losing {lost:?}: {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn blocks_keep_stepping_and_stay_bounded_while_a_unit_is_silent() {
+    let parts = parts();
+    for method in TIERED {
+        for silent in [block(5), top(1)] {
+            let (mut rehearsal, _) = halfway(&parts, method);
+            rehearsal.pause(silent, 2.0);
+            assert!(rehearsal.worst_residual_over(1.5) < 1e-2, "{method}, {silent}");
+            let sweeps = rehearsal.members[&block(6)].sweeps;
+            rehearsal.run_for(0.4);
+            assert!(rehearsal.members[&block(6)].sweeps > sweeps);
+            assert!(rehearsal.solve(1e-8, 6.0).residual <= 1e-8, "{method}, {silent}");
+        }
+    }
+}
+
+#[test]
+fn blocks_relax_plainly_while_set_up_is_held_back() {
+    let parts = parts();
+    for method in TIERED {
+        let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
+        rehearsal.pause(block(5), 2.0);
+        rehearsal.run_for(1.9);
+        assert!(rehearsal.values()[6].iter().all(|&head| head != 0.0), "{method}");
+        assert!(rehearsal.solve(1e-8, 6.0).residual <= 1e-8, "{method}");
+    }
+}
+
+#[test]
+fn middle_blocks_solve_and_survive() {
+    let parts = basin(288, 324);
+    let fleet = Fleet { workers_a_site: 16, ..FLEET };
+    for method in TIERED {
+        let mut rehearsal = Rehearsal::new(&parts, method, fleet);
+        assert!(rehearsal.members.keys().any(|unit| unit.tier == 2));
+        assert!(rehearsal.solve(1e-4, 4.0).residual <= 1e-4, "{method}");
+        let child = block(170);
+        rehearsal.lose(&[child, UnitId { tier: 1, index: 2 }, UnitId { tier: 2, index: 1 }], 0.05);
+        assert!(rehearsal.solve(1e-8, 8.0).residual <= 1e-8, "{method}");
+    }
+}
+
+#[test]
+fn a_few_rows_with_drift_are_solved() {
+    for (rows, blocks) in [(1, 1), (7, 7), (60, 6), (5000, 9)] {
+        let fleet = Fleet { row_s: Some(5e-3 * f64::from(blocks) / f64::from(rows)), ..FLEET };
+        let outcome = Rehearsal::new(&line(rows, blocks), Method::Tiers, fleet).solve(1e-8, 10.0);
+        assert!(outcome.residual <= 1e-8, "{rows} rows: {outcome:?}");
+    }
+}
+
+#[test]
+fn malformed_payloads_are_ignored() {
+    let parts = parts();
+    let channels = [Channel::Ring, Channel::Share, Channel::Coarse, Channel::Interim, Channel::Start(3)];
+    for method in TIERED {
+        let (mut rehearsal, _) = halfway(&parts, method);
+        let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
+        for (&to, &peer) in all.iter().flat_map(|to| all.iter().map(move |peer| (to, peer))) {
+            for channel in channels.into_iter().chain([Channel::Setup(0), Channel::Setup(u16::MAX)]) {
+                for payload in [Payload::Values(vec![f64::NAN; 3].into()), Payload::Bytes(vec![0xFF; 9].into())] {
+                    rehearsal.members.get_mut(&to).unwrap().unit.receive(Update { peer, channel, payload });
+                }
+            }
+        }
+        assert!(rehearsal.solve(1e-8, 3.0).residual <= 1e-8, "{method}");
+    }
+}
