@@ -5,6 +5,7 @@
 //! certificate decides whether an answer is good.
 
 pub mod hierarchy;
+mod lockstep;
 mod method;
 mod plain;
 mod tiers;

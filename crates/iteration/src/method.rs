@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
-    hierarchy::{SetUp, algebraic, layered},
+    hierarchy::{algebraic, layered},
+    lockstep::{LockstepBlock, LockstepUpper},
     plain::{PlainBlock, Sweep},
     tiers::{TieredBlock, Tree, UpperUnit},
 };
@@ -23,6 +24,8 @@ pub enum Method {
     Plain,
     /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix.
     GaussSeidel,
+    /// The best tiers' parts under conjugate gradients, with everybody waiting for everybody. Only a yardstick.
+    Lockstep,
 }
 
 /// A unit that a method needs, and where.
@@ -36,7 +39,8 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 4] = [Method::GridTiers, Method::Tiers, Method::Plain, Method::GaussSeidel];
+    pub const ALL: [Method; 5] =
+        [Method::GridTiers, Method::Tiers, Method::Plain, Method::GaussSeidel, Method::Lockstep];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -44,6 +48,7 @@ impl Method {
             Method::Tiers => "tiers",
             Method::Plain => "plain",
             Method::GaussSeidel => "gauss-seidel",
+            Method::Lockstep => "lockstep",
         }
     }
 
@@ -63,19 +68,35 @@ impl Method {
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        let Some(patch) = patch else { return Box::new(UpperUnit::new(&layout, id)) };
-        let set_up: Box<dyn SetUp> = match self {
-            Method::GridTiers => layered::set_up(Arc::clone(&layout), Arc::clone(&patch)),
-            Method::Tiers => algebraic::set_up(&layout, Arc::clone(&patch)),
-            Method::Plain => return Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
-            Method::GaussSeidel => return Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
+        let tree = || Tree::new(&layout);
+        let parent = || tree().parent(id).expect("a block has a parent");
+        match (self, patch) {
+            (Method::Plain, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
+            (Method::GaussSeidel, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
+            (Method::Lockstep, Some(patch)) => {
+                let preconditioner = Method::best_tiers(&layout).tiered_block(&layout, Arc::clone(&patch), parent());
+                Box::new(LockstepBlock::new(patch, preconditioner, parent()))
+            }
+            (Method::Lockstep, None) => Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id), &tree())),
+            (_, Some(patch)) => Box::new(self.tiered_block(&layout, patch, parent())),
+            (_, None) => Box::new(UpperUnit::new(&layout, id)),
+        }
+    }
+
+    fn best_tiers(layout: &Layout) -> Method {
+        if layered::suits(layout) { Method::GridTiers } else { Method::Tiers }
+    }
+
+    fn tiered_block(self, layout: &Arc<Layout>, patch: Arc<Patch>, parent: UnitId) -> TieredBlock {
+        let set_up = match self {
+            Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
+            _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
-        let parent = Tree::new(&layout).parent(id).expect("a block has a parent");
-        Box::new(TieredBlock::new(patch, set_up, parent))
+        TieredBlock::new(patch, set_up, parent)
     }
 
     fn is_tiered(self) -> bool {
-        matches!(self, Method::GridTiers | Method::Tiers)
+        matches!(self, Method::GridTiers | Method::Tiers | Method::Lockstep)
     }
 }
 

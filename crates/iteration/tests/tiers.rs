@@ -69,7 +69,9 @@ fn a_guess_that_only_some_blocks_have_does_no_harm() {
 fn successors_do_not_throw_the_others_back() {
     let parts = parts();
     for method in TIERED {
-        for lost in [&[block(5)][..], &[block(3), block(4), block(5)], &[top(1)], &[block(5), top(1)], &[top(0), top(1)]] {
+        for lost in
+            [&[block(5)][..], &[block(3), block(4), block(5)], &[top(1)], &[block(5), top(1)], &[top(0), top(1)]]
+        {
             let (mut rehearsal, undisturbed_s) = halfway(&parts, method);
             let answer = rehearsal.values();
             rehearsal.lose(lost, 0.05);

@@ -62,8 +62,10 @@ impl Tree {
         &self.tiers[usize::from(unit.tier) - 1][unit.index as usize].children
     }
 
-    pub(crate) fn tops(&self) -> impl Iterator<Item = UnitId> + use<> {
-        self.units_of(self.tiers.len())
+    /// Who gets a unit's share: its parent, or the other tops.
+    pub(crate) fn above(&self, unit: UnitId) -> Vec<UnitId> {
+        let other_tops = || self.units_of(self.tiers.len()).filter(|&top| top != unit).collect();
+        self.parent(unit).map_or_else(other_tops, |parent| vec![parent])
     }
 
     /// The unit of a tier that a block is under. `None` if there is no such block.

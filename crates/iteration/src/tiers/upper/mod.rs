@@ -62,13 +62,8 @@ impl UpperUnit {
         let (children, parent) = (tree.children(id).len(), tree.parent(id));
         let mut contacts: Vec<_> =
             tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
-        match parent {
-            Some(parent) => contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share)),
-            None => {
-                let others = tree.tops().filter(|&top| top != id);
-                contacts.extend(others.map(|top| Contact::new(top, Channel::Share, Channel::Share)));
-            }
-        }
+        let inbound = if parent.is_some() { Channel::Coarse } else { Channel::Share };
+        contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
         let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric));
         let (is_top, circle) = (parent.is_none(), Circle::new(contacts));
         Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
