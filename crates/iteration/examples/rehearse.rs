@@ -146,6 +146,6 @@ impl Options {
             let sweeps = members.iter().map(|member| member.sweeps as usize).sum::<usize>() / members.len();
             print!(" tier {tier} {busy_ms:.0} ms/{sweeps}");
         }
-        println!();
+        println!("{}", if rehearsal.members.values().any(|member| member.is_unsuited) { " UNSUITED" } else { "" });
     }
 }
