@@ -1,10 +1,12 @@
-//! The slow links: one slot for each edge, drained in order of urgency, with live values as 16-bit differences.
+//! The slow links: one slot for each edge, drained in order of urgency, with live values as short differences.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use freewheel_iteration::{Channel, Payload, UnitId};
 
 const HEADER_BYTES: usize = 32;
+/// Differences that share one scale.
+const GROUP: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Edge {
@@ -60,15 +62,8 @@ impl Link {
         let (payload, bytes) = match self.waiting.remove(&edge).expect("each turn has a value") {
             Payload::Values(values) if edge.channel.is_live() => {
                 let known = self.known.entry(edge).or_default();
-                known.resize(values.len(), 0.0);
-                let largest =
-                    known.iter().zip(&*values).fold(0.0, |largest, (old, new)| (new - old).abs().max(largest));
-                let quantum = (largest / f64::from(i16::MAX)).max(f64::MIN_POSITIVE);
-                known
-                    .iter_mut()
-                    .zip(&*values)
-                    .for_each(|(old, new)| *old += ((new - *old) / quantum).round() * quantum);
-                (Payload::Values(known.clone().into()), 2 * values.len())
+                let bytes = update(known, &values, if matches!(edge.channel, Channel::Share) { 2 } else { 1 });
+                (Payload::Values(known.clone().into()), bytes)
             }
             Payload::Values(values) => (Payload::Values(values.clone()), values.bytes().len()),
             Payload::Bytes(bytes) => (Payload::Bytes(bytes.clone()), bytes.len()),
@@ -79,4 +74,18 @@ impl Link {
         }
         Some((edge, payload, HEADER_BYTES + bytes))
     }
+}
+
+/// Brings a copy up to date: exactly at first, and then by differences of `width` bytes. Returns the bytes sent.
+fn update(known: &mut Vec<f64>, values: &[f64], width: usize) -> usize {
+    if known.len() != values.len() {
+        *known = values.to_vec();
+        return size_of_val(values);
+    }
+    for (known, values) in known.chunks_mut(GROUP).zip(values.chunks(GROUP)) {
+        let largest = known.iter().zip(values).fold(0.0, |largest, (old, new)| (new - old).abs().max(largest));
+        let step = (largest / f64::from((1 << (8 * width - 1)) - 1)).max(f64::MIN_POSITIVE);
+        known.iter_mut().zip(values).for_each(|(old, new)| *old += ((new - *old) / step).round() * step);
+    }
+    width * values.len() + size_of::<f64>() * values.len().div_ceil(GROUP)
 }

@@ -26,7 +26,7 @@ pub fn line(rows: u32, blocks: u32) -> Parts {
         }
         starts.push(columns.len() as u32);
     }
-    let system = System::from_csr(&starts, &columns, &values, (0..rows).map(|i| f64::from(i).sin()).collect()).unwrap();
+    let system = System::from_csr(&starts, &columns, &values, (0..rows).map(|i| f64::from(i).cos()).collect()).unwrap();
     let cutting = Cutting { sites: sites(), blocks: Some(blocks), overlap: Some(2), ..Cutting::default() };
     system.cut(&cutting).unwrap().parts().unwrap()
 }

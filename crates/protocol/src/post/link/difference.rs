@@ -2,7 +2,8 @@
 //!
 //! The sender measures each difference from the receiver's rounded copy, not from its own last value, so rounding never
 //! adds up and shrinks as the iteration converges. Above the link, every letter is still a state. If either end loses
-//! track of the other's copy, the letter is refused and the next starts from zero.
+//! track of the other's copy, the letter is refused and the next starts afresh. A fresh start is exact: rounding the
+//! values themselves would throw a warm or nearly converged job back to its second digit.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,8 @@ use crate::post::{Lane, Letter, Message, Slot, Stamp, encode};
 
 /// Values that share one scale.
 const GROUP: usize = 64;
+/// The width of a value that is not rounded.
+const EXACT: u8 = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Encoding {
@@ -32,7 +35,7 @@ enum Encoding {
 pub(super) struct Bases(BTreeMap<Slot, Base>);
 
 struct Base {
-    /// The transfer that started from zero, and the latest.
+    /// The transfer that started afresh, and the latest.
     first: u64,
     latest: u64,
     stamp: Stamp,
@@ -76,6 +79,7 @@ impl Bases {
         // Values from another run may be of quite another size.
         let same_run = |base: &&Base| base.stamp.occasion == letter.stamp.occasion && base.values.len() == values.len();
         let base = self.0.get(&letter.slot()).filter(same_run);
+        let width = if base.is_some() { width } else { EXACT };
         let mut changes = values.to_vec();
         if let Some(base) = base {
             changes.iter_mut().zip(base.values.iter()).for_each(|(change, old)| *change -= old);
@@ -86,6 +90,10 @@ impl Bases {
 
         let mut groups = Vec::with_capacity(values.len() * usize::from(width) * 9 / 8 + 8);
         for changes in changes.chunks(GROUP) {
+            if width == EXACT {
+                groups.extend([1.0].iter().chain(changes).flat_map(|number| number.to_le_bytes()));
+                continue;
+            }
             let largest = changes.iter().fold(0.0, |largest, change| change.abs().max(largest));
             let scale = (largest / f64::from((1 << (8 * width - 1)) - 1)).max(f64::MIN_POSITIVE);
             groups.extend(scale.to_le_bytes());
@@ -101,13 +109,14 @@ impl Bases {
     }
 
     fn add(&mut self, transfer: u64, letter: &Letter, width: u8, base: Option<u64>) -> Option<Slab<f64>> {
-        let (Payload::Bytes(groups), 1 | 2) = (&letter.payload, width) else { return None };
+        let (Payload::Bytes(groups), 1 | 2 | EXACT) = (&letter.payload, width) else { return None };
         let mut values = Vec::with_capacity(groups.len() / usize::from(width));
         for group in groups.chunks(8 + GROUP * usize::from(width)) {
             let (scale, steps) = group.split_first_chunk()?;
             let scale = f64::from_le_bytes(*scale);
             match width {
                 1 => values.extend(steps.iter().map(|&step| f64::from(step as i8) * scale)),
+                EXACT => values.extend(steps.as_chunks().0.iter().map(|&value| f64::from_le_bytes(value))),
                 _ => values.extend(steps.as_chunks().0.iter().map(|&step| f64::from(i16::from_le_bytes(step)) * scale)),
             }
         }
