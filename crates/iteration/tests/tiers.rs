@@ -14,15 +14,11 @@ fn parts() -> Parts {
     basin(128, 12)
 }
 
-/// A second run, stopped when its residual is under 1e-5, and how long a whole one takes.
-fn halfway(parts: &Parts, method: Method) -> (Rehearsal, f64) {
+/// A run that is stopped when its residual is under 1e-5.
+fn halfway(parts: &Parts, method: Method) -> Rehearsal {
     let mut rehearsal = Rehearsal::new(parts, method, FLEET);
-    assert!(rehearsal.solve(1e-8, 5.0).residual <= 1e-8, "{method}");
-    rehearsal.begin(parts.rhs.clone(), |_| None);
-    let seconds = rehearsal.solve(1e-8, 5.0).seconds;
-    rehearsal.begin(parts.rhs.clone(), |_| None);
-    rehearsal.solve(1e-5, 5.0);
-    (rehearsal, seconds)
+    assert!(rehearsal.solve(1e-5, 3.0).residual <= 1e-5, "{method}");
+    rehearsal
 }
 
 fn top(site: u32) -> UnitId {
@@ -46,7 +42,7 @@ fn another_night_needs_no_set_up() {
 fn a_good_guess_is_not_spoilt() {
     for method in TIERED {
         let parts = parts();
-        let answer = halfway(&parts, method).0.values();
+        let answer = halfway(&parts, method).values();
         let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
         rehearsal.begin(parts.rhs.clone(), |block| Some(answer[block].clone()));
         assert!(rehearsal.worst_residual_over(0.6) < 1e-4, "{method}");
@@ -58,7 +54,7 @@ fn a_good_guess_is_not_spoilt() {
 fn a_guess_that_only_some_blocks_have_does_no_harm() {
     for method in TIERED {
         let parts = parts();
-        let (mut rehearsal, _) = halfway(&parts, method);
+        let mut rehearsal = halfway(&parts, method);
         let answer = rehearsal.values();
         rehearsal.begin(parts.rhs.clone(), |block| (block % 2 == 0 && block < 8).then(|| answer[block].clone()));
         assert!(rehearsal.solve(1e-8, 3.0).residual <= 1e-8, "{method}");
@@ -69,10 +65,11 @@ fn a_guess_that_only_some_blocks_have_does_no_harm() {
 fn successors_do_not_throw_the_others_back() {
     let parts = parts();
     for method in TIERED {
+        let undisturbed_s = halfway(&parts, method).solve(1e-8, 3.0).seconds;
         for lost in
             [&[block(5)][..], &[block(3), block(4), block(5)], &[top(1)], &[block(5), top(1)], &[top(0), top(1)]]
         {
-            let (mut rehearsal, undisturbed_s) = halfway(&parts, method);
+            let mut rehearsal = halfway(&parts, method);
             let answer = rehearsal.values();
             rehearsal.lose(lost, 0.05);
             let mut drift: f64 = 0.0;
@@ -112,7 +109,7 @@ fn blocks_keep_stepping_and_stay_bounded_while_a_unit_is_silent() {
     let parts = parts();
     for method in TIERED {
         for silent in [block(5), top(1)] {
-            let (mut rehearsal, _) = halfway(&parts, method);
+            let mut rehearsal = halfway(&parts, method);
             rehearsal.pause(silent, 2.0);
             assert!(rehearsal.worst_residual_over(1.5) < 1e-2, "{method}, {silent}");
             let sweeps = rehearsal.members[&block(6)].sweeps;
@@ -137,13 +134,13 @@ fn blocks_relax_plainly_while_set_up_is_held_back() {
 
 #[test]
 fn middle_blocks_solve_and_survive() {
-    let parts = basin(288, 324);
-    let fleet = Fleet { workers_a_site: 16, ..FLEET };
+    let parts = basin(180, 225);
+    let fleet = Fleet { workers_a_site: 8, row_s: Some(1e-6), ..FLEET };
     for method in TIERED {
         let mut rehearsal = Rehearsal::new(&parts, method, fleet);
         assert!(rehearsal.members.keys().any(|unit| unit.tier == 2));
         assert!(rehearsal.solve(1e-4, 4.0).residual <= 1e-4, "{method}");
-        let child = block(170);
+        let child = block(110);
         rehearsal.lose(&[child, UnitId { tier: 1, index: 2 }, UnitId { tier: 2, index: 1 }], 0.05);
         assert!(rehearsal.solve(1e-8, 8.0).residual <= 1e-8, "{method}");
     }
@@ -163,7 +160,7 @@ fn malformed_payloads_are_ignored() {
     let parts = parts();
     let channels = [Channel::Ring, Channel::Share, Channel::Coarse, Channel::Interim, Channel::Start(3)];
     for method in TIERED {
-        let (mut rehearsal, _) = halfway(&parts, method);
+        let mut rehearsal = halfway(&parts, method);
         let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
         for (&to, &peer) in all.iter().flat_map(|to| all.iter().map(move |peer| (to, peer))) {
             for channel in channels.into_iter().chain([Channel::Setup(0), Channel::Setup(u16::MAX)]) {

@@ -22,6 +22,9 @@ use crate::{
     plain::{GUESS, guess_for, is_guess, neighbour_index, take_guess},
 };
 
+/// New rings are worth only so many sweeps while the parent is silent. The processor is better left to others.
+const SWEEPS_ON_ONE_U: u32 = 2;
+
 pub(crate) struct TieredBlock {
     patch: Arc<Patch>,
     stage: Stage,
@@ -46,7 +49,7 @@ struct Run {
     has_started: bool,
     /// Until the first sweep.
     interim: Option<Interim>,
-    sweeps_on_these_values: u32,
+    sweeps_on_this_u: u32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -156,7 +159,7 @@ impl TieredBlock {
 
     fn sweep(&mut self) -> Step {
         let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
-        let is_news = circle.contacts.iter().any(|contact| contact.run.is_fresh);
+        let is_news = circle.contacts.last().is_some_and(|parent| parent.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
@@ -165,7 +168,7 @@ impl TieredBlock {
         parent.say(hierarchy.share());
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         run.interim = None;
-        run.sweeps_on_these_values = if is_news { 1 } else { run.sweeps_on_these_values.saturating_add(1) };
+        run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
         if circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
     }
@@ -176,7 +179,8 @@ impl TieredBlock {
             return if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
         }
         let is_news = self.circle.contacts.iter().any(|contact| contact.run.is_fresh);
-        if is_news || self.run.sweeps_on_these_values == 0 { Readiness::Fresh } else { Readiness::Stale }
+        let is_useful = self.parent().run.is_fresh || is_news && self.run.sweeps_on_this_u < SWEEPS_ON_ONE_U;
+        if is_useful { Readiness::Fresh } else { Readiness::Stale }
     }
 }
 

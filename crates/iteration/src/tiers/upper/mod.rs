@@ -155,7 +155,7 @@ impl UpperUnit {
         let is_news = children.iter().any(|child| child.run.is_fresh);
         // A middle block hands an answer on at once, and leaves its children's news for the next step.
         let is_relaying = !self.is_top && !is_settling && has_answer;
-        if self.run.descent.is_none() || is_news && !is_relaying {
+        if self.run.descent.is_none() || is_settling || is_news && !is_relaying {
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
             if is_news || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
