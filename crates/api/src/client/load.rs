@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use freewheel_model::{Cutting, Gallery, Input, Layout, SiteShare, System, default_blocks};
 use freewheel_protocol::MAX_BLOCKS;
 
-use super::{Call, Client, Patience, Progress, Transport, submit::UPLOAD_TRIES, upload::Parcel};
+use super::{Call, Client, Patience, Progress, Transport, upload::Parcel};
 use crate::{
     Error, ErrorKind, Result, blocking,
     json::{BeginLoad, Extent, FinishLoad, Loading, Model},
@@ -48,11 +48,10 @@ impl Client {
         })
         .await?;
         let begin = BeginLoad { name: name.into(), layout, gallery };
-        let mut tries = 0;
+        let mut restarts = None;
         loop {
-            tries += 1;
             match self.store(&begin, input.clone(), progress).await {
-                Err(error) if error.kind == ErrorKind::UploadExpired && tries < UPLOAD_TRIES => {}
+                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
                 outcome => return outcome,
             }
         }

@@ -189,6 +189,11 @@ impl Client {
         Endpoint { api: &endpoints[turn % endpoints.len()], turn, failovers }
     }
 
+    /// An upload is forgotten with the coordinator that knew of it. Patience counts from the first time.
+    async fn begin_again(&self, restarts: &mut Option<Patience>, expired: Error) -> Result<()> {
+        restarts.get_or_insert_with(|| self.patience()).endure(Error::unavailable(expired)).await
+    }
+
     fn patience(&self) -> Patience {
         Patience::new(self.patience)
     }

@@ -17,9 +17,6 @@ pub struct Vectors {
     pub x0: Option<Vector>,
 }
 
-/// How often an upload is begun again because the coordinator that knew of it has gone.
-pub(super) const UPLOAD_TRIES: usize = 5;
-
 pub(crate) fn fresh_key() -> String {
     let random = || getrandom::u64().expect("the system has random numbers");
     format!("{:016x}{:016x}", random(), random())
@@ -51,15 +48,14 @@ impl Client {
         mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
     ) -> Result<Job> {
         let key = submission.key.get_or_insert_with(fresh_key).clone();
-        let mut tries = 0;
+        let mut restarts = None;
         loop {
-            tries += 1;
             let outcome = match self.attach(&mut submission, &key, vectors).await {
                 Ok(()) => send(&submission).await,
                 Err(error) => Err(error),
             };
             match outcome {
-                Err(error) if error.kind == ErrorKind::UploadExpired && tries < UPLOAD_TRIES => {}
+                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
                 outcome => return outcome,
             }
         }
