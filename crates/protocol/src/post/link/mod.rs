@@ -27,7 +27,8 @@ use crate::{Incarnation, LinkView, Time};
 
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
 const NEAR_FRAME_BYTES: usize = 96 << 10;
-const FAR_FRAME_BYTES: usize = 15 << 10;
+const FAR_FRAME_BYTES: std::ops::Range<usize> = 1200..15 << 10;
+const FAR_FRAMES_IN_WINDOW: usize = 32;
 /// Within a site the network is not the limit, and the window only bounds what a stalled peer is sent.
 const NEAR_WINDOW_BYTES: usize = 2 << 20;
 /// Control messages may pass a full window by this much.
@@ -83,7 +84,8 @@ impl Link {
     }
 
     pub fn poll_frame(&mut self, now: Time, sender: Sender) -> Option<Bytes> {
-        let room = if self.far { FAR_FRAME_BYTES } else { NEAR_FRAME_BYTES };
+        let far_room = (self.window.bytes() / FAR_FRAMES_IN_WINDOW).clamp(FAR_FRAME_BYTES.start, FAR_FRAME_BYTES.end);
+        let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
             _ if self.broken => &[][..],
             None => &Class::ALL,

@@ -1,1 +1,158 @@
+//! Two ends of a link, joined by a wire that the test controls.
 
+use std::collections::{BTreeMap, VecDeque};
+
+use freewheel_iteration::{Channel, Payload, UnitId};
+use freewheel_model::Slab;
+
+use super::*;
+use crate::{
+    SetupId,
+    post::{Lane, Letter, Stamp},
+};
+
+const TICK: Duration = Duration::from_millis(1);
+const DELAY: Duration = Duration::from_millis(40);
+const SENDER: Sender = Sender { incarnation: Incarnation(1), office: Office { lead: None, coordinator: None } };
+
+struct Wire {
+    now: Time,
+    ends: [Link; 2],
+    /// Frames on their way to each end, and when they arrive.
+    travelling: [VecDeque<(Time, Bytes)>; 2],
+    bytes_per_second: f64,
+    free_at: Time,
+    bytes_sent: usize,
+    /// Every frame whose count is a multiple of this is lost.
+    lose_every: usize,
+    frames: usize,
+    /// The latest letter from each sender, and how many came.
+    received: BTreeMap<u32, (Letter, usize)>,
+}
+
+impl Wire {
+    fn new(bytes_per_second: f64) -> Self {
+        let ends = [(); 2].map(|()| Link { far: true, ..Link::default() });
+        let (now, travelling, free_at, bytes_sent, frames, received) = Default::default();
+        Self { now, ends, travelling, bytes_per_second, free_at, bytes_sent, lose_every: usize::MAX, frames, received }
+    }
+
+    /// The letter's sequence is the time at which it was written, in milliseconds.
+    fn write(&mut self, from: u32, lane: Lane, values: Slab<f64>) {
+        let (to, from) = (UnitId { tier: 0, index: 0 }, UnitId { tier: 0, index: from });
+        let stamp =
+            Stamp { setup: SetupId(1), occasion: 1, tenure: Default::default(), sequence: self.now.as_millis() as u64 };
+        self.ends[0].put(Message::Letter(Letter { to, from, lane, stamp, payload: Payload::Values(values) }));
+    }
+
+    fn run(&mut self, ticks: u32) {
+        for _ in 0..ticks {
+            self.now += TICK;
+            (0..2).for_each(|end| self.tick(end));
+        }
+    }
+
+    fn tick(&mut self, end: usize) {
+        while let Some((_, frame)) = self.travelling[end].pop_front_if(|(due, _)| *due <= self.now) {
+            for message in
+                self.ends[end].handle_frame(self.now, SENDER.incarnation, Frame::decode(&frame).unwrap()).messages
+            {
+                let Message::Letter(letter) = message else { unreachable!() };
+                let count = self.received.get(&letter.from.index).map_or(0, |(_, count)| *count);
+                self.received.insert(letter.from.index, (letter, count + 1));
+            }
+        }
+        self.ends[end].probe_if_owed(self.now);
+        while let Some(frame) = self.ends[end].poll_frame(self.now, SENDER) {
+            let mut leaves = self.now;
+            if end == 0 {
+                self.bytes_sent += frame.len();
+                self.free_at =
+                    self.free_at.max(self.now) + Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second);
+                leaves = self.free_at;
+            }
+            self.frames += 1;
+            if !self.frames.is_multiple_of(self.lose_every) {
+                self.travelling[1 - end].push_back((leaves + DELAY, frame));
+            }
+        }
+    }
+
+    fn values_from(&self, from: u32) -> &[f64] {
+        let Payload::Values(values) = &self.received[&from].0.payload else { unreachable!() };
+        values
+    }
+}
+
+const RING: Lane = Lane::Update(Channel::Ring);
+
+fn wavy(length: usize, size: f64) -> Slab<f64> {
+    (0..length).map(|i| 50.0 + size * (i as f64).sin()).collect()
+}
+
+#[test]
+fn a_long_border_arrives_exactly_although_frames_are_lost() {
+    let mut wire = Wire { lose_every: 11, ..Wire::new(25e6) };
+    (1..=20).for_each(|from| wire.write(from, Lane::Border, wavy(5000, from.into())));
+    wire.run(5000);
+    (1..=20).for_each(|from| assert_eq!(wire.values_from(from), &*wavy(5000, from.into())));
+    assert!(wire.ends[0].outbox.is_empty() && wire.ends[0].bytes_in_flight == 0);
+}
+
+#[test]
+fn differences_of_one_byte_converge_to_full_precision() {
+    for lose_every in [usize::MAX, 7] {
+        let mut wire = Wire { lose_every, ..Wire::new(25e6) };
+        for sweep in 0..60 {
+            if sweep == 40 {
+                wire.lose_every = usize::MAX;
+            }
+            wire.write(1, RING, wavy(1000, 1.0 + 0.5f64.powi(sweep)));
+            wire.run(50);
+        }
+        let errors =
+            wire.values_from(1).iter().zip(wavy(1000, 1.0).iter()).map(|(a, b)| (a - b).abs()).fold(0.0, f64::max);
+        assert!(errors < 1e-13, "off by {errors:e}");
+        assert!(wire.bytes_sent < 60 * 1000 * 2, "{} bytes", wire.bytes_sent);
+    }
+}
+
+#[test]
+fn a_flood_fills_the_link_with_fresh_values_and_holds_no_border_back() {
+    // Twenty edges write 23 MB a second into a link that carries 0.4.
+    let mut wire = Wire::new(0.4e6);
+    let flood = |wire: &mut Wire, ticks| {
+        for _ in 0..ticks {
+            (1..=20).for_each(|from| wire.write(from, RING, wavy(1000, 1.0)));
+            wire.run(1);
+        }
+    };
+    flood(&mut wire, 8000);
+    let (bytes_before, counts_before) = (wire.bytes_sent, wire.received.clone());
+    wire.write(99, Lane::Border, wavy(100, 1.0));
+    flood(&mut wire, 150);
+    assert!(wire.received.contains_key(&99));
+    flood(&mut wire, 1850);
+
+    assert!(wire.bytes_sent - bytes_before > 640_000, "{} bytes in two seconds", wire.bytes_sent - bytes_before);
+    for from in 1..=20 {
+        let (letter, count) = &wire.received[&from];
+        assert!(count - counts_before[&from].1 > 25, "edge {from} starves");
+        assert!(wire.now.as_millis() as u64 - letter.stamp.sequence < 200, "edge {from} is stale");
+    }
+}
+
+#[test]
+fn a_stalled_peer_is_sent_one_window_and_then_only_pings() {
+    let mut wire = Wire { lose_every: 1, ..Wire::new(25e6) };
+    for _ in 0..600 {
+        wire.write(1, Lane::Border, wavy(10_000, 1.0));
+        wire.run(100);
+    }
+    assert!(wire.bytes_sent < 600_000, "{} bytes", wire.bytes_sent);
+    assert!(wire.ends[0].is_silent(wire.now, Duration::from_secs(50)));
+
+    wire.lose_every = usize::MAX;
+    wire.run(1500);
+    assert_eq!(wire.received[&1].0.stamp.sequence, 59_900);
+}

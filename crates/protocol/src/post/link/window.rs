@@ -55,9 +55,10 @@ impl Window {
         self.least_delay_s[0] = self.least_delay_s[0].min(delay_s);
         let queueing_s = delay_s - self.least_delay_s[0].min(self.least_delay_s[1]);
 
-        // Over one round trip, the window changes by this fraction of itself.
-        let gain = (0.25 * (1.0 - queueing_s / TARGET_DELAY_S)).max(-0.3);
-        let gain = if queueing_s < TARGET_DELAY_S / 4.0 { 1.0 } else { gain };
+        // Over one round trip, the window changes by this fraction of itself: it doubles while there is no queue, and
+        // otherwise goes half way to the size that would give the target.
+        let excess = (queueing_s - TARGET_DELAY_S) / round_trip.as_secs_f64().max(2.0 * TARGET_DELAY_S);
+        let gain = if queueing_s < TARGET_DELAY_S / 4.0 { 1.0 } else { (-0.5 * excess).max(-0.5) };
         if was_full || gain < 0.0 {
             self.bytes = (self.bytes + gain * bytes as f64).clamp(LEAST_BYTES, MOST_BYTES);
         }
