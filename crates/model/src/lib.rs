@@ -2,6 +2,19 @@
 //!
 //! A [`Layout`] says how a system is cut. Each block is then stored as a [`Patch`] of rows and some vectors, all of
 //! them immutable and known by their [`Hash`]. Nothing here knows how a system is solved.
+//!
+//! Blocks come from the [`Gallery`], which makes each by itself, or from a [`System`] that is cut into an [`Input`]:
+//!
+//! ```
+//! use freewheel_model::{BlockId, Cutting, System};
+//!
+//! let chain = [(0, 0, 2.0), (0, 1, -1.0), (1, 0, -1.0), (1, 1, 2.0), (1, 2, -1.0), (2, 1, -1.0), (2, 2, 2.0)];
+//! let system = System::from_triplets(&chain, vec![1.0; 3])?;
+//! let input = system.cut(&Cutting { blocks: Some(3), overlap: Some(1), ..Cutting::default() })?;
+//! let patch = input.patch(BlockId(0))?;
+//! assert_eq!((patch.own_rows(), patch.stored_rows(), &*patch.ids), (1, 2, &[0, 1, 2][..]));
+//! # Ok::<(), freewheel_model::Error>(())
+//! ```
 
 mod error;
 mod formats;

@@ -27,12 +27,19 @@ pub(crate) fn map(file: &File) -> io::Result<Bytes> {
     Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?))
 }
 
-/// Gives a file its disk space at once. A mapped file that met a full disk later would end the process.
-pub(crate) fn reserve(file: &File, bytes: u64) -> io::Result<()> {
+/// Makes a file this long and maps it, to be written all over.
+pub(crate) fn map_for_writing(file: &File, bytes: u64) -> io::Result<MmapMut> {
+    // The disk space is taken at once, because a mapping that met a full disk later would end the process.
     match rustix::fs::fallocate(file, rustix::fs::FallocateFlags::empty(), 0, bytes) {
-        Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(bytes),
-        Err(error) => Err(error.into()),
+        Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => file.set_len(bytes)?,
+        Err(error) => return Err(error.into()),
     }
+    // SAFETY: the file is our own temporary one, which nobody else has reason to touch.
+    let map = unsafe { MmapMut::map_mut(file) }?;
+    // Pays for the pages now, in one call. A kernel that cannot do that takes a fault for each, later.
+    #[cfg(target_os = "linux")]
+    let _ = map.advise(memmap2::Advice::PopulateWrite);
+    Ok(map)
 }
 
 /// Numbers at any alignment, as they lie inside an archive.
@@ -78,12 +85,7 @@ impl<T: Pod> Scratch<T> {
 
     pub fn new(length: usize) -> Result<Self> {
         let bytes = length.saturating_mul(size_of::<T>());
-        let spool = || {
-            let file = tempfile::tempfile()?;
-            reserve(&file, bytes as u64)?;
-            // SAFETY: the file has no name, so nobody else can reach it.
-            unsafe { MmapMut::map_mut(&file) }
-        };
+        let spool = || map_for_writing(&tempfile::tempfile()?, bytes as u64);
         let map = if bytes <= Self::LARGEST_IN_MEMORY_BYTES { MmapMut::map_anon(bytes) } else { spool() };
         Ok(Self { map: map.map_err(Error::no_scratch_space)?, element: PhantomData })
     }

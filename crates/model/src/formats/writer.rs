@@ -23,6 +23,8 @@ pub struct VectorWriter {
 
 impl VectorWriter {
     /// Takes the disk space at once, so that a full disk or a wrong path shows before any work is done.
+    ///
+    /// It takes the memory pages too, which is most of the cost of writing, so it is best called beside other work.
     pub fn create(path: impl AsRef<Path>, length: u64) -> Result<Self> {
         let path = path.as_ref();
         // Renaming over a device such as /dev/null would replace it.
@@ -34,8 +36,9 @@ impl VectorWriter {
                 builder.suffix(".partial").permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))?;
             let header = super::npy::header("<f8", &[length]);
             file.write_all(&header)?;
-            storage::reserve(file.as_file(), length.saturating_mul(8).saturating_add(header.len() as u64))?;
-            Ok(Self { path: path.into(), map: MmapRaw::map_raw(file.as_file())?, file, length: length as usize })
+            let map =
+                storage::map_for_writing(file.as_file(), length.saturating_mul(8).saturating_add(header.len() as u64))?;
+            Ok(Self { path: path.into(), map: map.into(), file, length: length as usize })
         };
         create().map_err(Error::io(path))
     }

@@ -6,8 +6,12 @@
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
+use rayon::{ThreadPoolBuilder, prelude::*};
+
 use super::groups::{atomics, plain};
 use crate::{
+    Result,
+    error::invalid,
     hash::mix,
     matrix::Matrix,
     parallel::{self, CHUNK},
@@ -18,8 +22,11 @@ use crate::{
 const FREE: u32 = 0;
 const SETTLED: u32 = 1 << 31;
 
+/// Rows of the frontier in one piece of work.
+const PIECE: usize = 1024;
+
 /// Each row's cluster, and the number of clusters: at least `rows / size`, and none of them empty.
-pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, usize) {
+pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> Result<(Vec<u32>, usize)> {
     let marks = atomics(vec![FREE; graph.rows()]);
     let seeds = graph.rows() / size;
     let seed = |cluster: usize| (cluster * size + mix(cluster as u64 + 1) as usize % size) as u32;
@@ -29,8 +36,11 @@ pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, us
     // Through a hub, or in a graph where everything is near, a lucky cluster would swallow the rest.
     let is_hub = |row: u32| graph.entries(row as usize).len() > size.max(64);
     let mut sizes = vec![1; seeds];
+    // The rounds are many and short: starting threads for each took longer than the work.
+    let pool = ThreadPoolBuilder::new().num_threads(threads.min(graph.rows() / CHUNK).max(1)).build();
+    let pool = pool.map_err(|cause| invalid!("could not start {threads} threads ({cause}); use fewer workers"))?;
     while !frontier.is_empty() {
-        let claimed = parallel::map(threads, frontier.chunks(CHUNK / 16), |frontier| {
+        let claim = |frontier: &[(u32, u32)]| {
             let mut claimed = Vec::new();
             let grows = |&(row, cluster): &(u32, u32)| sizes[cluster as usize] < 3 * size && !is_hub(row);
             for (row, cluster) in graph.fetching(frontier, |(row, _)| row).filter(grows) {
@@ -43,20 +53,25 @@ pub(super) fn grow(graph: &Matrix, size: usize, threads: usize) -> (Vec<u32>, us
                 }
             }
             claimed
-        });
+        };
+        let claimed: Vec<_> = pool.install(|| frontier.par_chunks(PIECE).map(claim).collect());
         let settle = |row: u32| {
             let mark = marks[row as usize].load(Relaxed) | SETTLED;
             marks[row as usize].store(mark, Relaxed);
             (row, !mark)
         };
-        frontier = parallel::map(threads, claimed, |rows| Vec::from_iter(rows.into_iter().map(settle))).concat();
+        frontier = pool
+            .install(|| {
+                claimed.into_par_iter().map(|rows| Vec::from_iter(rows.into_iter().map(settle))).collect::<Vec<_>>()
+            })
+            .concat();
         frontier.iter().for_each(|&(_, cluster)| sizes[cluster as usize] += 1);
     }
 
     let count = seeds + pack_the_rest(graph, &marks, seeds, size);
     let mut clusters = plain(marks);
     parallel::map(threads, clusters.chunks_mut(8 * CHUNK), |marks| marks.iter_mut().for_each(|mark| *mark = !*mark));
-    (clusters, count)
+    Ok((clusters, count))
 }
 
 /// Packs the rows that no seed reached, such as inactive cells and islands, into further clusters. Returns how many.

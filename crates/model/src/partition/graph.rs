@@ -32,7 +32,7 @@ pub(super) fn owners(graph: &Matrix, blocks_by_site: &[u32], threads: usize) -> 
         return Ok(vec![0; graph.rows()]);
     }
     let size = (graph.rows() / (CLUSTERS_PER_BLOCK * blocks as usize)).max(1);
-    let (mut owners, count) = clusters::grow(graph, size, threads);
+    let (mut owners, count) = clusters::grow(graph, size, threads)?;
     let coarse = Coarse::new(graph, &owners, count, threads);
     let mut block_of = vec![0; count];
     coarse.assign((0..count as u32).collect(), 0..blocks, &ends, &mut block_of)?;
