@@ -47,7 +47,11 @@ impl Mesh {
     fn tiles(&self, layout: &Layout) -> Result<Vec<Tile>> {
         let share = |name: &String| SiteShare { name: name.clone(), share: layout.blocks_at(name).count() as f64 };
         let sites: Vec<_> = layout.sites.iter().map(share).collect();
-        Ok(tiles(self.parcels, &sites, layout.blocks.len() as u32)?.1.into_iter().map(|(_, tile)| tile).collect())
+        Ok(tiles(self.parcels, &sites, layout.blocks.len() as u32, false)?
+            .1
+            .into_iter()
+            .map(|(_, tile)| tile)
+            .collect())
     }
 
     fn well(&self, row: u32, column: u32) -> (u32, u32) {
@@ -182,17 +186,24 @@ impl Source for Mesh {
     }
 
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
-        let tiled = Layout::tiled(self.parcels, sites, blocks, 0)?;
-        let like_the_basin = Layout::tiled(self.basin.grid(), sites, tiled.blocks.len() as u32, 0)?;
-        let block = |block: BlockInfo| BlockInfo { span: 0..self.unknowns(), tile: None, ..block };
-        Ok(Layout {
+        let (names, tiles) = tiles(self.parcels, sites, blocks, false)?;
+        let like_the_basin = Layout::tiled(self.basin.grid(), sites, tiles.len() as u32, 0)?;
+        let unknowns = self.unknowns();
+        let block = |(site, tile): (u16, Tile)| {
+            let rows = u32::try_from(tile.area() * u64::from(self.parcels.layers)).unwrap_or(u32::MAX);
+            BlockInfo { site, rows, span: 0..unknowns, tile: None }
+        };
+        let layout = Layout {
+            unknowns,
             // A planar graph has fewer than six edges a vertex.
-            nonzeros: 9 * self.unknowns(),
+            nonzeros: 9 * unknowns,
+            symmetric: true,
             grid: None,
             overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
-            blocks: tiled.blocks.into_iter().map(block).collect(),
-            ..tiled
-        })
+            sites: names,
+            blocks: tiles.into_iter().map(block).collect(),
+        };
+        layout.validate().map(|()| layout)
     }
 
     fn fits(&self, layout: &Layout) -> Result<()> {

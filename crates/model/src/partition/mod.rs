@@ -75,7 +75,7 @@ impl Owners {
     pub fn of_turned_grid(grid: Grid, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Self> {
         let through_rows = grid.rows <= grid.columns;
         let plan = Grid { rows: grid.rows.max(grid.columns), columns: grid.layers, layers: 1 };
-        let (sites, tiles) = tiles(plan, sites, blocks)?;
+        let (sites, tiles) = tiles(plan, sites, blocks, false)?;
         let mut owner = vec![0; plan.cells() as usize];
         for (block, (_, tile)) in (0..).zip(&tiles) {
             tile.places().for_each(|(row, column)| owner[plan.top(row, column) as usize] = block);

@@ -16,7 +16,7 @@ impl Layout {
     pub fn tiled(grid: Grid, sites: &[SiteShare], blocks: u32, overlap: u32) -> Result<Self> {
         let unknowns = grid.cells();
         ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a grid cannot have {unknowns} cells");
-        let (sites, tiles) = tiles(grid, sites, blocks)?;
+        let (sites, tiles) = tiles(grid, sites, blocks, true)?;
         let block = |(site, tile): (u16, Tile)| {
             let rows = u32::try_from(tile.area() * u64::from(grid.layers)).unwrap_or(u32::MAX);
             BlockInfo { site, rows, span: grid.span(&tile), tile: Some(tile) }
@@ -30,11 +30,16 @@ impl Layout {
 
 type SitedTile = (u16, Tile);
 
-/// The sites that get a tile, and the tiles in order of id.
-pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec<String>, Vec<SitedTile>)> {
+/// The sites that get a tile, and the tiles in order of id. They are more even if they need not be `aligned`.
+pub(crate) fn tiles(
+    grid: Grid,
+    sites: &[SiteShare],
+    blocks: u32,
+    aligned: bool,
+) -> Result<(Vec<String>, Vec<SitedTile>)> {
     if grid.columns > grid.rows {
         // Bands run the short way, to keep the cuts between sites small.
-        let (names, tiles) = tiles(Grid { rows: grid.columns, columns: grid.rows, ..grid }, sites, blocks)?;
+        let (names, tiles) = tiles(Grid { rows: grid.columns, columns: grid.rows, ..grid }, sites, blocks, aligned)?;
         let turn = |(site, Tile { rows, columns })| (site, Tile { rows: columns, columns: rows });
         return Ok((names, tiles.into_iter().map(turn).collect()));
     }
@@ -50,7 +55,7 @@ pub(crate) fn tiles(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<(Vec
         blocks -= 1;
     };
 
-    let step = alignment(grid, blocks as usize);
+    let step = if aligned { alignment(grid, blocks as usize) } else { 1 };
     let mut tiles = Vec::new();
     for (site, (rows, &count)) in divide(grid.rows, &bands, step).zip(&counts).enumerate() {
         let band = Tile { rows, columns: 0..grid.columns };
