@@ -1,0 +1,66 @@
+"""`freewheel solve` returns what its certificate says, or nothing."""
+
+import numpy as np
+import pytest
+from scipy import io, sparse
+
+from basin import Basin
+from support import NOT_CERTIFIED, aquifer, freewheel, relative_residual, save_system
+
+
+def solve(source, out, *options):
+    return freewheel("solve", source, "--out", out, "--json", "--workers", 2, *options)
+
+
+@pytest.mark.parametrize("name", ["circle_island", "freyberg", "norne", "vilhelmsen_coarse"])
+def test_real_symmetric_systems_certify_in_several_blocks(shared, tmp_path, name):
+    folder = shared / "real" / "systems" / name
+    assert solve(folder, tmp_path / "x.npy", "--blocks", 6).json()["certified"]
+    a, b = sparse.load_npz(folder / "A.npz"), np.load(folder / "b.npy")
+    assert relative_residual(a, b, np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def test_a_gallery_basin_is_the_basin(tmp_path):
+    solve("basin:side=70,seed=5,climate=wet", tmp_path / "x.npy", "--blocks", 4).json()
+    assert Basin(70, 5, "wet").relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def test_the_certificate_describes_the_returned_vector(tmp_path):
+    a, b = aquifer()
+    job = solve(save_system(tmp_path, a, b), tmp_path / "x.npy", "--blocks", 5, "--rtol", 1e-4).json()
+    x = np.load(tmp_path / "x.npy")
+    r, rounding = b - a @ x, job["rounding_bound"]
+    assert rounding < 1e-9 * np.linalg.norm(b)
+    assert job["relative_residual"] <= 1e-4
+    assert job["rhs_norm"] == pytest.approx(np.linalg.norm(b), rel=1e-12)
+    assert job["absolute_residual"] == pytest.approx(np.linalg.norm(r), abs=rounding)
+    assert abs(r[job["worst_row"]]) == pytest.approx(abs(r).max(), abs=rounding)
+    assert job["worst_residual"] == pytest.approx(r[job["worst_row"]], abs=rounding)
+    assert job["budget_error"] == pytest.approx(r.sum(), abs=rounding * np.sqrt(len(b)))
+
+
+def test_matrix_market_and_an_absolute_tolerance(tmp_path):
+    a, b = aquifer()
+    io.mmwrite(tmp_path / "A.mtx", a, precision=17)
+    np.save(tmp_path / "b.npy", b)
+    solve(tmp_path / "A.mtx", tmp_path / "x.npy", "--rhs", tmp_path / "b.npy", "--rtol", 0, "--atol", 1e-7).json()
+    assert np.linalg.norm(b - a @ np.load(tmp_path / "x.npy")) <= 1e-7
+
+
+def test_a_starting_guess_picks_among_the_solutions_of_a_singular_system(tmp_path):
+    """Any constant solves a closed aquifer with no sources, so only the guess can have led to this one."""
+    a, _ = aquifer()
+    a = a - sparse.diags(np.ravel(a.sum(axis=1)))
+    np.save(tmp_path / "x0.npy", np.full(a.shape[0], 7.0))
+    options = ["--x0", tmp_path / "x0.npy", "--atol", 1e-6, "--blocks", 4, "--method", "plain"]
+    solve(save_system(tmp_path, a, np.zeros(a.shape[0])), tmp_path / "x.npy", *options).json()
+    assert np.load(tmp_path / "x.npy") == pytest.approx(7.0)
+
+
+def test_a_system_without_a_solution_is_not_certified_and_writes_nothing(tmp_path):
+    a, b = aquifer()
+    closed = a - sparse.diags(np.ravel(a.sum(axis=1)))
+    outcome = solve(save_system(tmp_path, closed, b), tmp_path / "x.npy", "--blocks", 4, "--time-limit", 3)
+    job = outcome.json(NOT_CERTIFIED)
+    assert job["state"] == "not-certified" and not job["certified"] and job["message"]
+    assert not (tmp_path / "x.npy").exists()

@@ -1,0 +1,73 @@
+"""In the lab, behind slow links: nobody waits for a stopped worker, and jobs outlive their machines."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from basin import Basin
+from lab import Cluster, Fleet, Lab, wait_until
+from lab.build import ROOT
+
+
+def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resumes(tmp_path):
+    basin = Basin(side=90)
+    with Lab(Fleet(workers=6, slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client = cluster.client
+        client("load", f"basin:side={basin.side}", "--name", "basin", "--blocks", 12)
+        stopped = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
+        others = [worker.name for worker in lab.workers if worker is not stopped]
+
+        def sweeps():
+            return {worker["machine"]: worker["sweeps"] for worker in client("workers")["workers"]}
+
+        def wait_for_more_sweeps(names):
+            before = sweeps()
+
+            def all_rose():
+                now = sweeps()
+                return all(now.get(name, 0) > before[name] + 5 for name in names)
+
+            wait_until(all_rose, f"{names} to sweep beyond {before}", seconds=20)
+
+        # Without a coarse level the job takes hundreds of crossings, so it is still running when we look.
+        job = client("submit", "basin", "--method", "plain")
+        wait_for_more_sweeps([*others, stopped.name])
+        stopped.pause()
+        for _ in range(3):
+            wait_for_more_sweeps(others)
+        assert client("status", job["id"])["state"] == "running"
+        stopped.resume()
+
+        assert client("watch", job["id"])["certified"]
+        client("fetch", job["id"], "--out", tmp_path / "x.npy")
+        cluster.check_for_crashes()
+    assert basin.relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def nightly(tmp_path, *options):
+    small = ["--side", 150, "--workers", 9, "--blocks", 18, "--seed", 4, "--time-limit", 120]
+    command = [sys.executable, ROOT / "bench" / "nightly", *small, "--keep", tmp_path / "logs", *options]
+    done = subprocess.run(list(map(str, command)), stdout=subprocess.PIPE, check=True, timeout=400)
+    return json.loads(done.stdout.splitlines()[-1])
+
+
+@pytest.mark.parametrize("fleet", ["riverbend", "ideal"])
+def test_the_nightly_benchmark_reports_its_figures_and_writes_night_zero(tmp_path, fleet):
+    figures = nightly(tmp_path, "--fleet", fleet, "--out", tmp_path / "x.npy")
+    assert all(figures[name] > 0 for name in "seconds resolve_seconds load_seconds sweeps bytes_per_unknown".split())
+    assert Basin(150, seed=4).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+@pytest.mark.parametrize(
+    "fault, victim, recorded",
+    [("--kill", "worker", "killed"), ("--kill", "coordinator", "killed"), ("--stall", "worker", "stalled")],
+)
+def test_a_job_certifies_without_help_after_a_fault_halfway(tmp_path, fault, victim, recorded):
+    figures = nightly(tmp_path, fault, victim)
+    assert (figures["fault"][recorded] == figures["coordinator"]) == (victim == "coordinator")
+    assert figures["fault"]["at_seconds"] < figures["seconds"]
+    assert figures["checked"] and max(figures["checked_residuals"]) <= 1e-8
