@@ -79,6 +79,7 @@ impl Post {
         if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
             return;
         }
+        tracing::trace!("tells {to} {notice:?}");
         peer.told.insert(topic, notice.clone());
         if to == self.me { self.file(to, notice) } else { self.send(to, Message::Notice(notice)) }
     }

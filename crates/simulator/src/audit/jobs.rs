@@ -1,0 +1,124 @@
+//! Judging each new record of a job against the last, and each answer to a client against the records.
+
+use std::time::Duration;
+
+use freewheel_protocol::{Dataset, JobRecord, JobState, Report, Request};
+
+use super::{
+    Auditor, Breach, Promise, require,
+    residual::{Recomputed, recompute},
+};
+use crate::{Order, world::World};
+
+/// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
+const HOPELESS: f64 = 1e-17;
+
+impl Auditor {
+    pub(super) fn judge_job(&mut self, job: &JobRecord, world: &World) -> Result<(), Breach> {
+        let JobRecord { id, version, state, method, message, .. } = job;
+        let residual = job.report.map_or(f64::NAN, |report| report.residual.relative());
+        tracing::info!("job {id} v{version}: {state:?} by {method}, residual {residual:.1e}, {message:?}");
+
+        let (order, asked_at) = self.orders[&job.key].clone();
+        let last = self.history.get(id).and_then(|history| history.last()).map(|(_, last)| last.clone());
+        match &last {
+            Some(last) => judge_succession(last, job)?,
+            None => self.judge_acknowledgement(job, asked_at, world)?,
+        }
+        if let Some(report) = job.report.filter(|_| job.report != last.as_ref().and_then(|last| last.report)) {
+            self.count("reports");
+            let vector = job.audited.iter().chain(&job.result).find(|vector| vector.id.0 == report.snapshot.0);
+            require!(ConsistentReports, vector.is_some() || !job.options.audit, "job {id}'s report has no vector");
+            vector.map_or(Ok(()), |&vector| self.judge_report(&report, vector, &order, world))?;
+        }
+        if job.state == JobState::Paused && last.is_none_or(|last| last.state != JobState::Paused) {
+            self.count("jobs paused");
+            require!(
+                Pauses,
+                !job.missing_blocks.is_empty() && message.is_some(),
+                "job {id} paused and did not say why"
+            );
+        }
+        self.judge_persistence(job, &order)?;
+        self.judge_end(job, &order, asked_at, world)
+    }
+
+    fn judge_acknowledgement(&mut self, job: &JobRecord, asked_at: Duration, world: &World) -> Result<(), Breach> {
+        let twin = self.catalog.jobs.values().find(|other| other.key == job.key);
+        require!(EndsOnce, twin.is_none(), "the key {} was given two jobs", job.key);
+        let model = self.catalog.models.get(&job.model);
+        let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
+        [model.rows, job.rhs].iter().try_for_each(|&dataset| self.judge_stored(dataset, asked_at, world))
+    }
+
+    fn judge_report(&mut self, report: &Report, vector: Dataset, order: &Order, world: &World) -> Result<(), Breach> {
+        self.count("reports recomputed");
+        let (Recomputed { norm, rounding, .. }, said) = (self.recompute(vector, order, world)?, report.residual.norm);
+        let agrees = (norm - said).abs() <= 1e-12 * norm + rounding;
+        require!(ConsistentReports, agrees, "snapshot {} has a residual of {norm:e}, not {said:e}", report.snapshot);
+        Ok(())
+    }
+
+    /// Every system here is one that its method solves when left in peace.
+    fn judge_persistence(&self, job: &JobRecord, order: &Order) -> Result<(), Breach> {
+        let stepped_down = |text: &str| text.contains("stepped down") && !text.contains("does not suit");
+        let event = job.events.iter().find(|event| stepped_down(&event.text) || event.text.contains("up anew"));
+        require!(
+            Progress,
+            event.is_none() || order.options.tolerance.relative <= HOPELESS,
+            "job {}: {event:?}",
+            job.id
+        );
+        Ok(())
+    }
+
+    fn judge_end(&mut self, job: &JobRecord, order: &Order, asked_at: Duration, world: &World) -> Result<(), Breach> {
+        let (id, options) = (job.id, order.options);
+        let is_converged = job.state == JobState::Converged;
+        require!(Certified, job.result.is_some() == is_converged, "job {id} is {:?} with {:?}", job.state, job.result);
+        if let Some(result) = job.result {
+            let Recomputed { norm, rhs_norm, .. } = self.recompute(result, order, world)?;
+            let limit = options.tolerance.absolute.max(options.tolerance.relative * rhs_norm);
+            require!(Certified, norm <= limit, "job {id} converged with a residual of {norm:e}, over {limit:e}");
+            self.judge_stored(result, asked_at, world)?;
+            self.count(format!("jobs certified by {}", job.method));
+        } else if job.state == JobState::Cancelled {
+            require!(EndsOnce, self.cancelled.contains(&id), "job {id} was cancelled unasked");
+            self.count("jobs cancelled");
+        } else if job.state == JobState::NotCertified {
+            let is_late = options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit);
+            let is_unsuited = options.method.is_some() && job.message.iter().any(|why| why.contains("does not suit"));
+            let has_reason = is_late || is_unsuited || options.tolerance.relative <= HOPELESS;
+            require!(Progress, has_reason, "job {id} gave up: {:?}", job.message);
+            self.count(if is_unsuited { "jobs unsuited to their chosen method" } else { "jobs late or hopeless" });
+        }
+        Ok(())
+    }
+
+    fn recompute(&self, vector: Dataset, order: &Order, world: &World) -> Result<Recomputed, Breach> {
+        let blobs = self.fetch(vector.id, world);
+        let blobs = blobs.ok_or_else(|| Promise::Durable.broken(format!("no disk has all of vector {}", vector.id)))?;
+        Ok(recompute(order, &blobs))
+    }
+
+    pub fn judge_reply(&self, request: &Request, asked_at: Duration, job: &JobRecord) -> Result<(), Breach> {
+        let (id, history) = (job.id, self.history.get(&job.id).map_or(&[][..], Vec::as_slice));
+        require!(TrueAnswers, history.iter().any(|(_, record)| record == job), "told of a job {id} never committed");
+        let least_version = match request {
+            Request::Watch { after_version, .. } => after_version + u64::from(!job.state.has_ended()),
+            _ => history.iter().rfind(|(when, _)| *when < asked_at).map_or(0, |(_, record)| record.version),
+        };
+        require!(TrueAnswers, job.version >= least_version, "told of job {id} as it no longer was");
+        Ok(())
+    }
+}
+
+fn judge_succession(last: &JobRecord, job: &JobRecord) -> Result<(), Breach> {
+    let id = job.id;
+    require!(EndsOnce, !last.state.has_ended(), "job {id} was {:?}, and is now {:?}", last.state, job.state);
+    require!(ConsistentReports, last.version < job.version, "job {id} went from v{} to v{}", last.version, job.version);
+    let [before, after] = [last, job].map(|job| job.report.map(|report| report.snapshot));
+    let rises = before < after || last.report == job.report;
+    require!(ConsistentReports, rises, "job {id} reported snapshot {after:?} after {before:?}");
+    Ok(())
+}

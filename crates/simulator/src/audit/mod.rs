@@ -1,0 +1,179 @@
+//! The promises, and the checks that they are kept. Written from the promises, and sharing no code with what keeps them.
+//!
+//! The auditor sees every disk and every write to the store at the moment that it happens, which no client can.
+
+mod copies;
+mod jobs;
+mod residual;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    rc::Rc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, ModelId, keys};
+
+use crate::{
+    Order, Problem,
+    world::{Sighting, World},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Promise {
+    /// Promise 1: whoever recomputes a converged result's residual finds it under the tolerance.
+    Certified,
+    /// Promise 1: a job ends once.
+    EndsOnce,
+    /// Promise 2: an acknowledged job and its result are on two machines, and stay.
+    Durable,
+    /// Promise 2: a job that has lost every copy of a block says so.
+    Pauses,
+    /// Promise 3: nobody waits for a paused worker.
+    NeverWaits,
+    /// Promise 3: faults only delay a job. They never make it step down, give up, or stand still.
+    Progress,
+    /// Promise 4: snapshot numbers rise, and each reported residual is that of one vector.
+    ConsistentReports,
+    /// Clients are told what has been committed, and are refused only for a reason.
+    TrueAnswers,
+    /// What nothing needs any more is deleted.
+    Tidy,
+    /// No input that a driver may give makes a worker panic.
+    NoPanic,
+}
+
+#[derive(Clone, Debug)]
+pub struct Breach {
+    pub promise: Promise,
+    pub evidence: String,
+}
+
+impl Promise {
+    pub fn broken(self, evidence: String) -> Breach {
+        Breach { promise: self, evidence }
+    }
+}
+
+impl fmt::Display for Breach {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:?}: {}", self.promise, self.evidence)
+    }
+}
+
+macro_rules! require {
+    ($promise:ident, $condition:expr, $($evidence:tt)*) => {
+        if !$condition {
+            return Err($crate::Promise::$promise.broken(format!($($evidence)*)));
+        }
+    };
+}
+pub(crate) use require;
+
+#[derive(Default)]
+pub(crate) struct Auditor {
+    /// What the store holds now.
+    pub catalog: Catalog,
+    pub counts: BTreeMap<String, u64>,
+    /// Every record that has been committed, and when.
+    history: BTreeMap<JobId, Vec<(Duration, JobRecord)>>,
+    /// What the users have asked for, by name or key, and when they first did.
+    problems: BTreeMap<String, (Rc<Problem>, Duration)>,
+    orders: BTreeMap<String, (Rc<Order>, Duration)>,
+    cancelled: BTreeSet<JobId>,
+    deleted: BTreeSet<u64>,
+}
+
+impl Auditor {
+    pub fn expect_model(&mut self, problem: &Rc<Problem>, now: Duration) {
+        self.problems.entry(problem.name.clone()).or_insert((problem.clone(), now));
+    }
+
+    pub fn expect_job(&mut self, order: &Rc<Order>, now: Duration) {
+        self.orders.entry(order.key.clone()).or_insert((order.clone(), now));
+    }
+
+    pub fn expect_cancellation(&mut self, job: JobId) {
+        self.cancelled.insert(job);
+    }
+
+    pub fn expect_deletion(&mut self, number: u64) {
+        self.deleted.insert(number);
+    }
+
+    pub fn count(&mut self, what: impl Into<String>) {
+        *self.counts.entry(what.into()).or_default() += 1;
+    }
+
+    pub fn judge(&mut self, sighting: Sighting, world: &World) -> Result<(), Breach> {
+        match sighting {
+            Sighting::Committed(writes) => self.judge_commit(writes, world),
+            Sighting::Deleted(node, name) => {
+                require!(Durable, !self.needed().contains(&name.dataset), "{node} deleted {name:?}, which is needed");
+                Ok(())
+            }
+            Sighting::Drained { node, asked_at } => self.judge_drain(node, asked_at, world),
+        }
+    }
+
+    fn judge_commit(&mut self, writes: Vec<(String, Option<Bytes>)>, world: &World) -> Result<(), Breach> {
+        let mut entries = Vec::new();
+        for (key, value) in writes {
+            match value {
+                Some(value) => entries.push(Entry { key, value, revision: 0 }),
+                None => self.judge_removal(&key)?,
+            }
+        }
+        let written = Catalog::decode(&entries).map_err(|error| Promise::Durable.broken(error.to_string()))?;
+        self.catalog.manifests.extend(written.manifests);
+        self.catalog.models.extend(written.models.clone());
+        for model in written.models.values() {
+            let asked_at = self.problems[&model.name].1;
+            [model.rows, model.rhs].iter().try_for_each(|&dataset| self.judge_stored(dataset, asked_at, world))?;
+        }
+        for (id, job) in written.jobs {
+            self.judge_job(&job, world)?;
+            self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
+            self.catalog.jobs.insert(id, job);
+        }
+        let unpinned = self.needed().into_iter().find(|dataset| !self.catalog.manifests.contains_key(dataset));
+        require!(Durable, unpinned.is_none(), "dataset {unpinned:?} is needed and has no manifest");
+        Ok(())
+    }
+
+    fn judge_removal(&mut self, key: &str) -> Result<(), Breach> {
+        let (kind, number) = key.split_at(key.rfind('/').map_or(0, |slash| slash + 1));
+        let number = number.parse().expect("only numbered entries are removed");
+        match kind {
+            keys::MANIFESTS => drop(self.catalog.manifests.remove(&DatasetId(number))),
+            keys::JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
+            _ => drop(self.catalog.models.remove(&ModelId(number))),
+        }
+        require!(Durable, kind == keys::MANIFESTS || self.deleted.contains(&number), "{key} was removed unasked");
+        Ok(())
+    }
+
+    /// The datasets that a user could still ask for, or that a job could.
+    fn needed(&self) -> BTreeSet<DatasetId> {
+        let mut needed = Vec::from_iter(self.catalog.models.values().flat_map(|model| [model.rows, model.rhs]));
+        for job in self.catalog.jobs.values() {
+            needed.extend([job.rhs].iter().chain(&job.result).chain(&job.audited));
+            needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
+            needed.extend(job.guess.filter(|_| !job.state.has_ended()));
+        }
+        needed.iter().map(|dataset| dataset.id).collect()
+    }
+
+    pub fn unfinished(&self) -> String {
+        match self.catalog.jobs.values().find(|job| !job.state.has_ended()) {
+            Some(job) => {
+                let JobRecord { id, state, method, message, .. } = &**job;
+                let residual = job.report.map(|report| report.residual.relative());
+                format!("job {id} is {state:?} by {method}, at a residual of {residual:?}: {message:?}")
+            }
+            None => "no job is running and the story has not ended".into(),
+        }
+    }
+}

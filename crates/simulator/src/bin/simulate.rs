@@ -1,0 +1,84 @@
+//! Runs many seeds in parallel, or replays one with its trace.
+
+use std::{
+    ops::Range,
+    process::ExitCode,
+    sync::{
+        Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::{Duration, Instant},
+};
+
+use clap::Parser;
+use freewheel_simulator::{Statistics, print_trace, simulate};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulates clusters under faults, and checks Freewheel's promises. Exits with 1 if any is broken.
+#[derive(Parser)]
+struct Arguments {
+    /// The seeds to run, as A..B.
+    #[arg(long, default_value = "0..1000", value_parser = parse_range)]
+    seeds: Range<u64>,
+    /// Runs one seed, and prints what happens.
+    #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
+    replay: Option<u64>,
+    /// How much a replay prints.
+    #[arg(long, default_value = "info")]
+    level: tracing::Level,
+    /// By default, one for each core.
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Stops after this many seeds have failed.
+    #[arg(long, default_value_t = 20)]
+    most_failures: u64,
+}
+
+#[derive(Default)]
+struct Totals {
+    statistics: Statistics,
+    clean: u64,
+    failed: u64,
+    slowest: (Duration, u64),
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, replay, level, threads, most_failures } = Arguments::parse();
+    let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
+    let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let (began, next, totals) = (Instant::now(), AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
+    let take_seed = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+    let work = || {
+        while let Some(seed) = take_seed().filter(|_| totals.lock().unwrap().failed < most_failures) {
+            let (verdict, mut totals) = (simulate(seed), totals.lock().unwrap());
+            match verdict {
+                Ok(statistics) => {
+                    (totals.clean, totals.slowest) =
+                        (totals.clean + 1, totals.slowest.max((statistics.aftermath, seed)));
+                    totals.statistics.include(statistics);
+                }
+                Err(breach) => {
+                    totals.failed += 1;
+                    println!("simulate --replay {seed}  # {breach}");
+                }
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+
+    let Totals { statistics, clean, failed, slowest: (aftermath, slowest) } = totals.into_inner().unwrap();
+    if replay.is_none() {
+        statistics.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
+        println!("the longest that work went on after the last fault was {aftermath:.1?}, in seed {slowest}");
+    }
+    let (simulated, took) = (statistics.simulated, began.elapsed());
+    println!("{clean} seeds clean and {failed} failed; {simulated:.0?} simulated in {took:.1?} on {threads} threads");
+    ExitCode::from(u8::from(failed > 0))
+}
+
+fn parse_range(text: &str) -> Result<Range<u64>, String> {
+    let range = text.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    range.ok_or_else(|| "give a range such as 0..1000".into())
+}

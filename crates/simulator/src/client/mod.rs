@@ -1,0 +1,220 @@
+//! A user of the cluster. Like the real client, it asks any worker, and asks again until it has an answer.
+
+mod problem;
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use freewheel_model::Hash;
+use freewheel_protocol::{
+    BlobName, ClusterView, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest, ModelId,
+    Refusal, Reply, Request, Rhs, Upload,
+};
+use futures::future::{Either, select};
+pub use problem::Problem;
+
+use crate::{Breach, Dice, Node, Promise, Simulation};
+
+const PATIENCE: Duration = Duration::from_secs(2);
+const BACKOFF: Duration = Duration::from_millis(100);
+
+pub struct Client {
+    simulation: Simulation,
+    dice: RefCell<Dice>,
+}
+
+/// A job as its user thinks of it.
+pub struct Order {
+    pub key: String,
+    pub problem: Rc<Problem>,
+    pub rhs: Source,
+    pub guess: Source,
+    pub options: JobOptions,
+}
+
+#[derive(Clone)]
+pub enum Source {
+    /// The model's own right-hand side, or a guess of zero.
+    Default,
+    File(Vec<f64>),
+    /// Only for a right-hand side.
+    Night(u32),
+    /// Only for a guess.
+    ResultOf(JobId),
+}
+
+impl Client {
+    pub fn new(simulation: &Simulation, dice: Dice) -> Self {
+        Self { simulation: simulation.clone(), dice: dice.into() }
+    }
+
+    /// Waits until every site has reported for duty.
+    pub async fn await_cluster(&self) -> Result<(), Breach> {
+        let sites = self.simulation.world().fleet.sites.len();
+        while self.cluster().await?.sites.iter().filter(|site| site.machines >= 2).count() < sites {
+            self.simulation.sleep(BACKOFF).await;
+        }
+        Ok(())
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterView, Breach> {
+        match self.ask(Request::Cluster).await? {
+            Ok(Reply::Cluster(view)) => Ok(view),
+            other => Err(unexpected("a look at the cluster", other)),
+        }
+    }
+
+    pub async fn load(&self, problem: &Rc<Problem>) -> Result<ModelId, Breach> {
+        self.simulation.auditor().expect_model(problem, self.simulation.now());
+        let Problem { name, layout, gallery, .. } = &**problem;
+        loop {
+            let begin = Request::BeginLoad { name: name.clone(), layout: layout.clone(), gallery: gallery.clone() };
+            let (model, rows, rhs) = match self.ask(begin).await? {
+                Ok(Reply::Loading { model, rows, rhs }) => (model, rows, rhs),
+                other => return Err(unexpected("a load", other)),
+            };
+            let mut uploaded = None;
+            if gallery.is_none() {
+                let rows = self.upload(problem, rows, problem.row_blobs()).await?;
+                uploaded = Some((rows, self.upload(problem, rhs, problem.vector_blobs(&problem.rhs, true)).await?));
+            }
+            match self.ask_once(Request::FinishLoad { model, uploaded }).await? {
+                Ok(Reply::Model(record)) => return Ok(record.id),
+                Err(Refusal::Unavailable | Refusal::UploadExpired | Refusal::Storage(_)) => {}
+                other => return Err(unexpected("the end of a load", other)),
+            }
+        }
+    }
+
+    /// Returns once the job is acknowledged.
+    pub async fn submit(&self, model: ModelId, order: &Rc<Order>) -> Result<JobRecord, Breach> {
+        self.simulation.auditor().expect_job(order, self.simulation.now());
+        loop {
+            match self.ask_once(Request::Submit(self.specify(model, order).await?)).await? {
+                Ok(Reply::Job(job)) => return Ok(*job),
+                Err(Refusal::Unavailable | Refusal::UploadExpired) => {}
+                Err(Refusal::Storage(_)) => _ = self.load(&order.problem).await?,
+                other => return Err(unexpected("a submission", other)),
+            }
+        }
+    }
+
+    /// Uploads whatever vectors the order has.
+    async fn specify(&self, model: ModelId, order: &Order) -> Result<JobSpec, Breach> {
+        let Order { key, problem, options, .. } = order;
+        let mut spec = JobSpec { key: key.clone(), model, rhs: Rhs::Model, guess: Guess::Zero, options: *options };
+        let upload = async |vector: &[f64], is_rhs| {
+            let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {
+                Ok(Reply::Uploads { rhs, guess }) => [guess, rhs][usize::from(is_rhs)],
+                other => return Err(unexpected("an upload", other)),
+            };
+            Ok(Upload { dataset, manifest: self.upload(problem, dataset, problem.vector_blobs(vector, is_rhs)).await? })
+        };
+        match &order.rhs {
+            Source::File(vector) => spec.rhs = Rhs::Uploaded(upload(vector, true).await?),
+            Source::Night(night) => {
+                spec.rhs = Rhs::Gallery(problem.on_night(*night).expect("it is from the gallery").0)
+            }
+            _ => {}
+        }
+        match &order.guess {
+            Source::File(vector) => spec.guess = Guess::Uploaded(upload(vector, false).await?),
+            Source::ResultOf(job) => spec.guess = Guess::Result(*job),
+            _ => {}
+        }
+        Ok(spec)
+    }
+
+    /// Sends, once, each block that the cluster lacks. Whether all arrived shows in the answer to the next request.
+    async fn upload(&self, problem: &Problem, dataset: DatasetId, blobs: Vec<Bytes>) -> Result<Manifest, Breach> {
+        let manifest: Manifest = blobs.iter().map(|bytes| Hash::of(bytes)).collect();
+        for site in &problem.layout.sites {
+            let Ok(Reply::Locations(locations)) =
+                self.ask_once(Request::Locate { site: site.clone(), dataset }).await?
+            else {
+                continue;
+            };
+            for location in locations {
+                let (block, mirror) = (location.block, location.mirror.map(Node::of));
+                let name = BlobName { dataset, block, hash: manifest[block.index()] };
+                if let Some(home) = location.home.filter(|_| location.copies.iter().all(|copy| copy.0 != name.hash)) {
+                    self.simulation.world().upload(Node::of(home.worker), name, blobs[block.index()].clone(), mirror);
+                }
+            }
+        }
+        Ok(manifest)
+    }
+
+    /// The job's next record, or `None` if there is none for a while.
+    pub async fn watch(&self, job: &JobRecord) -> Result<Option<JobRecord>, Breach> {
+        match self.ask_once(Request::Watch { job: job.id, after_version: job.version }).await? {
+            Ok(Reply::Job(job)) => Ok(Some(*job)),
+            Err(Refusal::Unavailable) => Ok(None),
+            other => Err(unexpected("a watch", other)),
+        }
+    }
+
+    /// Watches a job to its end. While it is paused, does what its message advises.
+    pub async fn see_through(&self, mut job: JobRecord, order: &Rc<Order>) -> Result<JobRecord, Breach> {
+        while !job.state.has_ended() {
+            if job.state == JobState::Paused {
+                self.load(&order.problem).await?;
+                self.submit(job.model, order).await?;
+            }
+            job = self.watch(&job).await?.unwrap_or(job);
+        }
+        Ok(job)
+    }
+
+    pub async fn cancel(&self, job: JobId) -> Result<(), Breach> {
+        self.simulation.auditor().expect_cancellation(job);
+        match self.ask(Request::Cancel(job)).await? {
+            Ok(Reply::Job(job)) if job.state.has_ended() => Ok(()),
+            other => Err(unexpected("a cancellation", other)),
+        }
+    }
+
+    pub async fn delete_job(&self, job: JobId) -> Result<(), Breach> {
+        self.simulation.auditor().expect_deletion(job.0);
+        self.ask(Request::DeleteJob(job)).await?.map(drop).map_err(|refusal| unexpected("a deletion", Err(refusal)))
+    }
+
+    /// Does nothing if some job still uses it.
+    pub async fn delete_model(&self, model: ModelId) -> Result<(), Breach> {
+        self.simulation.auditor().expect_deletion(model.0);
+        match self.ask(Request::DeleteModel(model)).await? {
+            Ok(_) | Err(Refusal::Conflict(_)) => Ok(()),
+            other => Err(unexpected("a deletion", other)),
+        }
+    }
+
+    pub async fn ask(&self, request: Request) -> Result<Result<Reply, Refusal>, Breach> {
+        loop {
+            match self.ask_once(request.clone()).await? {
+                Err(Refusal::Unavailable) => {}
+                answer => return Ok(answer),
+            }
+        }
+    }
+
+    pub async fn ask_once(&self, request: Request) -> Result<Result<Reply, Refusal>, Breach> {
+        let (asked_at, nodes) = (self.simulation.now(), Vec::from_iter(self.simulation.world().nodes()));
+        let node = self.dice.borrow_mut().pick(&nodes);
+        let reply = self.simulation.world().call(node, request.clone(), PATIENCE);
+        let answer = match select(reply, std::pin::pin!(self.simulation.sleep(PATIENCE + BACKOFF))).await {
+            Either::Left((Ok(answer), _)) => answer,
+            _ => Err(Refusal::Unavailable),
+        };
+        tracing::debug!("client: {:.70} at {node}: {:.90}", format!("{request:?}"), format!("{answer:?}"));
+        match &answer {
+            Ok(Reply::Job(job)) => self.simulation.auditor().judge_reply(&request, asked_at, job)?,
+            Err(Refusal::Unavailable) => self.simulation.sleep(BACKOFF).await,
+            _ => {}
+        }
+        Ok(answer)
+    }
+}
+
+fn unexpected(what: &str, answer: Result<Reply, Refusal>) -> Breach {
+    Promise::TrueAnswers.broken(format!("{what} was answered with {answer:?}"))
+}

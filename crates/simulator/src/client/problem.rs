@@ -1,0 +1,94 @@
+//! Systems small enough to solve by the thousand, each also kept whole so that answers can be checked.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freewheel_model::{Climate, Gallery, Layout, Parts, SiteShare, Slab, System};
+
+use crate::Dice;
+
+pub struct Problem {
+    pub name: String,
+    pub layout: Arc<Layout>,
+    /// Present if the workers are to generate it.
+    pub gallery: Option<Gallery>,
+    /// Each row's columns and entries.
+    pub matrix: Vec<Vec<(u64, f64)>>,
+    pub rhs: Vec<f64>,
+    /// Whether even Gauss-Seidel sweeps solve it soon.
+    pub is_easy: bool,
+    pub(crate) parts: Parts,
+}
+
+impl Problem {
+    pub fn draw(name: &str, sites: &[SiteShare], dice: &mut Dice) -> Self {
+        let blocks = dice.count(sites.len()..=sites.len() + 4);
+        if dice.chance(0.55) {
+            let (rows, leak, overlap) = (blocks * dice.count(1..=24) + 1, dice.scale(0.15, 1.0), dice.count(0..=3));
+            let system = m_matrix(rows, leak, dice.chance(0.6), dice);
+            return Self::in_strips(name, &system, blocks, overlap as u32, sites);
+        }
+        let (side, seed) = (dice.count(4..=8) as u32, dice.count(0..=1_000_000) as u64);
+        let basin = Gallery::Basin { side, seed, climate: Climate::Wet, night: 0 };
+        let gallery = dice.pick(&[basin.clone(), basin, Gallery::Cube { side, seed, night: 0 }]);
+        let layout = gallery.layout(sites, Some(blocks as u32)).expect("the gallery can cut its own models");
+        let system = gallery.system(1).expect("the gallery's models are valid");
+        Self::new(name, &system, gallery.parts(&layout), dice.chance(0.7).then_some(gallery), false)
+    }
+
+    /// Cuts a system into runs of consecutive rows.
+    pub fn in_strips(name: &str, system: &System, blocks: usize, overlap: u32, sites: &[SiteShare]) -> Self {
+        let rows = system.unknowns() as usize;
+        let owners: Vec<_> = (0..rows).map(|row| (row * blocks / rows) as u32).collect();
+        let parts = system.cut_by_at(&owners, overlap, sites).and_then(|input| input.parts());
+        Self::new(name, system, parts.expect("every block has a row"), None, true)
+    }
+
+    fn new(name: &str, system: &System, parts: Parts, gallery: Option<Gallery>, is_easy: bool) -> Self {
+        let matrix = (0..system.unknowns()).map(|row| system.row(row).collect()).collect();
+        let layout = Arc::new(parts.layout.clone());
+        Self { name: name.into(), layout, gallery, matrix, rhs: rhs_of(system), is_easy, parts }
+    }
+
+    /// The right-hand side of another night, and its name in the gallery.
+    pub(crate) fn on_night(&self, night: u32) -> Option<(Gallery, Vec<f64>)> {
+        let gallery = self.gallery.as_ref()?.on_night(night);
+        let rhs = rhs_of(&gallery.system(1).expect("the gallery's models are valid"));
+        Some((gallery, rhs))
+    }
+
+    pub(crate) fn row_blobs(&self) -> Vec<Bytes> {
+        self.parts.patches.iter().map(|patch| patch.encode()).collect()
+    }
+
+    /// A right-hand side has a value for each stored row, and any other vector for each own row.
+    pub(crate) fn vector_blobs(&self, vector: &[f64], is_rhs: bool) -> Vec<Bytes> {
+        let blobs = self.parts.patches.iter().map(|patch| {
+            let ids = &patch.ids[..if is_rhs { patch.stored_rows() } else { patch.own_rows() }];
+            Slab::from_iter(ids.iter().map(|&id| vector[id as usize])).bytes().clone()
+        });
+        blobs.collect()
+    }
+}
+
+fn rhs_of(system: &System) -> Vec<f64> {
+    system.rhs().window(0..system.unknowns()).to_vec()
+}
+
+/// A chain with random shortcuts. Each diagonal entry exceeds the rest of its row by the fraction `leak`.
+fn m_matrix(rows: usize, leak: f64, symmetric: bool, dice: &mut Dice) -> System {
+    let (mut entries, mut diagonal) = (Vec::new(), vec![0.01; rows]);
+    for row in 1..rows {
+        let shortcut = (row > 1 && dice.chance(0.5)).then(|| dice.count(row.saturating_sub(30)..=row - 2));
+        for other in shortcut.into_iter().chain([row - 1]) {
+            let weight = dice.scale(0.1, 10.0);
+            let back = if symmetric { weight } else { weight * dice.pick(&[0.0, 0.5, 1.0, 2.0]) };
+            for (row, column, weight) in [(row, other, weight), (other, row, back)] {
+                entries.extend((weight > 0.0).then_some((row as u32, column as u32, -weight)));
+                diagonal[row] += weight * (1.0 + leak);
+            }
+        }
+    }
+    entries.extend((0..).zip(diagonal).map(|(row, entry)| (row, row, entry)));
+    System::from_triplets(&entries, (0..rows).map(|_| dice.between(-1.0, 2.0)).collect()).expect("it is well formed")
+}

@@ -1,0 +1,131 @@
+//! Running a story in a world. Stories are `async`, and wait only on the simulated clock.
+
+use std::{
+    cell::{RefCell, RefMut},
+    collections::BTreeMap,
+    rc::Rc,
+    time::Duration,
+};
+
+use futures::{
+    executor::{LocalPool, LocalSpawner},
+    task::LocalSpawnExt,
+};
+
+use crate::{
+    Breach, Dice, Fleet, Promise,
+    audit::Auditor,
+    trace,
+    world::{Cue, World},
+};
+
+/// How long a story may go on after its last fault has healed.
+const TIME_TO_FINISH: Duration = Duration::from_secs(300);
+
+#[derive(Clone)]
+pub struct Simulation {
+    world: Rc<RefCell<World>>,
+    auditor: Rc<RefCell<Auditor>>,
+    spawner: LocalSpawner,
+    verdict: Rc<RefCell<Option<Result<(), Breach>>>>,
+}
+
+/// What happened, so that a clean run can show that it was not an empty one.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Statistics {
+    pub simulated: Duration,
+    /// From the healing of the last fault to the end of the story.
+    pub aftermath: Duration,
+    pub counts: BTreeMap<String, u64>,
+    /// Differs if any frame was sent at another time or had another length.
+    pub fingerprint: u64,
+}
+
+impl Statistics {
+    pub fn include(&mut self, other: Self) {
+        self.simulated += other.simulated;
+        self.aftermath = self.aftermath.max(other.aftermath);
+        other.counts.into_iter().for_each(|(what, count)| *self.counts.entry(what).or_default() += count);
+        self.fingerprint ^= other.fingerprint;
+    }
+}
+
+impl Simulation {
+    pub fn run(
+        fleet: &Fleet,
+        dice: Dice,
+        story: impl AsyncFnOnce(Simulation) -> Result<(), Breach> + 'static,
+    ) -> Result<Statistics, Breach> {
+        let mut pool = LocalPool::new();
+        let (world, auditor, verdict) = (Rc::new(World::new(fleet, dice).into()), Rc::default(), Rc::default());
+        let simulation = Self { world, auditor, spawner: pool.spawner(), verdict };
+        let main = simulation.clone();
+        simulation.spawn(async move {
+            story(main.clone()).await?;
+            main.verdict.borrow_mut().get_or_insert(Ok(()));
+            Ok(())
+        });
+        loop {
+            pool.run_until_stalled();
+            if let Some(verdict) = simulation.verdict.take() {
+                return verdict.map(|()| simulation.statistics());
+            }
+            simulation.advance()?;
+        }
+    }
+
+    /// Lets the world run until some part of the story can go on.
+    fn advance(&self) -> Result<(), Breach> {
+        let (mut world, mut auditor) = (self.world(), self.auditor());
+        while !std::mem::take(&mut world.story_can_go_on) {
+            world.step();
+            for sighting in std::mem::take(&mut world.sightings) {
+                auditor.judge(sighting, &world)?;
+            }
+            if world.now > world.calm_from + TIME_TO_FINISH {
+                return Err(Promise::Progress.broken(format!("long after the last fault, {}", auditor.unfinished())));
+            }
+        }
+        trace::stamp(world.now, None);
+        Ok(())
+    }
+
+    fn statistics(&self) -> Statistics {
+        let (world, mut counts) = (self.world(), self.auditor().counts.clone());
+        counts.extend([("frames".into(), world.network.frames), ("tasks".into(), world.tasks)]);
+        let (aftermath, fingerprint) = (world.now.saturating_sub(world.calm_from), world.network.fingerprint);
+        Statistics { simulated: world.now, aftermath, counts, fingerprint }
+    }
+
+    pub fn spawn(&self, subplot: impl Future<Output = Result<(), Breach>> + 'static) {
+        let verdict = self.verdict.clone();
+        let subplot = async move {
+            if let Err(breach) = subplot.await {
+                verdict.borrow_mut().get_or_insert(Err(breach));
+            }
+        };
+        self.spawner.spawn_local(subplot).expect("the pool outlives the story");
+    }
+
+    pub fn now(&self) -> Duration {
+        self.world.borrow().now
+    }
+
+    pub async fn sleep(&self, duration: Duration) {
+        self.wait_for(None, duration).await;
+    }
+
+    /// Returns at the very moment of the next such cue, or after `patience`.
+    pub(crate) async fn wait_for(&self, cue: Option<Cue>, patience: Duration) {
+        let alarm = self.world().set_alarm(cue, patience);
+        alarm.await.ok();
+    }
+
+    pub(crate) fn world(&self) -> RefMut<'_, World> {
+        self.world.borrow_mut()
+    }
+
+    pub(crate) fn auditor(&self) -> RefMut<'_, Auditor> {
+        self.auditor.borrow_mut()
+    }
+}

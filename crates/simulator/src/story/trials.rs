@@ -1,0 +1,102 @@
+//! Stories with a single fault, for the promises that say what happens while it lasts.
+
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
+
+use freewheel_protocol::{JobOptions, JobRecord, JobState, Reply, Request};
+
+use super::users::draw_order;
+use crate::{Breach, Client, Dice, Node, Order, Problem, Simulation, audit::require, world::Death};
+
+/// A worker with nothing new to work on rests for 25 ms. Any timeout that it might wait for is longer than this.
+const LONGEST_REST: Duration = Duration::from_millis(200);
+const TIME_TO_PAUSE: Duration = Duration::from_secs(30);
+
+pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
+    let (order, job) = start_job(simulation, client, &mut dice).await?;
+    while client.cluster().await?.activity.is_some_and(|activity| activity.estimated_relative_residual.is_none()) {}
+
+    let (nodes, hosts) = (Vec::from_iter(simulation.world().nodes()), hosts_of_blocks(client, &order).await?);
+    let coordinator = simulation.world().seated("coordinator");
+    let victim = dice.pick(&[nodes, coordinator]);
+    let victim = dice.pick(&victim);
+    tracing::info!("FAULT Pause of {victim}");
+    hosts.iter().for_each(|&host| _ = simulation.world().take_longest_rest(host));
+    let life = simulation.world().pause(victim);
+    simulation.sleep(dice.seconds(1.0, 5.0)).await;
+    let kept = hosts_of_blocks(client, &order).await?;
+    simulation.world().resume(victim, life);
+
+    let job = client.see_through(job, &order).await?;
+    for &host in hosts.intersection(&kept).filter(|&&host| host != victim) {
+        let rest = simulation.world().take_longest_rest(host);
+        require!(NeverWaits, rest <= LONGEST_REST, "{host} stood still for {rest:?} in job {}", job.id);
+        simulation.auditor().count("workers watched while another was paused");
+    }
+    Ok(())
+}
+
+pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
+    let (order, mut job) = start_job(simulation, client, &mut dice).await?;
+    let rows = simulation.auditor().catalog.models[&job.model].rows.id;
+    let (lost, for_good) = (dice.pick(&simulation.auditor().names(rows)), dice.chance(0.5));
+    let holders: Vec<_> = {
+        let mut world = simulation.world();
+        let holders = Vec::from_iter(world.nodes().filter(|&node| world[node].disk.synced.contains_key(&lost)));
+        tracing::info!("FAULT losing block {} with {holders:?}", lost.block);
+        for &node in &holders {
+            let now = world.now;
+            world.crash(node, Death::PowerLoss);
+            for_good.then(|| world[node].disk.restore(now, Default::default()));
+        }
+        // Somebody must be left to notice, and to keep two copies.
+        let site = world[holders[0]].site;
+        (0..2).for_each(|_| world.add_machine(site, 1, 1.0));
+        holders
+    };
+
+    let deadline = simulation.now() + TIME_TO_PAUSE;
+    while !job.state.has_ended() && !(job.state == JobState::Paused && job.missing_blocks.contains(&lost.block)) {
+        require!(
+            Pauses,
+            simulation.now() < deadline,
+            "block {} is gone, and job {} is {:?}",
+            lost.block,
+            job.id,
+            job.state
+        );
+        job = client.watch(&job).await?.unwrap_or(job);
+    }
+    holders.iter().for_each(|&node| simulation.world().start(node));
+    if for_good {
+        client.see_through(job, &order).await?;
+    } else {
+        while !job.state.has_ended() {
+            job = client.watch(&job).await?.unwrap_or(job);
+        }
+    }
+    Ok(())
+}
+
+async fn start_job(
+    simulation: &Simulation,
+    client: &Client,
+    dice: &mut Dice,
+) -> Result<(Rc<Order>, JobRecord), Breach> {
+    let problem = Rc::new(Problem::draw("common", &simulation.world().fleet.shares(), dice));
+    let order = draw_order("trial".into(), &problem, None, dice);
+    let order = Rc::new(Order { options: JobOptions { time_limit_s: None, ..order.options }, ..order });
+    client.await_cluster().await?;
+    let job = client.submit(client.load(&problem).await?, &order).await?;
+    Ok((order, job))
+}
+
+async fn hosts_of_blocks(client: &Client, order: &Order) -> Result<BTreeSet<Node>, Breach> {
+    let mut hosts = BTreeSet::new();
+    for site in &order.problem.layout.sites {
+        if let Ok(Reply::Workers(workers, _)) = client.ask(Request::Workers { site: site.clone() }).await? {
+            let workers = workers.iter().filter(|worker| worker.units.iter().any(|unit| unit.tier == 0));
+            hosts.extend(workers.map(|worker| Node::of(worker.id)));
+        }
+    }
+    Ok(hosts)
+}

@@ -1,0 +1,76 @@
+//! Users at work: every kind of job, some at once, some cancelled, some sent twice.
+
+use std::rc::Rc;
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_protocol::{JobId, JobOptions, JobState};
+use futures::future::{try_join, try_join_all};
+
+use crate::{Breach, Client, Dice, Order, Problem, Simulation, Source, audit::require};
+
+pub(super) async fn work(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+    let sites = simulation.world().fleet.shares();
+    let common = Rc::new(Problem::draw("common", &sites, &mut dice));
+    let users = (0..dice.pick(&[1, 1, 1, 2])).map(|user| {
+        let own = (user > 0 && dice.chance(0.5))
+            .then(|| Problem::draw("own", &sites[..dice.count(1..=sites.len())], &mut dice));
+        user_works(simulation, user, own.map_or(common.clone(), Rc::new), dice.fork())
+    });
+    try_join_all(users).await.map(drop)
+}
+
+async fn user_works(simulation: &Simulation, user: usize, problem: Rc<Problem>, mut dice: Dice) -> Result<(), Breach> {
+    let client = Client::new(simulation, dice.fork());
+    client.await_cluster().await?;
+    let (model, mut certified) = (client.load(&problem).await?, None);
+    for number in 0..dice.pick(&[1, 1, 2, 3]) {
+        let order = Rc::new(draw_order(format!("{user}-{number}"), &problem, certified, &mut dice));
+        let job = client.submit(model, &order);
+        let job = if dice.chance(0.15) {
+            let (job, again) = try_join(job, client.submit(model, &order)).await?;
+            require!(EndsOnce, job.id == again.id, "one key gave jobs {} and {}", job.id, again.id);
+            job
+        } else {
+            job.await?
+        };
+        if dice.chance(0.1) {
+            simulation.sleep(dice.seconds(0.01, 1.5)).await;
+            client.cancel(job.id).await?;
+        }
+        let job = client.see_through(job, &order).await?;
+        if dice.chance(0.2) {
+            client.delete_job(job.id).await?;
+        } else if job.state == JobState::Converged {
+            certified = Some(job.id);
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn draw_order(key: String, problem: &Rc<Problem>, certified: Option<JobId>, dice: &mut Dice) -> Order {
+    let near_rhs = |dice: &mut Dice| Source::File(problem.rhs.iter().map(|b| b * dice.between(0.5, 1.5)).collect());
+    let rhs = match dice.count(0..=19) {
+        0 => Source::File(vec![0.0; problem.rhs.len()]),
+        1..=5 => near_rhs(dice),
+        6..=12 if problem.gallery.is_some() => Source::Night(dice.count(1..=9) as u32),
+        _ => Source::Default,
+    };
+    let guess = match (dice.count(0..=4), certified) {
+        (0, _) => Source::File(problem.rhs.iter().map(|_| dice.between(-1.0, 1.0)).collect()),
+        (1 | 2, Some(job)) => Source::ResultOf(job),
+        _ => Source::Default,
+    };
+    let is_zero = matches!(&rhs, Source::File(b) if b.iter().all(|&b| b == 0.0));
+    let relative = if problem.is_easy && !is_zero && dice.chance(0.03) { 1e-17 } else { dice.scale(1e-9, 1e-4) };
+    let ladder = Method::ladder(&problem.layout);
+    let method = dice.pick(&ladder[..ladder.len() - usize::from(!problem.is_easy)]);
+    let options = JobOptions {
+        tolerance: Tolerance { relative, absolute: if is_zero { 1e-6 } else { 0.0 } },
+        time_limit_s: dice.chance(0.05).then(|| dice.scale(0.05, 3.0)),
+        method: dice.chance(0.4).then_some(method),
+        audit: dice.chance(0.5),
+    };
+    tracing::info!("order {key} on {:?}, {} rows: {options:?}", problem.gallery, problem.rhs.len());
+    Order { key, problem: problem.clone(), rhs, guess, options }
+}

@@ -1,0 +1,106 @@
+//! A worker's disk: what is synced, what a crash may yet undo, and what faults have taken.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use freewheel_model::Hash;
+use freewheel_protocol::{BlobName, Input};
+
+use super::{Cue, Happening, Node, Sighting, World};
+use crate::Dice;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    pub synced: BTreeMap<BlobName, Bytes>,
+    /// Synced blobs that have gone bad. Nobody can know until they are read.
+    pub rotten: BTreeSet<BlobName>,
+    /// Synced blobs that a fault took, and when.
+    pub destroyed: BTreeMap<BlobName, (Duration, Bytes)>,
+    pub is_full: bool,
+    /// Nothing is synced before this time.
+    pub stalled_until: Duration,
+    unsynced: BTreeMap<BlobName, Bytes>,
+    /// Deletions are not synced either.
+    unlinked: Vec<(BlobName, Bytes)>,
+}
+
+impl Disk {
+    /// Each change that was not synced is as likely lost as not.
+    pub(super) fn crash(&mut self, dice: &mut Dice) {
+        let doubtful = std::mem::take(&mut self.unsynced).into_iter().chain(self.unlinked.drain(..));
+        self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
+    }
+
+    /// Checks every blob, as a worker does when it starts.
+    pub(super) fn scrub(&mut self, now: Duration) -> Vec<BlobName> {
+        Vec::from_iter(self.synced.keys().copied()).into_iter().filter(|&name| self.read(now, name).is_some()).collect()
+    }
+
+    /// Puts an old image in its place, or an empty one.
+    pub fn restore(&mut self, now: Duration, image: BTreeMap<BlobName, Bytes>) {
+        let taken = std::mem::replace(&mut self.synced, image);
+        self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
+        self.rotten.clear();
+    }
+
+    fn read(&mut self, now: Duration, name: BlobName) -> Option<Bytes> {
+        if self.rotten.remove(&name) {
+            self.destroyed.insert(name, (now, self.synced.remove(&name)?));
+        }
+        self.synced.get(&name).cloned()
+    }
+}
+
+impl World {
+    pub(super) fn save(&mut self, node: Node, name: BlobName, bytes: Bytes, mirror: Option<Node>) {
+        assert_eq!(Hash::of(&bytes), name.hash, "a blob's name has the hash of its bytes");
+        if let Some(mirror) = mirror {
+            self.send_blob(node, mirror, name, bytes.clone());
+        }
+        let took = self.fleet.sync.mul_f64(self.dice.between(0.3, 1.7));
+        let (took, life) = (took + self[node].disk.stalled_until.saturating_sub(self.now), self.life(node));
+        if self[node].disk.unsynced.insert(name, bytes).is_none() {
+            self.schedule(took, node, life, Happening::Synced(name));
+            self.give(Cue::Saving);
+        }
+    }
+
+    pub(super) fn finish_saving(&mut self, node: Node, name: BlobName) -> Input {
+        let disk = &mut self[node].disk;
+        let bytes = disk.unsynced.remove(&name).expect("it was being written");
+        if disk.is_full && !disk.synced.contains_key(&name) {
+            return Input::SaveFailed { reason: "the disk is full".into() };
+        }
+        tracing::debug!("saved block {} of dataset {}", name.block, name.dataset);
+        disk.synced.insert(name, bytes);
+        Input::Saved(name)
+    }
+
+    pub(super) fn finish_reading(&mut self, node: Node, name: BlobName) -> Input {
+        let now = self.now;
+        self[node].disk.read(now, name).map_or(Input::Lost(name), |bytes| Input::Loaded(name, bytes))
+    }
+
+    pub(super) fn copy(&mut self, node: Node, name: BlobName, to: Node) {
+        match self.finish_reading(node, name) {
+            Input::Loaded(_, bytes) => self.send_blob(node, to, name, bytes),
+            lost => self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(lost)),
+        }
+    }
+
+    pub(super) fn delete(&mut self, node: Node, name: BlobName) {
+        let disk = &mut self[node].disk;
+        disk.rotten.remove(&name);
+        disk.unlinked.extend(disk.synced.remove_entry(&name));
+        self.sightings.push(Sighting::Deleted(node, name));
+    }
+
+    /// A client sends a blob.
+    pub fn upload(&mut self, node: Node, name: BlobName, bytes: Bytes, mirror: Option<Node>) {
+        let delay = self.dice.seconds(0.001, 0.03);
+        self.schedule(delay, node, None, Happening::Offered { name, bytes, mirror });
+    }
+}

@@ -1,0 +1,57 @@
+//! A cluster's shape, and how it behaves when nothing is wrong with it.
+
+use std::time::Duration;
+
+use freewheel_model::SiteShare;
+
+use crate::Dice;
+
+#[derive(Clone, Debug)]
+pub struct Fleet {
+    /// For each machine of each site, how many workers it has and how many times slower than usual they are.
+    pub sites: Vec<Vec<(usize, f64)>>,
+    /// One way, between sites.
+    pub far_delay: Duration,
+    /// Shared by all that one site sends to another.
+    pub far_bytes_per_s: f64,
+    /// The chance that a frame is lost, and likewise that it is repeated, and that it is overtaken.
+    pub mishaps: f64,
+    /// About how long these take.
+    pub task: Duration,
+    pub sync: Duration,
+    pub transaction: Duration,
+    /// From an input to the worker's next poll. Inputs that come meanwhile are handled together.
+    pub reaction: Duration,
+    pub checkpoint_interval: Duration,
+}
+
+impl Fleet {
+    pub fn draw(dice: &mut Dice) -> Self {
+        let (sites, crowding, slowness) =
+            (dice.pick(&[1, 1, 2, 2, 3]), dice.pick(&[0.0, 0.0, 0.4]), dice.pick(&[0.0, 0.25]));
+        let mut site = || {
+            let machines = dice.pick(&[2, 2, 3, 3, 4]);
+            let machine = |_| (1 + usize::from(dice.chance(crowding)), if dice.chance(slowness) { 5.0 } else { 1.0 });
+            (0..machines).map(machine).collect()
+        };
+        Self {
+            sites: (0..sites).map(|_| site()).collect(),
+            far_delay: dice.seconds(0.002, 0.08),
+            far_bytes_per_s: dice.scale(3e5, 25e6),
+            mishaps: dice.pick(&[0.0, 0.0, 0.002, 0.03]),
+            task: dice.seconds(0.002, 0.015),
+            sync: dice.seconds(0.001, 0.1),
+            transaction: dice.seconds(0.002, 0.1),
+            reaction: dice.seconds(0.0001, 0.003),
+            checkpoint_interval: dice.seconds(0.05, 5.0),
+        }
+    }
+
+    pub fn site_name(site: usize) -> String {
+        ["north", "east", "west"][site].into()
+    }
+
+    pub fn shares(&self) -> Vec<SiteShare> {
+        SiteShare::equal((0..self.sites.len()).map(Self::site_name))
+    }
+}

@@ -1,0 +1,209 @@
+//! Everything around the workers, as a queue of events in simulated time.
+
+mod agenda;
+mod disk;
+mod fleet;
+mod network;
+mod process;
+mod store;
+
+use std::{collections::BTreeMap, fmt, net::SocketAddr, time::Duration};
+
+use agenda::Agenda;
+use bytes::Bytes;
+pub(crate) use disk::Disk;
+pub use fleet::Fleet;
+use freewheel_protocol::{BlobName, Input, Transaction, TransactionId, WorkerId};
+use futures::channel::oneshot;
+use network::Network;
+pub(crate) use process::Death;
+use process::Process;
+use store::Store;
+
+use crate::{Dice, trace};
+
+/// A place for a worker: an address and a disk, and at times a process.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Node(pub u16);
+
+impl Node {
+    pub fn id(self) -> WorkerId {
+        WorkerId(SocketAddr::from(([0, 0, 0, 0], self.0)))
+    }
+
+    pub fn of(id: WorkerId) -> Self {
+        Self(id.0.port())
+    }
+}
+
+impl fmt::Display for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, ":{}", self.0)
+    }
+}
+
+impl fmt::Debug for Node {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{self}")
+    }
+}
+
+pub(crate) struct World {
+    pub now: Duration,
+    pub fleet: Fleet,
+    slots: Vec<Slot>,
+    pub network: Network,
+    pub store: Store,
+    /// When the latest fault healed, or will.
+    pub calm_from: Duration,
+    pub tasks: u64,
+    pub sightings: Vec<Sighting>,
+    pub story_can_go_on: bool,
+    agenda: Agenda<Event>,
+    alarms: BTreeMap<u64, (Option<Cue>, oneshot::Sender<()>)>,
+    serial: u64,
+    dice: Dice,
+}
+
+pub(crate) struct Slot {
+    pub site: usize,
+    pub machine: usize,
+    pub disk: Disk,
+    pub slowdown: f64,
+    /// It has been drained or destroyed, and will never start again.
+    pub retired: bool,
+    /// Its machine answers for it while it is down, by refusing connections.
+    refuses: bool,
+    process: Option<Process>,
+}
+
+/// What the auditor is shown.
+pub(crate) enum Sighting {
+    Committed(Vec<(String, Option<Bytes>)>),
+    Deleted(Node, BlobName),
+    Drained { node: Node, asked_at: Duration },
+}
+
+/// The moments at which a fault is most likely to find a bug.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Cue {
+    /// A worker has begun to write a blob.
+    Saving,
+    /// A write to the catalog has set out, or has taken effect and its writer does not know yet.
+    Proposed,
+    Committed,
+    /// A seat has changed hands.
+    Elected,
+}
+
+enum Event {
+    /// For one start of a worker, or else for whichever is there.
+    At(Node, Option<Life>, Happening),
+    /// A transaction reaches the store. Its sender may have given up on it.
+    Transaction(Transaction, Option<(Node, Life, TransactionId)>),
+    Alarm(u64),
+}
+
+/// Tells one start of a process from another.
+type Life = u64;
+
+enum Happening {
+    Wake,
+    Input(Input),
+    Offered { name: BlobName, bytes: Bytes, mirror: Option<Node> },
+    Synced(BlobName),
+    Read(BlobName),
+}
+
+impl World {
+    pub fn new(fleet: &Fleet, dice: Dice) -> Self {
+        let (now, slots, store, calm_from, tasks, sightings, story_can_go_on, agenda, alarms, serial) =
+            Default::default();
+        let (network, fleet) = (Network::new(fleet), fleet.clone());
+        let mut world = Self {
+            now,
+            fleet,
+            slots,
+            network,
+            store,
+            calm_from,
+            tasks,
+            sightings,
+            story_can_go_on,
+            agenda,
+            alarms,
+            serial,
+            dice,
+        };
+        for (site, machines) in world.fleet.sites.clone().into_iter().enumerate() {
+            machines.into_iter().for_each(|(workers, slowdown)| world.add_machine(site, workers, slowdown));
+        }
+        world
+    }
+
+    pub fn add_machine(&mut self, site: usize, workers: usize, slowdown: f64) {
+        let machine = self.slots.last().map_or(0, |slot| slot.machine + 1);
+        for _ in 0..workers {
+            let (disk, retired, refuses, process) = Default::default();
+            self.slots.push(Slot { site, machine, disk, slowdown, retired, refuses, process });
+            self.start(Node(self.slots.len() as u16 - 1));
+        }
+    }
+
+    /// Those that have not retired.
+    pub fn nodes(&self) -> impl Iterator<Item = Node> {
+        self.all_nodes().filter(|&node| !self[node].retired)
+    }
+
+    pub fn all_nodes(&self) -> impl Iterator<Item = Node> + use<> {
+        (0..self.slots.len() as u16).map(Node)
+    }
+
+    pub fn step(&mut self) {
+        let (now, event) = self.agenda.next().expect("a story is always waiting for something");
+        self.now = now;
+        match event {
+            Event::At(node, life, happening) => {
+                trace::stamp(now, Some(node));
+                self.happen(node, life, happening);
+            }
+            Event::Transaction(transaction, sender) => self.commit(transaction, sender),
+            Event::Alarm(alarm) => self.story_can_go_on |= self.alarms.remove(&alarm).is_some(),
+        }
+    }
+
+    /// The receiver wakes when its sender is dropped.
+    pub fn set_alarm(&mut self, cue: Option<Cue>, after: Duration) -> oneshot::Receiver<()> {
+        let ((sender, receiver), alarm) = (oneshot::channel(), self.next_serial());
+        self.alarms.insert(alarm, (cue, sender));
+        self.agenda.add(self.now + after, Event::Alarm(alarm));
+        receiver
+    }
+
+    fn give(&mut self, cue: Cue) {
+        self.story_can_go_on |= self.alarms.extract_if(.., |_, (awaited, _)| *awaited == Some(cue)).count() > 0;
+    }
+
+    fn schedule(&mut self, after: Duration, node: Node, life: Option<Life>, happening: Happening) {
+        self.agenda.add(self.now + after, Event::At(node, life, happening));
+    }
+
+    fn next_serial(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+}
+
+impl std::ops::Index<Node> for World {
+    type Output = Slot;
+
+    fn index(&self, node: Node) -> &Slot {
+        &self.slots[usize::from(node.0)]
+    }
+}
+
+impl std::ops::IndexMut<Node> for World {
+    fn index_mut(&mut self, node: Node) -> &mut Slot {
+        &mut self.slots[usize::from(node.0)]
+    }
+}

@@ -1,0 +1,215 @@
+//! One start of a worker: its clock, its inputs and outputs, and the ways in which it can be stopped.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Worker};
+use futures::channel::oneshot;
+
+use super::{Fleet, Happening, Life, Node, Sighting, World};
+
+pub(super) struct Process {
+    life: Life,
+    worker: Worker,
+    clock: Clock,
+    wake_at: Option<Duration>,
+    /// How many faults are holding it still, and what has come for it meanwhile.
+    pauses: u32,
+    backlog: Vec<Happening>,
+    callers: BTreeMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
+    draining_since: Option<Duration>,
+    task_ends: Option<Duration>,
+    longest_rest: Duration,
+}
+
+struct Clock {
+    started: Duration,
+    rate: f64,
+    jumped: Duration,
+}
+
+impl Clock {
+    fn read(&self, now: Duration) -> Duration {
+        Duration::from_nanos(((now - self.started).as_nanos() as u64 as f64 * self.rate) as u64) + self.jumped
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Death {
+    /// Its peers' connections are reset.
+    Killed,
+    /// It just falls silent.
+    PowerLoss,
+}
+
+impl World {
+    pub fn start(&mut self, node: Node) {
+        if self[node].process.is_some() || self[node].retired {
+            return;
+        }
+        let (now, life, rate) = (self.now, self.next_serial(), self.dice.between(0.999, 1.001));
+        let config = Config {
+            id: node.id(),
+            site: Fleet::site_name(self[node].site),
+            machine: format!("machine-{}", self[node].machine),
+            api: String::new(),
+            speed: self[node].slowdown.recip(),
+            copies: 2,
+            checkpoint_interval: self.fleet.checkpoint_interval,
+        };
+        let (worker, clock) =
+            (Worker::new(config, self[node].disk.scrub(now)), Clock { started: now, rate, jumped: Duration::ZERO });
+        let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
+        self[node].process = Some(Process {
+            life,
+            worker,
+            clock,
+            wake_at,
+            pauses,
+            backlog,
+            callers,
+            draining_since,
+            task_ends,
+            longest_rest,
+        });
+        let delay = self.dice.seconds(0.001, 0.05);
+        self.wake(node, delay);
+    }
+
+    pub fn crash(&mut self, node: Node, death: Death) {
+        let slot = &mut self.slots[usize::from(node.0)];
+        (slot.process, slot.refuses) = (None, death == Death::Killed);
+        slot.disk.crash(&mut self.dice);
+        self.story_can_go_on = true; // its callers are disconnected
+    }
+
+    /// Returns what [`World::resume`] needs, so as not to resume a later start.
+    pub fn pause(&mut self, node: Node) -> Option<Life> {
+        self[node].process.as_mut()?.pauses += 1;
+        self.life(node)
+    }
+
+    pub fn resume(&mut self, node: Node, life: Option<Life>) {
+        let Some(process) = self[node].process.as_mut().filter(|process| Some(process.life) == life) else { return };
+        process.pauses -= 1;
+        process.wake_at = None;
+        for happening in std::mem::take(&mut process.backlog) {
+            self.schedule(Duration::from_micros(50), node, life, happening);
+        }
+        // It may look at its clock before it looks at its sockets, or after.
+        let delay = self.dice.pick(&[Duration::ZERO, Duration::from_micros(100)]);
+        self.wake(node, delay);
+    }
+
+    pub fn jump_clock(&mut self, node: Node, by: Duration) {
+        self[node].process.iter_mut().for_each(|process| process.clock.jumped += by);
+        self.wake(node, Duration::ZERO);
+    }
+
+    pub fn set_slowdown(&mut self, node: Node, slowdown: f64) {
+        self[node].slowdown = slowdown;
+        let measured_after = Duration::from_millis(500);
+        self.schedule(measured_after, node, self.life(node), Happening::Input(Input::Speed(slowdown.recip())));
+    }
+
+    pub fn drain(&mut self, node: Node) {
+        let now = self.now;
+        self[node].process.iter_mut().for_each(|process| _ = process.draining_since.get_or_insert(now));
+        self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(Input::Drain));
+    }
+
+    /// The sender is dropped if the worker is down or dies.
+    pub fn call(
+        &mut self,
+        node: Node,
+        request: Request,
+        patience: Duration,
+    ) -> oneshot::Receiver<Result<Reply, Refusal>> {
+        let ((caller, reply), id) = (oneshot::channel(), RequestId(self.next_serial()));
+        if let Some(process) = &mut self[node].process {
+            process.callers.insert(id, caller);
+            let request = Happening::Input(Input::Request { id, request, patience });
+            self.schedule(Duration::from_millis(1), node, self.life(node), request);
+        }
+        reply
+    }
+
+    /// The longest that it has gone between two tasks since this was last asked.
+    pub fn take_longest_rest(&mut self, node: Node) -> Duration {
+        self[node].process.as_mut().map(|process| std::mem::take(&mut process.longest_rest)).unwrap_or_default()
+    }
+
+    pub(super) fn life(&self, node: Node) -> Option<Life> {
+        self[node].process.as_ref().map(|process| process.life)
+    }
+
+    pub(super) fn happen(&mut self, node: Node, life: Option<Life>, happening: Happening) {
+        let now = self.now;
+        let Some(process) = self[node].process.as_mut().filter(|it| life.is_none_or(|life| life == it.life)) else {
+            return;
+        };
+        let input = match happening {
+            Happening::Wake if process.pauses == 0 && process.wake_at == Some(now) => return self.poll(node),
+            Happening::Wake => return,
+            happening if process.pauses > 0 => return process.backlog.push(happening),
+            Happening::Input(input) => input,
+            Happening::Offered { name, bytes, mirror } => return self.save(node, name, bytes, mirror),
+            Happening::Synced(name) => self.finish_saving(node, name),
+            Happening::Read(name) => self.finish_reading(node, name),
+        };
+        let process = self[node].process.as_mut().expect("it is running");
+        process.worker.handle(process.clock.read(now), input);
+        self.wake(node, self.fleet.reaction);
+    }
+
+    fn wake(&mut self, node: Node, after: Duration) {
+        let when = self.now + after;
+        if let Some(process) = self[node].process.as_mut().filter(|it| it.wake_at.is_none_or(|sooner| when < sooner)) {
+            process.wake_at = Some(when);
+            self.schedule(after, node, self.life(node), Happening::Wake);
+        }
+    }
+
+    fn poll(&mut self, node: Node) {
+        let (now, reaction) = (self.now, self.fleet.reaction);
+        let process = self[node].process.as_mut().expect("it is running");
+        let (time, life) = (process.clock.read(now), process.life);
+        let outputs = process.worker.poll(time);
+        let sleep = process.worker.next_wake().saturating_sub(time);
+        process.wake_at = None;
+        self.wake(node, sleep + reaction);
+        for output in outputs {
+            self.carry_out(node, life, output);
+        }
+    }
+
+    fn carry_out(&mut self, node: Node, life: Life, output: Output) {
+        let (now, slot) = (self.now, &mut self.slots[usize::from(node.0)]);
+        let Some(process) = &mut slot.process else { return };
+        match output {
+            Output::Send { to, frame } => self.send_frame(node, Node::of(to), frame),
+            Output::Compute(task) => {
+                let took = self.fleet.task.mul_f64(slot.slowdown * self.dice.between(0.7, 1.3));
+                let rest = now.checked_sub(process.task_ends.replace(now + took).unwrap_or(now));
+                process.longest_rest = process.longest_rest.max(rest.expect("one task is outstanding at a time"));
+                self.tasks += 1;
+                self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
+            }
+            Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
+            Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),
+            Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
+            Output::Delete(name) => self.delete(node, name),
+            Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
+            Output::Reply(id, reply) => {
+                process.callers.remove(&id).expect("a request gets one reply").send(reply).ok();
+                self.story_can_go_on = true;
+            }
+            Output::Drained => {
+                let asked_at = process.draining_since.expect("only a worker that was asked to drain says that it has");
+                tracing::info!("drained");
+                slot.retired = true;
+                self.crash(node, Death::Killed);
+                self.sightings.push(Sighting::Drained { node, asked_at });
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The store as a worker meets it: always right, often slow, and at times leaving it in doubt.
+
+use std::time::Duration;
+
+use freewheel_protocol::{Input, MemoryStore, Transaction, TransactionId, keys};
+
+use super::{Cue, Event, Happening, Life, Node, Sighting, World};
+
+#[derive(Default)]
+pub(crate) struct Store {
+    contents: MemoryStore,
+    /// Those that cannot reach a majority of its members, once for each fault that keeps them from it.
+    pub out_of_reach: Vec<Node>,
+    /// The chance that a transaction's outcome is unknown.
+    pub doubt: f64,
+}
+
+impl World {
+    pub(super) fn transact(&mut self, node: Node, life: Life, id: TransactionId, transaction: Transaction) {
+        if writes_under(&transaction, keys::CATALOG) {
+            self.give(Cue::Proposed);
+        }
+        let is_cut_off = self.store.out_of_reach.contains(&node);
+        if !is_cut_off && !self.dice.chance(self.store.doubt) {
+            let arrives = self.now + self.half_a_transaction();
+            return self.agenda.add(arrives, Event::Transaction(transaction, Some((node, life, id))));
+        }
+        let gives_up = self.dice.seconds(0.01, 2.0);
+        self.schedule(gives_up, node, Some(life), Happening::Input(Input::Transacted(id, None)));
+        if self.dice.chance(if is_cut_off { 0.1 } else { 0.6 }) {
+            self.agenda.add(self.now + self.dice.seconds(0.005, 5.0), Event::Transaction(transaction, None));
+        }
+    }
+
+    pub(super) fn commit(&mut self, transaction: Transaction, sender: Option<(Node, Life, TransactionId)>) {
+        let cues = [(keys::CATALOG, Cue::Committed), ("seat/", Cue::Elected)];
+        let cue = cues.into_iter().find(|(prefix, _)| writes_under(&transaction, prefix));
+        let (writes, outcome) = (transaction.writes.clone(), self.store.contents.transact(transaction));
+        if let Some((_, cue)) = cue.filter(|_| outcome.held) {
+            self.sightings.push(Sighting::Committed(writes));
+            self.give(cue);
+        }
+        if let Some((node, life, id)) = sender {
+            let (delay, is_heard) = (self.half_a_transaction(), !self.store.out_of_reach.contains(&node));
+            let outcome = Input::Transacted(id, is_heard.then_some(outcome));
+            self.schedule(delay, node, Some(life), Happening::Input(outcome));
+        }
+    }
+
+    /// The coordinator and the leads, by the store's account.
+    pub fn seated(&self, seat_prefix: &str) -> Vec<Node> {
+        let seats = self.store.contents.read(&format!("seat/{seat_prefix}"));
+        seats.iter().map(|seat| Node::of(serde_json::from_slice(&seat.value).expect("a seat names a worker"))).collect()
+    }
+
+    fn half_a_transaction(&mut self) -> Duration {
+        self.fleet.transaction.mul_f64(self.dice.between(0.1, 0.9))
+    }
+}
+
+fn writes_under(transaction: &Transaction, prefix: &str) -> bool {
+    transaction.writes.iter().any(|(key, _)| key.starts_with(prefix))
+}
