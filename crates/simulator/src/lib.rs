@@ -19,7 +19,7 @@ mod world;
 pub use audit::{Breach, Promise};
 pub use client::{Client, Order, Problem, Source};
 pub use dice::Dice;
-pub use simulation::{Simulation, Statistics};
+pub use simulation::{Ending, Simulation, Statistics};
 pub use story::simulate;
 pub use trace::print_trace;
 pub use world::{Fleet, Node};

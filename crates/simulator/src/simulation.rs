@@ -13,7 +13,7 @@ use futures::{
 };
 
 use crate::{
-    Breach, Dice, Fleet, Promise,
+    Breach, Dice, Fleet, Order, Promise,
     audit::Auditor,
     trace,
     world::{Cue, World},
@@ -28,6 +28,12 @@ pub struct Simulation {
     auditor: Rc<RefCell<Auditor>>,
     spawner: LocalSpawner,
     verdict: Rc<RefCell<Option<Result<(), Breach>>>>,
+}
+
+pub struct Ending {
+    pub statistics: Statistics,
+    /// The jobs that stepped down or gave up, and what they said.
+    pub setbacks: Vec<(Rc<Order>, String)>,
 }
 
 /// What happened, so that a clean run can show that it was not an empty one.
@@ -55,7 +61,7 @@ impl Simulation {
         fleet: &Fleet,
         dice: Dice,
         story: impl AsyncFnOnce(Simulation) -> Result<(), Breach> + 'static,
-    ) -> Result<Statistics, Breach> {
+    ) -> Result<Ending, Breach> {
         let mut pool = LocalPool::new();
         let (world, auditor, verdict) = (Rc::new(World::new(fleet, dice).into()), Rc::default(), Rc::default());
         let simulation = Self { world, auditor, spawner: pool.spawner(), verdict };
@@ -68,7 +74,7 @@ impl Simulation {
         loop {
             pool.run_until_stalled();
             if let Some(verdict) = simulation.verdict.take() {
-                return verdict.map(|()| simulation.statistics());
+                return verdict.map(|()| simulation.ending());
             }
             simulation.advance()?;
         }
@@ -90,11 +96,12 @@ impl Simulation {
         Ok(())
     }
 
-    fn statistics(&self) -> Statistics {
+    fn ending(&self) -> Ending {
         let (world, mut counts) = (self.world(), self.auditor().counts.clone());
         counts.extend([("frames".into(), world.network.frames), ("tasks".into(), world.tasks)]);
         let (aftermath, fingerprint) = (world.now.saturating_sub(world.calm_from), world.network.fingerprint);
-        Statistics { simulated: world.now, aftermath, counts, fingerprint }
+        let statistics = Statistics { simulated: world.now, aftermath, counts, fingerprint };
+        Ending { statistics, setbacks: self.auditor().setbacks.values().cloned().collect() }
     }
 
     pub fn spawn(&self, subplot: impl Future<Output = Result<(), Breach>> + 'static) {

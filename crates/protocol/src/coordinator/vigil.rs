@@ -11,6 +11,8 @@ use crate::{Term, Time, notice::Progress};
 const WORTH_TELLING: Duration = Duration::from_secs(2);
 /// A run that makes no round for this long, with nobody missing, is set up anew. It doubles each time.
 pub(super) const STUCK: Duration = Duration::from_secs(30);
+/// The coordinator looks at every beat. After a gap this long it was itself paused, and has seen nothing.
+const LAPSE: Duration = Duration::from_secs(2);
 
 pub(super) struct Vigil {
     upsets: BTreeMap<String, (Term, u64)>,
@@ -18,6 +20,7 @@ pub(super) struct Vigil {
     /// When a round was last made, and when anything last gave a reason not to expect one.
     round_at: Time,
     excused_at: Time,
+    observed_at: Time,
     hold_up: Option<(HoldUp, Time)>,
 }
 
@@ -37,7 +40,7 @@ pub(super) struct Observation {
 
 impl Vigil {
     pub fn new(now: Time) -> Self {
-        Self { upsets: BTreeMap::new(), rounds: 0, round_at: now, excused_at: now, hold_up: None }
+        Self { upsets: BTreeMap::new(), rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None }
     }
 
     pub fn observe(
@@ -62,7 +65,8 @@ impl Vigil {
         let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
         let is_absent = unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
         let hold_up = unreachable.or(hold_up);
-        if hold_up.is_some() || !events.is_empty() {
+        let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;
+        if hold_up.is_some() || has_lapsed || !events.is_empty() {
             self.excused_at = now;
         }
         if hold_up.as_ref() != self.hold_up.as_ref().map(|(hold_up, _)| hold_up) {

@@ -12,6 +12,7 @@ use crate::{Order, world::World};
 
 /// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
 const HOPELESS: f64 = 1e-17;
+const LONG: Duration = Duration::from_secs(10);
 
 impl Auditor {
     pub(super) fn judge_job(&mut self, job: &JobRecord, world: &World) -> Result<(), Breach> {
@@ -31,7 +32,7 @@ impl Auditor {
             require!(ConsistentReports, vector.is_some() || !job.options.audit, "job {id}'s report has no vector");
             vector.map_or(Ok(()), |&vector| self.judge_report(&report, vector, &order, world))?;
         }
-        if job.state == JobState::Paused && last.is_none_or(|last| last.state != JobState::Paused) {
+        if job.state == JobState::Paused && last.as_ref().is_none_or(|last| last.state != JobState::Paused) {
             self.count("jobs paused");
             require!(
                 Pauses,
@@ -39,7 +40,7 @@ impl Auditor {
                 "job {id} paused and did not say why"
             );
         }
-        self.judge_persistence(job, &order)?;
+        self.judge_events(job, last.as_ref(), world)?;
         self.judge_end(job, &order, asked_at, world)
     }
 
@@ -59,17 +60,23 @@ impl Auditor {
         Ok(())
     }
 
-    /// Every system here is one that its method solves when left in peace.
-    fn judge_persistence(&self, job: &JobRecord, order: &Order) -> Result<(), Breach> {
-        let stepped_down = |text: &str| text.contains("stepped down") && !text.contains("does not suit");
-        let event = job.events.iter().find(|event| stepped_down(&event.text) || event.text.contains("up anew"));
-        require!(
-            Progress,
-            event.is_none() || order.options.tolerance.relative <= HOPELESS,
-            "job {}: {event:?}",
-            job.id
-        );
+    /// Setting everything up anew is the last resort of a job that stands still. It would hide any bug that stops one.
+    fn judge_events(&mut self, job: &JobRecord, last: Option<&JobRecord>, world: &World) -> Result<(), Breach> {
+        for event in job.events.iter().filter(|event| last.is_none_or(|last| !last.events.contains(event))) {
+            let is_excused = world.longest_fault > LONG && world.now < world.calm_from + LONG;
+            require!(Progress, is_excused || !event.text.contains("up anew"), "job {}: {}", job.id, event.text);
+            if event.text.contains("stepped down") && !event.text.contains("does not suit") {
+                self.note_setback(job, &event.text);
+            }
+        }
         Ok(())
+    }
+
+    fn note_setback(&mut self, job: &JobRecord, what: &str) {
+        let order = &self.orders[&job.key].0;
+        if order.options.tolerance.relative > HOPELESS {
+            self.setbacks.entry(job.key.clone()).or_insert((order.clone(), format!("job {}: {what}", job.id)));
+        }
     }
 
     fn judge_end(&mut self, job: &JobRecord, order: &Order, asked_at: Duration, world: &World) -> Result<(), Breach> {
@@ -86,11 +93,11 @@ impl Auditor {
             require!(EndsOnce, self.cancelled.contains(&id), "job {id} was cancelled unasked");
             self.count("jobs cancelled");
         } else if job.state == JobState::NotCertified {
-            let is_late = options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit);
-            let is_unsuited = options.method.is_some() && job.message.iter().any(|why| why.contains("does not suit"));
-            let has_reason = is_late || is_unsuited || options.tolerance.relative <= HOPELESS;
-            require!(Progress, has_reason, "job {id} gave up: {:?}", job.message);
-            self.count(if is_unsuited { "jobs unsuited to their chosen method" } else { "jobs late or hopeless" });
+            let why = job.message.as_deref().unwrap_or_default();
+            if !options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit) && !why.contains("does not suit") {
+                self.note_setback(job, why);
+            }
+            self.count("jobs not certified");
         }
         Ok(())
     }

@@ -77,6 +77,8 @@ pub(crate) struct Auditor {
     /// What the store holds now.
     pub catalog: Catalog,
     pub counts: BTreeMap<String, u64>,
+    /// The jobs that stepped down or gave up, by key. That is right only if they would have without faults too.
+    pub setbacks: BTreeMap<String, (Rc<Order>, String)>,
     /// Every record that has been committed, and when.
     history: BTreeMap<JobId, Vec<(Duration, JobRecord)>>,
     /// What the users have asked for, by name or key, and when they first did.

@@ -24,6 +24,7 @@ pub struct Client {
 }
 
 /// A job as its user thinks of it.
+#[derive(Clone)]
 pub struct Order {
     pub key: String,
     pub problem: Rc<Problem>,

@@ -218,8 +218,7 @@ impl Strike<'_> {
     }
 
     async fn last(&self) {
-        let calm_from = (self.simulation.now() + self.lasts).max(self.simulation.world().calm_from);
-        self.simulation.world().calm_from = calm_from;
+        self.simulation.world().note_fault(self.lasts);
         self.simulation.sleep(self.lasts).await;
     }
 

@@ -4,21 +4,29 @@ mod faults;
 mod trials;
 mod users;
 
-use std::{panic::catch_unwind, time::Duration};
+use std::{panic::catch_unwind, rc::Rc, time::Duration};
 
+use freewheel_protocol::JobOptions;
 use futures::future::try_join;
 
-use crate::{Breach, Client, Dice, Fleet, Promise, Simulation, Statistics};
+use crate::{Breach, Client, Dice, Fleet, Order, Promise, Simulation, Source, Statistics, audit::require};
 
 /// How long repair and collection may take once all else is over.
 const TIME_TO_TIDY: Duration = Duration::from_secs(90);
+const RETRIALS: usize = 4;
 
 pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
     let run = || {
         let mut dice = Dice::new(seed);
         let fleet = Fleet::draw(&mut dice);
         tracing::info!("{fleet:?}");
-        Simulation::run(&fleet, dice.fork(), async move |simulation| tell(&simulation, dice).await)
+        let (world_dice, story_dice) = (dice.fork(), dice.fork());
+        let mut ending = Simulation::run(&fleet, world_dice, async |simulation| tell(&simulation, story_dice).await)?;
+        for (order, what) in &ending.setbacks {
+            require!(Progress, fails_in_peace(&fleet, order, &mut dice)?, "in peace it certifies, but {what}");
+            *ending.statistics.counts.entry("jobs whose method fails in peace too".into()).or_default() += 1;
+        }
+        Ok(ending.statistics)
     };
     catch_unwind(run).unwrap_or_else(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
@@ -36,6 +44,26 @@ async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
     settle(simulation).await?;
     delete_everything(simulation, &client).await?;
     settle(simulation).await
+}
+
+/// Whether a job has a setback without any fault. An asynchronous method may have one only at some timings.
+fn fails_in_peace(fleet: &Fleet, order: &Order, dice: &mut Dice) -> Result<bool, Breach> {
+    let guess = if matches!(order.guess, Source::ResultOf(_)) { Source::Default } else { order.guess.clone() };
+    let order = Rc::new(Order { guess, options: JobOptions { time_limit_s: None, ..order.options }, ..order.clone() });
+    for _ in 0..RETRIALS {
+        let (order, client_dice) = (order.clone(), dice.fork());
+        tracing::info!("RETRIAL of order {} in peace", order.key);
+        let ending = Simulation::run(fleet, dice.fork(), async move |simulation| {
+            let client = Client::new(&simulation, client_dice);
+            client.await_cluster().await?;
+            let job = client.submit(client.load(&order.problem).await?, &order).await?;
+            client.see_through(job, &order).await.map(drop)
+        })?;
+        if !ending.setbacks.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 async fn settle(simulation: &Simulation) -> Result<(), Breach> {

@@ -15,7 +15,8 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
     let (order, job) = start_job(simulation, client, &mut dice).await?;
     while client.cluster().await?.activity.is_some_and(|activity| activity.estimated_relative_residual.is_none()) {}
 
-    let (nodes, hosts) = (Vec::from_iter(simulation.world().nodes()), hosts_of_blocks(client, &order).await?);
+    let hosts = hosts_of_blocks(client, &order).await?;
+    let nodes = Vec::from_iter(simulation.world().nodes());
     let coordinator = simulation.world().seated("coordinator");
     let victim = dice.pick(&[nodes, coordinator]);
     let victim = dice.pick(&victim);

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
+use freewheel_model::Layout;
 use freewheel_protocol::{JobId, JobOptions, JobState};
 use futures::future::{try_join, try_join_all};
 
@@ -71,6 +72,7 @@ pub(super) fn draw_order(key: String, problem: &Rc<Problem>, certified: Option<J
         method: dice.chance(0.4).then_some(method),
         audit: dice.chance(0.5),
     };
-    tracing::info!("order {key} on {:?}, {} rows: {options:?}", problem.gallery, problem.rhs.len());
+    let Layout { unknowns, symmetric, overlap, blocks, .. } = &*problem.layout;
+    tracing::info!(unknowns, symmetric, overlap, blocks = blocks.len(), ?problem.gallery, "order {key}: {options:?}");
     Order { key, problem: problem.clone(), rhs, guess, options }
 }

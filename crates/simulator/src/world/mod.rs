@@ -56,6 +56,7 @@ pub(crate) struct World {
     pub store: Store,
     /// When the latest fault healed, or will.
     pub calm_from: Duration,
+    pub longest_fault: Duration,
     pub tasks: u64,
     pub sightings: Vec<Sighting>,
     pub story_can_go_on: bool,
@@ -127,6 +128,7 @@ impl World {
             network,
             store,
             calm_from,
+            longest_fault: Duration::ZERO,
             tasks,
             sightings,
             story_can_go_on,
@@ -157,6 +159,10 @@ impl World {
 
     pub fn all_nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.slots.len() as u16).map(Node)
+    }
+
+    pub fn note_fault(&mut self, lasts: Duration) {
+        (self.calm_from, self.longest_fault) = (self.calm_from.max(self.now + lasts), self.longest_fault.max(lasts));
     }
 
     pub fn step(&mut self) {
