@@ -75,7 +75,7 @@ impl Members {
     }
 
     /// Heirs are brisk, and on other machines than the lead if there are any.
-    pub fn bulletin(&self, term: Term, lead: WorkerId) -> Bulletin {
+    pub fn bulletin(&self, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
         // On a large site some worker is always far faster than the rest, so measure against the upper quartile.
         let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
         speeds.sort_by(f64::total_cmp);
@@ -87,7 +87,7 @@ impl Members {
             (is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
         });
         let abdicating = heirs.first().is_some_and(|(_, heir)| match self.usable_profile(lead) {
-            Some(own) => own.speed < SLUGGISH * brisk.min(heir.speed),
+            Some(own) => should_go(own.speed < SLUGGISH * brisk.min(heir.speed)),
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();

@@ -10,6 +10,7 @@ mod members;
 mod placement;
 mod plan;
 mod repair;
+mod restraint;
 mod summary;
 mod views;
 
@@ -26,6 +27,7 @@ use freewheel_model::Layout;
 use members::Members;
 use placement::Placement;
 use plan::Plan;
+use restraint::{Abdication, Balancing};
 
 use crate::{
     BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
@@ -40,8 +42,6 @@ const MUSTER: Duration = Duration::from_millis(600);
 const PAUSE_PER_COPY: Duration = Duration::from_micros(3);
 /// Plans are also made anew this often while something is short of copies.
 const REVIEW: Duration = Duration::from_millis(250);
-/// Speeds on a large site are never all steady, so it is balanced less often.
-const BALANCE_PAUSE_PER_MEMBER: Duration = Duration::from_millis(15);
 
 pub(crate) struct Lead {
     site: String,
@@ -64,9 +64,8 @@ pub(crate) struct Lead {
     planned: Option<Arc<Orders>>,
     plan_is_stale: bool,
     next_plan: Time,
-    next_balance: Time,
-    /// Speeds, members or the run have changed since the last balancing.
-    balance_is_owed: bool,
+    balancing: Balancing,
+    abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
     storage: Storage,
@@ -97,8 +96,8 @@ impl Lead {
             planned: None,
             plan_is_stale: true,
             next_plan: now,
-            next_balance: now,
-            balance_is_owed: true,
+            balancing: Balancing::default(),
+            abdication: Abdication::new(former.is_none()),
             bulletin: None,
             routes: None,
             storage: Storage::default(),
@@ -163,8 +162,8 @@ impl Lead {
             self.cast.lose(worker);
             self.lately_lost = Some(worker);
         }
-        self.balance_is_owed |= changed;
-        self.plan_is_stale |= self.balance_is_owed && self.stage.is_some() && now >= self.next_balance;
+        self.balancing.is_owed |= changed;
+        self.plan_is_stale |= self.stage.is_some() && self.balancing.is_due(now);
         let was_mustering = !self.mustering.is_empty();
         let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
@@ -176,7 +175,12 @@ impl Lead {
             self.inherited = self.highest_run.map(|run| run.run);
         }
 
-        let bulletin = share(&mut self.bulletin, self.members.bulletin(self.term, post.me()));
+        if !self.placements.is_empty() {
+            self.abdication.settle_in();
+        }
+        let bulletin =
+            self.members.bulletin(self.term, post.me(), |is_sluggish| self.abdication.is_due(now, is_sluggish));
+        let bulletin = share(&mut self.bulletin, bulletin);
         for &worker in &self.members.known {
             post.tell(worker, Notice::Bulletin(bulletin.clone()));
             beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
@@ -244,7 +248,7 @@ impl Lead {
             }
             if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {
                 self.stage = Some((model, layout.clone()));
-                self.balance_is_owed = true;
+                self.balancing.is_owed = true;
                 self.adopt(run);
             }
             let holders = |unit: UnitId| {
@@ -253,10 +257,9 @@ impl Lead {
             };
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&self.members, post.me(), holders);
-            if run.is_some() && self.balance_is_owed && now >= self.next_balance {
-                placement.balance(&self.members, post.me(), holders);
-                self.balance_is_owed = false;
-                self.next_balance = now + BALANCE_PAUSE_PER_MEMBER * self.members.alive.len() as u32;
+            if run.is_some() && self.balancing.is_due(now) {
+                let moved = placement.balance(&self.members, post.me(), holders);
+                self.balancing.handle_round(now, self.members.alive.len(), moved);
             }
         }
     }

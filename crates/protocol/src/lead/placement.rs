@@ -68,12 +68,13 @@ impl Placement {
         self.choose_mirrors(members, holders);
     }
 
-    /// Moves units off the slowest worker for as long as that is worth it.
-    pub fn balance(&mut self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
+    /// Moves units off the slowest worker for as long as that is worth it. Returns whether any has moved.
+    pub fn balance(&mut self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) -> bool {
+        let before: Vec<_> = self.units.values().map(|place| place.home).collect();
         let (mut loads, brisk) = (self.loads(members, lead), SLUGGISH * members.top_speed());
         for _ in 0..self.units.len() {
             let slowest = loads.0.iter().max_by(|(_, a), (_, b)| a.finish(0.0).total_cmp(&b.finish(0.0)));
-            let Some((&from, load)) = slowest else { return };
+            let Some((&from, load)) = slowest else { break };
             let moves = load.units.iter().filter_map(|&unit| {
                 let (weight, holders) = (self.units[&unit].weight, holders(unit));
                 let penalty = |id| (id != from).then(|| if holders.contains(&id) { 1.0 } else { COPY_PENALTY });
@@ -93,6 +94,7 @@ impl Placement {
             place.home.take_if(|home| loads.0[home].speed < brisk * SLUGGISH.sqrt());
         }
         self.settle(members, lead, holders);
+        !self.units.values().map(|place| place.home).eq(before)
     }
 
     /// A worker's blocks are mirrored on many others, so that when it fails they share its work.

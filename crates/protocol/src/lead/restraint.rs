@@ -1,0 +1,60 @@
+//! Brakes on the two things that a lead does by choice: moving units, and giving up its seat.
+//!
+//! On an overloaded machine measured speeds swing tenfold within a second. Unbraked, nine workers changed leads twenty
+//! times in ten seconds, and each move abandons a snapshot.
+
+use std::time::Duration;
+
+use crate::Time;
+
+const LEAST_PAUSE_PER_MEMBER: Duration = Duration::from_millis(15);
+const MOST_PAUSE: Duration = Duration::from_secs(60);
+/// How long a lead must be sluggish before it abdicates. A site's first lead was chosen by a race, and goes at once.
+const SLUGGISH_FOR: Duration = Duration::from_secs(5);
+
+/// The first moves are made at once. If more keep following, each round waits twice as long as the last.
+#[derive(Default)]
+pub(super) struct Balancing {
+    /// Speeds, members or the run have changed since the last round.
+    pub is_owed: bool,
+    next: Time,
+    pause: Duration,
+    moved_at: Time,
+}
+
+impl Balancing {
+    pub fn is_due(&self, now: Time) -> bool {
+        self.is_owed && now >= self.next
+    }
+
+    pub fn handle_round(&mut self, now: Time, members: usize, moved: bool) {
+        let least = LEAST_PAUSE_PER_MEMBER * members as u32;
+        if moved {
+            let is_restless = now < self.moved_at + 8 * self.pause;
+            self.pause = if is_restless { (2 * self.pause).min(MOST_PAUSE) } else { least };
+            self.moved_at = now;
+        }
+        (self.is_owed, self.next) = (false, now + if moved { self.pause } else { least });
+    }
+}
+
+pub(super) struct Abdication {
+    patience: Duration,
+    sluggish_since: Option<Time>,
+}
+
+impl Abdication {
+    pub fn new(is_first_lead: bool) -> Self {
+        Self { patience: if is_first_lead { Duration::ZERO } else { SLUGGISH_FOR }, sluggish_since: None }
+    }
+
+    pub fn is_due(&mut self, now: Time, is_sluggish: bool) -> bool {
+        self.sluggish_since = is_sluggish.then(|| self.sluggish_since.unwrap_or(now));
+        self.sluggish_since.is_some_and(|since| now >= since + self.patience)
+    }
+
+    /// Once the site has work, a change of lead is no longer free.
+    pub fn settle_in(&mut self) {
+        self.patience = SLUGGISH_FOR;
+    }
+}
