@@ -22,3 +22,16 @@ pub(crate) async fn first_success<T>(attempts: Vec<impl Future<Output = Result<T
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn an_attempt_that_hangs_or_fails_does_not_hide_one_that_succeeds() {
+        let attempts = vec![future::pending().boxed(), future::err(Error::invalid("")).boxed(), future::ok(7).boxed()];
+        assert_eq!(first_success(attempts).await, Ok(7));
+    }
+}

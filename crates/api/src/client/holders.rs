@@ -25,10 +25,8 @@ pub(super) struct Holders {
     suspects: Mutex<BTreeSet<String>>,
 }
 
-impl Client {
-    pub(super) async fn places(&self, dataset: u64, site: &str) -> Result<Vec<Place>> {
-        self.ask(Call::get(format!("/v1/datasets/{dataset}/sites/{}", escaped(site)))).await
-    }
+pub(super) fn places_call(dataset: u64, site: &str) -> Call {
+    Call::get(format!("/v1/datasets/{dataset}/sites/{}", escaped(site)))
 }
 
 impl Holders {
@@ -128,7 +126,7 @@ impl Holders {
         if let Some(places) = known.as_ref().filter(|known| !stale.is_some_and(|stale| Arc::ptr_eq(known, &stale))) {
             return Ok(places.clone());
         }
-        let places = self.client.places(self.pinned.dataset, self.layout.site_of(block)).await?;
+        let places = self.client.ask(places_call(self.pinned.dataset, self.layout.site_of(block))).await?;
         Ok(known.insert(Arc::new(places)).clone())
     }
 

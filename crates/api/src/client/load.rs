@@ -4,8 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use freewheel_model::{Cutting, Gallery, Input, Layout, SiteShare, System, default_blocks};
 use freewheel_protocol::MAX_BLOCKS;
+use serde_json::json;
 
-use super::{Call, Client, Patience, Progress, Transport, upload::Parcel};
+use super::{
+    Call, Client, Patience, Progress, Transport,
+    upload::{Contents, Reservation},
+};
 use crate::{
     Error, ErrorKind, Result, blocking,
     json::{BeginLoad, Extent, FinishLoad, Loading, Model},
@@ -91,7 +95,8 @@ impl Client {
     }
 
     async fn store(&self, begin: &BeginLoad, input: Option<Arc<Input>>, progress: &Progress) -> Result<Model> {
-        let loading: Loading = self.ask(Call::post("/v1/loads", begin)).await?;
+        let call = Call::post("/v1/loads", begin);
+        let loading: Loading = self.ask(call.clone()).await?;
         let layout = Arc::new(begin.layout.clone());
         let finish = |sent: &FinishLoad| Call::post(format!("/v1/loads/{}/finish", loading.model), sent);
         // Nothing shows whether workers are still generating and copying, so a large model is given longer.
@@ -100,13 +105,15 @@ impl Client {
             return self.clone().with_patience(allowance).ask(finish(&FinishLoad::default())).await;
         };
 
+        let reservation = Reservation { client: self.clone(), layout, call, answer: json!(loading) };
         let source = input.clone();
-        let mut rows = Parcel::rows(self, &layout, loading.rows, move |block| {
+        let mut rows = reservation.parcel(loading.rows, Contents::Rows, move |block| {
             let input = source.clone();
             blocking(move || Ok(input.patch(block)?.encode()))
         });
         let pinned = rows.deliver(progress).await?;
-        let mut rhs = Parcel::vector(self, &layout, loading.rhs, pinned.clone(), Extent::Stored, move |block| {
+        let contents = Contents::Vector { rows: pinned.clone(), extent: Extent::Stored };
+        let mut rhs = reservation.parcel(loading.rhs, contents, move |block| {
             let input = input.clone();
             blocking(move || Ok(input.rhs(block).bytes().clone()))
         });

@@ -3,8 +3,13 @@
 use std::sync::Arc;
 
 use freewheel_model::{BlockId, Slab, Vector};
+use serde_json::json;
 
-use super::{Call, Client, Progress, holders::Holders, upload::Parcel};
+use super::{
+    Call, Client, Progress,
+    holders::Holders,
+    upload::{Contents, Reservation},
+};
 use crate::{
     ErrorKind, Result, blocking,
     json::{BeginUpload, Extent, Job, News, Pinned, Submission, Uploading},
@@ -48,7 +53,7 @@ impl Client {
         mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
     ) -> Result<Job> {
         let key = submission.key.get_or_insert_with(fresh_key).clone();
-        let mut restarts = None;
+        let (mut restarts, mut may_resend) = (None, vectors.rhs.is_some() || vectors.x0.is_some());
         loop {
             let outcome = match self.attach(&mut submission, &key, vectors).await {
                 Ok(()) => send(&submission).await,
@@ -56,6 +61,8 @@ impl Client {
             };
             match outcome {
                 Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
+                // A worker may have died with the only copy of a block that we sent.
+                Err(error) if error.kind == ErrorKind::Storage && may_resend => may_resend = false,
                 outcome => return outcome,
             }
         }
@@ -67,8 +74,10 @@ impl Client {
             return Ok(());
         }
         let begin = BeginUpload { model: submission.model.clone(), key: key.into() };
-        let uploading: Uploading = self.ask(Call::post("/v1/uploads", &begin)).await?;
+        let call = Call::post("/v1/uploads", &begin);
+        let uploading: Uploading = self.ask(call.clone()).await?;
         let layout = self.layout(uploading.model).await?;
+        let reservation = Reservation { client: self.clone(), layout: layout.clone(), call, answer: json!(uploading) };
         let rows = Arc::new(Holders::new(self, &layout, uploading.rows)?);
 
         let upload = async |vector: &Option<Vector>, dataset, extent| -> Result<Option<Pinned>> {
@@ -82,8 +91,8 @@ impl Client {
                     blocking(move || Ok(vector.gather(&ids).bytes().clone())).await
                 }
             };
-            let mut parcel = Parcel::vector(self, &layout, dataset, rows.pinned().clone(), extent, make);
-            parcel.deliver(&Progress::default()).await.map(Some)
+            let contents = Contents::Vector { rows: rows.pinned().clone(), extent };
+            reservation.parcel(dataset, contents, make).deliver(&Progress::default()).await.map(Some)
         };
         (submission.rhs, submission.x0) = tokio::try_join!(
             upload(&vectors.rhs, uploading.rhs, Extent::Stored),

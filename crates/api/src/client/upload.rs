@@ -8,21 +8,30 @@ use std::{
 use axum::http::Method;
 use bytes::Bytes;
 use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_protocol::Refusal;
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, join_all, try_join_all},
     stream,
 };
 
-use super::{Call, Client, Progress, blocks_at_once};
+use super::{Call, Client, Progress, blocks_at_once, holders::places_call};
 use crate::{
     Error, Result,
     json::{Extent, Hashed, Pinned, Place, PutRows, PutVector},
 };
 
-pub(super) struct Parcel {
-    client: Client,
-    layout: Arc<Layout>,
+/// Datasets that a coordinator has reserved. It is the only one that knows of them until they are whole.
+pub(super) struct Reservation {
+    pub client: Client,
+    pub layout: Arc<Layout>,
+    /// The call that made it, which has the same answer for as long as it stands.
+    pub call: Call,
+    pub answer: serde_json::Value,
+}
+
+pub(super) struct Parcel<'a> {
+    reservation: &'a Reservation,
     dataset: u64,
     contents: Contents,
     make: Box<dyn Fn(BlockId) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>,
@@ -30,42 +39,32 @@ pub(super) struct Parcel {
     sent: BTreeMap<BlockId, Hash>,
 }
 
-enum Contents {
+pub(super) enum Contents {
     Rows,
     Vector { rows: Pinned, extent: Extent },
 }
 
-impl Parcel {
-    pub fn rows<F>(
-        client: &Client,
-        layout: &Arc<Layout>,
+impl Reservation {
+    pub fn parcel<F: Future<Output = Result<Bytes>> + Send + 'static>(
+        &self,
         dataset: u64,
+        contents: Contents,
         make: impl Fn(BlockId) -> F + Send + Sync + 'static,
-    ) -> Self
-    where
-        F: Future<Output = Result<Bytes>> + Send + 'static,
-    {
-        let (client, layout, make) = (client.clone(), layout.clone(), Box::new(move |block| make(block).boxed()));
-        Self { client, layout, dataset, contents: Contents::Rows, make, sent: BTreeMap::new() }
+    ) -> Parcel<'_> {
+        let make = Box::new(move |block| make(block).boxed());
+        Parcel { reservation: self, dataset, contents, make, sent: BTreeMap::new() }
     }
 
-    pub fn vector<F>(
-        client: &Client,
-        layout: &Arc<Layout>,
-        dataset: u64,
-        rows: Pinned,
-        extent: Extent,
-        make: impl Fn(BlockId) -> F + Send + Sync + 'static,
-    ) -> Self
-    where
-        F: Future<Output = Result<Bytes>> + Send + 'static,
-    {
-        Self { contents: Contents::Vector { rows, extent }, ..Self::rows(client, layout, dataset, make) }
+    async fn check(&self) -> Result<()> {
+        let stands = self.client.ask::<serde_json::Value>(self.call.clone()).await? == self.answer;
+        if stands { Ok(()) } else { Err(Refusal::UploadExpired.into()) }
     }
+}
 
+impl Parcel<'_> {
     /// Sends every block that the cluster does not have. Called again, it replaces those lost with their worker.
     pub async fn deliver(&mut self, progress: &Progress) -> Result<Pinned> {
-        let mut patience = self.client.patience();
+        let mut patience = self.reservation.client.patience();
         loop {
             let before = self.sent.len();
             match self.round(progress).await {
@@ -73,13 +72,16 @@ impl Parcel {
                 Err(error) if error.is_passing() && self.sent.len() > before => patience.renew(),
                 Err(error) => patience.endure(error).await?,
             }
+            self.reservation.check().await?;
         }
     }
 
     async fn round(&mut self, progress: &Progress) -> Result<()> {
-        let sites = self.layout.sites.iter().map(|site| self.client.places(self.dataset, site));
+        let Reservation { client, layout, .. } = self.reservation;
+        let calls: Vec<_> = layout.sites.iter().map(|site| places_call(self.dataset, site)).collect();
+        let sites = calls.iter().map(|call| client.ask_once::<Vec<Place>>(call));
         let mut places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
-        if !places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids()) {
+        if !places.iter().map(|place| BlockId(place.block)).eq(layout.block_ids()) {
             return Err(Error::unavailable("some site has not yet heard of the upload"));
         }
         places.retain(|place| {
@@ -91,7 +93,7 @@ impl Parcel {
         places.sort_by_key(|place| place.block.reverse_bits());
 
         let (mut sent, mut outcome) = (Vec::new(), Ok(()));
-        let (blocks, to_send) = (self.layout.blocks.len(), places.len());
+        let (blocks, to_send) = (layout.blocks.len(), places.len());
         let sends: Vec<_> = places.iter().map(|place| self.send(place, &layouts)).collect();
         let mut sends = stream::iter(sends).buffer_unordered(blocks_at_once());
         while let Some(result) = sends.next().await {
@@ -111,15 +113,15 @@ impl Parcel {
     async fn offer_layout(&self, places: &[Place]) -> BTreeMap<String, Result<Hashed>> {
         let homes = places.iter().filter(|_| matches!(self.contents, Contents::Rows));
         let homes: BTreeSet<_> = homes.filter_map(|place| place.home.clone()).collect();
-        let call = Call::post("/v1/layouts", &self.layout);
-        let offers = join_all(homes.iter().map(|home| self.client.json_from(home, &call)).collect::<Vec<_>>()).await;
+        let (client, call) = (&self.reservation.client, Call::post("/v1/layouts", &self.reservation.layout));
+        let offers = join_all(homes.iter().map(|home| client.json_from(home, &call)).collect::<Vec<_>>()).await;
         homes.into_iter().zip(offers).collect()
     }
 
     async fn send(&self, place: &Place, layouts: &BTreeMap<String, Result<Hashed>>) -> Result<(BlockId, Hash)> {
-        let (block, mirror) = (BlockId(place.block), place.mirror);
-        let homeless =
-            || Error::unavailable(format!("no worker at {} can take block {block}", self.layout.site_of(block)));
+        let (Reservation { client, layout, .. }, block, mirror) =
+            (self.reservation, BlockId(place.block), place.mirror);
+        let homeless = || Error::unavailable(format!("no worker at {} can take block {block}", layout.site_of(block)));
         let home = place.home.as_ref().ok_or_else(homeless)?;
         let put = |kind| Call::new(Method::PUT, format!("/v1/datasets/{}/blocks/{block}/{kind}", self.dataset));
         let call = match self.contents {
@@ -128,7 +130,7 @@ impl Parcel {
                 put("values").query(PutVector { extent, rows: rows.dataset, rows_hash: rows.blob(block).hash, mirror })
             }
         };
-        let Hashed { hash } = self.client.json_from(home, &call.bulk((self.make)(block).await?)).await?;
+        let Hashed { hash } = client.json_from(home, &call.bulk((self.make)(block).await?)).await?;
         Ok((block, hash))
     }
 }
