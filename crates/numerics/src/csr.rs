@@ -28,17 +28,6 @@ pub struct CsrView<'a, T = f64> {
 }
 
 impl<T: Real> Csr<T> {
-    /// A matrix with no rows yet: see [`Csr::push`] and [`Csr::end_row`].
-    pub fn new(width: usize) -> Self {
-        Self::with_capacity(width, 0, 0)
-    }
-
-    pub fn with_capacity(width: usize, rows: usize, entries: usize) -> Self {
-        let mut starts = Vec::with_capacity(rows + 1);
-        starts.push(0);
-        Self { width, starts, columns: Vec::with_capacity(entries), values: Vec::with_capacity(entries) }
-    }
-
     /// Sums repeated entries, in the order given. Each row comes out sorted by column.
     pub fn from_triplets(height: usize, width: usize, triplets: impl IntoIterator<Item = (u32, u32, T)>) -> Self {
         let mut triplets = Vec::from_iter(triplets);
@@ -56,12 +45,46 @@ impl<T: Real> Csr<T> {
         }
         matrix
     }
+}
+
+impl<T: Copy> Csr<T> {
+    /// A matrix with no rows yet: see [`Csr::push`] and [`Csr::end_row`].
+    pub fn new(width: usize) -> Self {
+        Self::with_capacity(width, 0, 0)
+    }
+
+    pub fn with_capacity(width: usize, rows: usize, entries: usize) -> Self {
+        let mut starts = Vec::with_capacity(rows + 1);
+        starts.push(0);
+        Self { width, starts, columns: Vec::with_capacity(entries), values: Vec::with_capacity(entries) }
+    }
 
     /// Adds an entry to the row being built.
     #[inline]
     pub fn push(&mut self, column: u32, value: T) {
         self.columns.push(column);
         self.values.push(value);
+    }
+
+    /// Adds those of at most `bound` (column, value, is wanted) entries that are wanted, to the row being built. Each is
+    /// written and then kept or not, since a branch on that would often be mispredicted.
+    #[inline(always)]
+    pub fn push_wanted(&mut self, bound: usize, entries: impl Iterator<Item = (u32, T, bool)>) {
+        self.columns.reserve(bound);
+        self.values.reserve(bound);
+        let (columns, values) =
+            (&mut self.columns.spare_capacity_mut()[..bound], &mut self.values.spare_capacity_mut()[..bound]);
+        let mut kept = 0;
+        for (column, value, is_wanted) in entries {
+            columns[kept].write(column);
+            values[kept].write(value);
+            kept += usize::from(is_wanted);
+        }
+        // SAFETY: the count only ever steps over a place that has just been written.
+        unsafe {
+            self.columns.set_len(self.columns.len() + kept);
+            self.values.set_len(self.values.len() + kept);
+        }
     }
 
     #[inline]
@@ -91,7 +114,7 @@ impl<T: Real> Csr<T> {
     }
 }
 
-impl<'a, T: Real> CsrView<'a, T> {
+impl<'a, T: Copy> CsrView<'a, T> {
     #[inline]
     pub fn height(self) -> usize {
         self.starts.len() - 1
@@ -119,6 +142,18 @@ impl<'a, T: Real> CsrView<'a, T> {
         columns.iter().zip(values).map(|(&j, &value)| (j as usize, value))
     }
 
+    /// Starts to bring a row into the cache.
+    #[inline(always)]
+    pub fn prefetch(self, i: usize) {
+        let start = self.starts[i] as usize;
+        let (columns, values) = (self.columns.as_ptr().wrapping_add(start), self.values.as_ptr().wrapping_add(start));
+        prefetch(columns);
+        prefetch(columns.wrapping_add(16));
+        (0..3).for_each(|line| prefetch(values.wrapping_add(8 * line)));
+    }
+}
+
+impl<T: Real> CsrView<'_, T> {
     /// `(A x)[i]`, in double precision.
     #[inline]
     pub fn dot(self, i: usize, x: &[f64]) -> f64 {
@@ -208,6 +243,16 @@ impl CsrView<'_> {
         }
         sum
     }
+}
+
+#[inline(always)]
+fn prefetch<T>(address: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    // SAFETY: a prefetch is a hint that takes any address, and every x86-64 processor has it.
+    unsafe {
+        std::arch::x86_64::_mm_prefetch(address.cast(), std::arch::x86_64::_MM_HINT_T0);
+    }
+    let _ = address;
 }
 
 #[cfg(test)]

@@ -12,23 +12,27 @@ pub(super) struct Accumulator {
 }
 
 impl Accumulator {
-    pub fn new(width: usize) -> Self {
-        Self { sums: vec![UNTOUCHED; width], touched: vec![0; 256], count: 0 }
+    /// Zeros may be added to the `spare` columns past the width, and are never drained.
+    pub fn new(width: usize, spare: usize) -> Self {
+        let sums = std::iter::repeat_n(UNTOUCHED, width).chain(std::iter::repeat_n(0.0, spare)).collect();
+        Self { sums, touched: vec![0; 256], count: 0 }
     }
 
-    /// Adds at most `bound` terms, each to its column.
+    /// Adds at most `bound` terms, each to its column. They come in groups, whose loops are unrolled.
     #[inline(always)]
-    pub fn add(&mut self, bound: usize, terms: impl Iterator<Item = (usize, f64)>) {
+    pub fn add<const N: usize>(&mut self, bound: usize, terms: impl Iterator<Item = [(usize, f64); N]>) {
         if self.touched.len() < self.count + bound {
             self.touched.resize(2 * (self.count + bound), 0);
         }
         let (sums, touched, mut count) = (&mut self.sums[..], &mut self.touched[..], self.count);
-        terms.for_each(|(column, term)| {
-            let sum = sums[column];
-            sums[column] = sum + term;
-            touched[count] = column as u32;
-            count += usize::from(sum.to_bits() == UNTOUCHED.to_bits());
-        });
+        for group in terms {
+            for (column, term) in group {
+                let sum = sums[column];
+                sums[column] = sum + term;
+                touched[count] = column as u32;
+                count += usize::from(sum.to_bits() == UNTOUCHED.to_bits());
+            }
+        }
         self.count = count;
     }
 

@@ -8,6 +8,8 @@ use super::Strength;
 
 /// Demand is counted up to here. Any point in such demand is as good as another.
 const MOST_DEMAND: u8 = 63;
+/// The front keeps within this many consecutive points until it has settled them all, and so within the cache.
+const WINDOW: usize = 8192;
 const FINE: u8 = u8::MAX - 1;
 const COARSE: u8 = u8::MAX;
 
@@ -16,35 +18,36 @@ pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
     let dependents = Dependents::of(strength);
     let mut states: Vec<u8> = (0..own).map(|i| dependents.on(i).len().min(MOST_DEMAND.into()) as u8).collect();
     states.resize(strength.points(), FINE);
-    let is_fine_at_once = |i: usize| strength.sources(i).is_empty() || dependents.on(i).is_empty();
+    let is_fine_at_once = |i: usize| strength.is_settled(i) || dependents.on(i).is_empty();
     let mut queue = Queue::default();
     let fine: Vec<usize> = (0..own).filter(|&i| is_fine_at_once(i)).collect();
     fine.iter().for_each(|&i| states[i] = FINE);
     for &j in fine.iter().flat_map(|&i| strength.sources(i)) {
         states[j as usize] += u8::from(states[j as usize] < MOST_DEMAND);
     }
-    (0..own).filter(|&i| states[i] < FINE).for_each(|i| queue.push(i as u32, states[i]));
 
-    while let Some(point) = queue.pop(&states) {
-        states[point] = COARSE;
-        for &dependent in dependents.on(point) {
-            if states[dependent as usize] >= FINE {
-                continue;
-            }
-            states[dependent as usize] = FINE;
-            for &source in strength.sources(dependent as usize) {
-                let demand = &mut states[source as usize];
-                if *demand < MOST_DEMAND {
-                    *demand += 1;
-                    queue.push(source, *demand);
+    for first in (0..own).step_by(WINDOW) {
+        let end = own.min(first + WINDOW);
+        (first..end).for_each(|i| queue.push_if(i as u32, states[i], states[i] < FINE));
+        while let Some(point) = queue.pop(&states) {
+            states[point] = COARSE;
+            for &dependent in dependents.on(point) {
+                if states[dependent as usize] >= FINE {
+                    continue;
+                }
+                states[dependent as usize] = FINE;
+                for &source in strength.sources(dependent as usize) {
+                    let demand = &mut states[source as usize];
+                    let rises = *demand < MOST_DEMAND;
+                    *demand += u8::from(rises);
+                    queue.push_if(source, *demand, rises & ((source as usize) < end));
                 }
             }
-        }
-        for &source in strength.sources(point) {
-            let demand = &mut states[source as usize];
-            if (1..FINE).contains(demand) {
-                *demand -= 1;
-                queue.push(source, *demand);
+            for &source in strength.sources(point) {
+                let demand = &mut states[source as usize];
+                let falls = (1..FINE).contains(demand);
+                *demand -= u8::from(falls);
+                queue.push_if(source, *demand, falls & ((source as usize) < end));
             }
         }
     }
@@ -60,9 +63,9 @@ struct Dependents {
 impl Dependents {
     fn of(strength: &Strength) -> Self {
         let mut starts = vec![0; strength.points() + 2];
-        strength.pulls.columns.iter().for_each(|&j| starts[j as usize + 2] += 1);
+        strength.sources.columns.iter().for_each(|&j| starts[j as usize + 2] += 1);
         (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
-        let mut points = vec![0; strength.pulls.columns.len()];
+        let mut points = vec![0; strength.sources.columns.len()];
         for i in 0..strength.points() {
             for &j in strength.sources(i) {
                 points[starts[j as usize + 1] as usize] = i as u32;
@@ -91,9 +94,11 @@ impl Default for Queue {
 
 impl Queue {
     #[inline]
-    fn push(&mut self, point: u32, demand: u8) {
-        self.lines[usize::from(demand)].push_back(point);
-        self.highest = self.highest.max(demand);
+    fn push_if(&mut self, point: u32, demand: u8, is_wanted: bool) {
+        if is_wanted {
+            self.lines[usize::from(demand)].push_back(point);
+            self.highest = self.highest.max(demand);
+        }
     }
 
     fn pop(&mut self, demands: &[u8]) -> Option<usize> {

@@ -8,8 +8,12 @@ use crate::Csr;
 /// The most coarse points that a fine one interpolates from.
 pub(super) const SOURCES: usize = 4;
 /// Unused words have weight 0 and point past the last column, in turn, so that sums into them never queue up.
-const SPARE_COLUMNS: usize = 16;
+pub(super) const SPARE_COLUMNS: usize = 16;
 
+/// (column, weight) pairs, largest first. Weights are not negative, and sum to under 2.
+pub(super) type Row = [(u32, f32); SOURCES];
+
+#[derive(Clone)]
 pub struct Interpolation {
     rows: Vec<[u32; SOURCES]>,
     /// The fine point that each coarse point stands on, in order.
@@ -30,25 +34,22 @@ impl Interpolation {
         Self { rows, points, column_bits }
     }
 
-    /// Fills an empty row with (column, weight) pairs, largest first. Weights must be positive, and sum to under 2.
     #[inline]
-    pub(super) fn set_row(&mut self, i: usize, entries: impl Iterator<Item = (u32, f32)>) {
+    pub(super) fn set_row(&mut self, i: usize, entries: Row) {
         let one = (1u32 << (31 - self.column_bits)) as f32;
-        let (mut sum, mut given, mut length) = (0.0, 0, 0);
+        let (mut row, mut sum, mut given, mut length) = (empty_row(self.width(), i), 0.0, 0, 0);
         for (column, weight) in entries {
             sum += weight;
             let steps = (sum * one + 0.5) as u32 - given;
-            if steps > 0 {
-                self.rows[i][length] = steps << self.column_bits | column;
-                (given, length) = (given + steps, length + 1);
-            }
+            row[length] = if steps > 0 { steps << self.column_bits | column } else { row[length] };
+            (given, length) = (given + steps, length + usize::from(steps > 0));
         }
+        self.rows[i] = row;
     }
 
     /// Scales a row by a factor between 0 and 1, as nearly as its weights allow.
     pub fn shrink_row(&mut self, i: usize, factor: f64) {
-        let entries = self.entries(i).map(|(j, weight)| (j as u32, (factor * weight) as f32));
-        self.rows[i] = empty_row(self.width(), i);
+        let entries = self.words(i).map(|(j, weight)| (j as u32, (factor * weight) as f32));
         self.set_row(i, entries);
     }
 

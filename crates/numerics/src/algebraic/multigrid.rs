@@ -7,7 +7,8 @@ use crate::{Csr, CsrView};
 const DENSE_ROWS: usize = 100;
 /// A level that keeps more than this part of its points is not worth having.
 const SLOWEST_COARSENING: f64 = 0.9;
-const SWEEPS: u32 = 2;
+/// On the first levels one sweep does as well as three. On the small ones more are cheap, and do help.
+const SWEEPS: [u32; 3] = [1, 2, 3];
 
 pub struct Multigrid {
     /// The sign of each row's diagonal. The hierarchy is that of the matrix with every diagonal made positive.
@@ -22,16 +23,16 @@ impl Multigrid {
     pub fn new(a: CsrView) -> Self {
         let sign = |i| if a.entries(i).any(|(j, value)| j == i && value < 0.0) { -1.0 } else { 1.0 };
         let signs: Vec<f32> = (0..a.height()).map(sign).collect();
-        let mut matrix = Csr::with_capacity(a.height(), a.height(), a.nonzeros());
-        for (i, &sign) in signs.iter().enumerate() {
-            let inside = a.entries(i).filter(|&(j, _)| j < a.height());
-            inside.for_each(|(j, value)| matrix.push(j as u32, f64::from(sign) * value));
-            matrix.end_row();
-        }
-
+        let is_ready = a.width == a.height() && signs.iter().all(|&sign| sign > 0.0);
+        let mut matrix = (!is_ready).then(|| square_and_signed(a, &signs));
         let mut levels = Vec::new();
-        while matrix.height() > DENSE_ROWS {
-            let (a, height) = (matrix.view(), matrix.height());
+        loop {
+            let a = matrix.as_ref().map_or(a, Csr::view);
+            let height = a.height();
+            if height <= DENSE_ROWS {
+                let bottom_residual = vec![0.0; Interpolation::padded(height)];
+                return Self { signs, levels, bottom: Dense::new(a), bottom_residual };
+            }
             let strength = Strength::of(a);
             let mut is_coarse = coarsen(&strength, height);
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
@@ -40,11 +41,10 @@ impl Multigrid {
             let interpolation = Interpolation::new(a, &strength, &is_coarse);
             drop(strength);
             let smoother = Smoother::new(a);
-            matrix = interpolation.galerkin(a);
-            levels.push(Level::new(smoother, interpolation, SWEEPS));
+            matrix = Some(interpolation.galerkin(a));
+            let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
+            levels.push(Level::new(smoother, interpolation, sweeps));
         }
-        let bottom_residual = vec![0.0; Interpolation::padded(matrix.height())];
-        Self { signs, levels, bottom: Dense::new(matrix.view()), bottom_residual }
     }
 
     /// One cycle on `A z = r`, from zero: adds `z` to `x`. It is linear in `r` to single precision, but not symmetric.
@@ -65,4 +65,14 @@ impl Multigrid {
     pub fn sizes(&self) -> Vec<usize> {
         self.levels.iter().map(Level::height).collect()
     }
+}
+
+fn square_and_signed(a: CsrView, signs: &[f32]) -> Csr {
+    let mut matrix = Csr::with_capacity(a.height(), a.height(), a.nonzeros());
+    for (i, &sign) in signs.iter().enumerate() {
+        let entries = a.entries(i).map(|(j, value)| (j as u32, f64::from(sign) * value, j < a.height()));
+        matrix.push_wanted(a.row(i).0.len(), entries);
+        matrix.end_row();
+    }
+    matrix
 }

@@ -5,13 +5,15 @@
 //! rounding and the dropping of small entries take from a row is put on its diagonal, so the row keeps its sum. That
 //! changes how well the smoother smooths, a little, and nothing else: residuals never come from here.
 
+use multiversion::multiversion;
+
 use crate::CsrView;
 
 const LANES: usize = 16;
 /// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
 const WINDOW: usize = 4096;
 /// Entries under this part of their row's largest are dropped.
-const NEGLIGIBLE: f64 = 0.002;
+const NEGLIGIBLE: f64 = 0.005;
 const COLOURS: usize = 32;
 /// Longer rows are not told apart when sorting.
 const LENGTHS: usize = 64;
@@ -152,19 +154,23 @@ impl Smoother {
 
     /// One sweep on `A z = r`, given [`Smoother::divide`]'s steps.
     pub(super) fn sweep(&self, steps: &[f32], z: &mut [f32]) {
-        let mask = self.column_mask as u32 as usize;
-        let (steps, z) = (&steps[..=mask], &mut z[..=mask]);
-        let mut words = &self.words[..];
-        for slice in &self.slices {
-            let mut sums = [0.0f32; LANES];
-            for step in words.split_off(..slice.length as usize).expect("a slice has its words") {
-                for lane in 0..LANES {
-                    sums[lane] += step[lane] as f32 * z[step[lane] as usize & mask];
-                }
+        sweep(&self.slices, &self.words, self.column_mask as u32, steps, z);
+    }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn sweep(slices: &[Slice], mut words: &[[i32; LANES]], mask: u32, steps: &[f32], z: &mut [f32]) {
+    // Cut to the mask, the vectors need no further checks of bounds.
+    let (steps, z) = (&steps[..=mask as usize], &mut z[..=mask as usize]);
+    for slice in slices {
+        let mut sums = [0.0f32; LANES];
+        for step in words.split_off(..slice.length as usize).expect("a slice has its words") {
+            for lane in 0..LANES {
+                sums[lane] += step[lane] as f32 * z[(step[lane] as u32 & mask) as usize];
             }
-            for ((&row, scale), sum) in slice.rows.iter().zip(slice.scales).zip(sums) {
-                z[row as usize & mask] = steps[row as usize & mask] + scale * sum;
-            }
+        }
+        for ((&row, scale), sum) in slice.rows.iter().zip(slice.scales).zip(sums) {
+            z[(row & mask) as usize] = steps[(row & mask) as usize] + scale * sum;
         }
     }
 }

@@ -1,11 +1,15 @@
-//! Extended+i interpolation (De Sterck, Falgout, Nolting and Yang, 2008), in the cheaper form of Li, Sjögreen and Yang
+//! Extended interpolation (De Sterck, Falgout, Nolting and Yang, 2008), in the "extended+e" form of Li, Sjögreen and Yang
 //! (2021), cut to four entries.
 //!
-//! A fine point follows its strong coarse neighbours. The pull of a strong *fine* neighbour is passed on to that
-//! neighbour's own coarse points, less the part that pulls straight back.
+//! A fine point follows the neighbours that pull on it. The pull of a *fine* neighbour is passed on to that neighbour's
+//! own coarse points, less an average part for what pulls straight back.
 
-use super::{Interpolation, Strength, accumulator::Accumulator, interpolation::SOURCES};
-use crate::{Csr, CsrView};
+use super::{
+    Interpolation, Strength,
+    accumulator::Accumulator,
+    interpolation::{Row, SOURCES, SPARE_COLUMNS},
+};
+use crate::CsrView;
 
 /// How far a point may lie from the nearest one that the formula reaches. Only at borders between blocks are there any.
 const MOST_PASSES: usize = 32;
@@ -14,47 +18,79 @@ const MOST_WEIGHT: f32 = 1.5;
 
 impl Interpolation {
     pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool]) -> Self {
-        let mut p = Self::injection(is_coarse);
-        let (direct, indirect) = split(strength, is_coarse);
-        let mut pulls = Accumulator::new(p.width());
-        let mut unreached = Vec::new();
-        for i in (0..is_coarse.len()).filter(|&i| !is_coarse[i]) {
-            let mut leak = strength.leaks[i];
-            pulls.add(direct.row(i).0.len(), direct.entries(i).map(|(j, pull)| (j, pull.into())));
-            for (k, pull) in indirect.entries(i) {
-                let onward: f32 = direct.row(k).1.iter().sum();
-                if onward > 0.0 {
-                    let back: f32 = indirect.entries(k).map(|(j, pull)| if j == i { pull } else { 0.0 }).sum();
-                    let part = pull / (onward + back);
-                    pulls.add(direct.row(k).0.len(), direct.entries(k).map(|(j, pull)| (j, (part * pull).into())));
-                } else if strength.sources(k).is_empty() {
-                    leak += pull;
-                }
-            }
-            if pulls.len() > 0 {
-                p.keep_strongest(i, &mut pulls, leak);
-            } else if !strength.sources(i).is_empty() {
-                unreached.push(i);
-            }
-        }
-        p.reach(a, strength, unreached, &mut pulls);
+        let (direct, mut unfinished) = Self::direct(strength, is_coarse);
+        let (mut p, mut sums) = (direct.clone(), Accumulator::new(direct.width(), SPARE_COLUMNS));
+        unfinished.retain(|&i| {
+            let row = direct.follow(i as usize, strength.pulls.entries(i as usize), strength, &mut sums);
+            row.map(|row| p.set_row(i as usize, row)).is_none()
+        });
+        p.reach(a, strength, unfinished, &mut sums);
         p
+    }
+
+    /// What each point passes on to its coarse neighbours, and the points for which that is not the final row.
+    fn direct(strength: &Strength, is_coarse: &[bool]) -> (Self, Vec<u32>) {
+        let mut direct = Self::injection(is_coarse);
+        let mut numbers = vec![u32::MAX; is_coarse.len()];
+        direct.points().iter().zip(0..).for_each(|(&point, number)| numbers[point as usize] = number);
+        let mut unfinished = Vec::new();
+        for i in (0..is_coarse.len()).filter(|&i| !is_coarse[i] && !strength.is_settled(i)) {
+            let (mut strongest, mut total, mut fine_neighbours) = (Strongest::default(), 0.0, 0);
+            for (j, pull) in strength.pulls.entries(i) {
+                strongest.offer(numbers[j], pull * f32::from(u8::from(is_coarse[j])));
+                (total, fine_neighbours) = (total + pull, fine_neighbours + u32::from(!is_coarse[j]));
+            }
+            let mut loss = strength.leaks[i];
+            if fine_neighbours > 0 {
+                loss = (total - strongest.total) / fine_neighbours as f32;
+                unfinished.push(i as u32);
+            }
+            strongest.weights(loss).into_iter().for_each(|row| direct.set_row(i, row));
+        }
+        (direct, unfinished)
+    }
+
+    /// The row with which point `i` would follow some neighbours, if any of them has a row here.
+    #[inline(always)]
+    fn follow<N: Iterator<Item = (usize, f32)>>(
+        &self,
+        i: usize,
+        neighbours: N,
+        strength: &Strength,
+        sums: &mut Accumulator,
+    ) -> Option<Row> {
+        let mut leak = strength.leaks[i];
+        let bound = SOURCES * neighbours.size_hint().1.expect("a row has an end");
+        let terms = neighbours.map(|(k, pull)| {
+            leak += if strength.is_settled(k) && self.words(k)[0].1 == 0.0 { pull } else { 0.0 };
+            self.words(k).map(|(j, weight)| (j, f64::from(pull) * weight))
+        });
+        sums.add(bound, terms);
+        let mut strongest = Strongest::default();
+        sums.drain().for_each(|(column, pull)| strongest.offer(column as u32, pull.abs() as f32));
+        strongest.weights(leak)
     }
 
     /// Multipass interpolation (Stüben, 2001): a point left out follows those of its neighbours that have a row.
     ///
     /// Where the strong ones have none, as when a patch's edge parts a cluster from its coarse point, the weak ones must
     /// do: an empty row would look like a fixed head to the next level.
-    fn reach(&mut self, a: CsrView, strength: &Strength, mut unreached: Vec<usize>, pulls: &mut Accumulator) {
+    fn reach(&mut self, a: CsrView, strength: &Strength, mut unreached: Vec<u32>, sums: &mut Accumulator) {
         let mut is_stuck = false;
         for _ in 0..MOST_PASSES {
             let before = unreached.len();
             unreached.retain(|&i| {
-                let strong = strength.pulls.entries(i).map(|(k, pull)| (k, f64::from(pull)));
+                let i = i as usize;
                 let diagonal = || a.entries(i).find(|&(j, _)| j == i).map_or(1.0, |(_, value)| value);
-                let weak = a.entries(i).filter(|&(k, value)| k < a.height() && value < 0.0);
-                let weak = weak.map(|(k, value)| (k, -value / diagonal()));
-                !(self.follow(i, strong, strength, pulls) || is_stuck && self.follow(i, weak, strength, pulls))
+                let weak = |scale: f64| {
+                    let inward = a.entries(i).filter(move |&(k, value)| k < a.height() && value < 0.0);
+                    inward.map(move |(k, value)| (k, (value * scale) as f32))
+                };
+                let mut row = self.follow(i, strength.pulls.entries(i), strength, sums);
+                if row.is_none() && is_stuck {
+                    row = self.follow(i, weak(-1.0 / diagonal()), strength, sums);
+                }
+                row.map(|row| self.set_row(i, row)).is_none()
             });
             if is_stuck && unreached.len() == before {
                 break;
@@ -63,70 +99,32 @@ impl Interpolation {
             unreached.reverse();
         }
     }
-
-    fn follow(
-        &mut self,
-        i: usize,
-        neighbours: impl Iterator<Item = (usize, f64)>,
-        strength: &Strength,
-        pulls: &mut Accumulator,
-    ) -> bool {
-        let mut leak = strength.leaks[i];
-        for (k, pull) in neighbours {
-            pulls.add(SOURCES, self.entries(k).map(|(j, weight)| (j, pull * weight)));
-            leak += if strength.sources(k).is_empty() { pull as f32 } else { 0.0 };
-        }
-        let is_reached = pulls.len() > 0;
-        self.keep_strongest(i, pulls, leak);
-        is_reached
-    }
-
-    /// Sets a row from the strongest pulls, scaled up to stand for them all.
-    #[inline(always)]
-    fn keep_strongest(&mut self, i: usize, pulls: &mut Accumulator, leak: f32) {
-        // Positive floats order as their bits do, so a pull and its column sort as one number.
-        let (mut best, mut total) = ([0u64; SOURCES], 0.0);
-        for (column, pull) in pulls.drain() {
-            total += pull as f32;
-            let mut key = u64::from((pull.abs() as f32).to_bits()) << 32 | column as u64;
-            for place in &mut best {
-                (*place, key) = (key.max(*place), key.min(*place));
-            }
-        }
-        let best = best.map(|key| (key as u32, f32::from_bits((key >> 32) as u32)));
-        let kept: f32 = best.iter().map(|&(_, pull)| pull).sum();
-        let scale = total / (total + leak).max(total / MOST_WEIGHT) / kept;
-        if scale.is_finite() {
-            self.set_row(i, best.into_iter().map(|(column, pull)| (column, pull * scale)));
-        }
-    }
 }
 
-/// The fine rows' pulls: toward coarse points, in the coarse numbering, and toward fine points.
-fn split(strength: &Strength, is_coarse: &[bool]) -> (Csr<f32>, Csr<f32>) {
-    let mut count = 0;
-    let number = |&is_coarse: &bool| {
-        count += u32::from(is_coarse);
-        if is_coarse { count - 1 } else { u32::MAX }
-    };
-    let numbers: Vec<u32> = is_coarse.iter().map(number).collect();
-    let room = strength.pulls.columns.len() + 1;
-    let empty = |width| {
-        let starts = vec![0; is_coarse.len() + 1];
-        Csr { width, starts, columns: vec![0; room], values: vec![0.0; room] }
-    };
-    let (mut direct, mut indirect) = (empty(count as usize), empty(is_coarse.len()));
-    let (mut direct_end, mut indirect_end) = (0, 0);
-    for (i, &is_coarse) in is_coarse.iter().enumerate() {
-        if !is_coarse {
-            for (j, pull) in strength.pulls.entries(i) {
-                (direct.columns[direct_end], direct.values[direct_end]) = (numbers[j], pull);
-                (indirect.columns[indirect_end], indirect.values[indirect_end]) = (j as u32, pull);
-                direct_end += usize::from(numbers[j] != u32::MAX);
-                indirect_end += usize::from(numbers[j] == u32::MAX);
-            }
+/// Keeps the strongest few of the pulls that it is offered, and their total.
+#[derive(Default)]
+struct Strongest {
+    /// Positive floats order as their bits do, so a pull and its column sort as one number.
+    keys: [u64; SOURCES],
+    total: f32,
+}
+
+impl Strongest {
+    #[inline(always)]
+    fn offer(&mut self, column: u32, pull: f32) {
+        self.total += pull;
+        let mut key = u64::from(pull.to_bits()) << 32 | u64::from(column);
+        for place in &mut self.keys {
+            (*place, key) = (key.max(*place), key.min(*place));
         }
-        (direct.starts[i + 1], indirect.starts[i + 1]) = (direct_end as u32, indirect_end as u32);
     }
-    (direct, indirect)
+
+    /// Scales the strongest up to stand for them all, beside a pull of `loss` toward zero. `None` if there are none.
+    #[inline(always)]
+    fn weights(&self, loss: f32) -> Option<Row> {
+        let best = self.keys.map(|key| (key as u32, f32::from_bits((key >> 32) as u32)));
+        let kept: f32 = best.iter().map(|&(_, pull)| pull).sum();
+        let scale = self.total / (self.total + loss).max(self.total / MOST_WEIGHT) / kept;
+        scale.is_finite().then(|| best.map(|(column, pull)| (column, pull * scale)))
+    }
 }

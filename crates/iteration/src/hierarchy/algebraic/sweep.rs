@@ -15,7 +15,7 @@ use freewheel_numerics::{
 use super::{border::Border, descent::Descent, finest::Finest, rows::Rows};
 use crate::hierarchy::Hierarchy;
 
-const SWEEPS: u32 = 2;
+const SWEEPS: u32 = 1;
 
 pub(super) struct Sweeper {
     rows: Rows,
