@@ -15,6 +15,8 @@ use super::{compute::ComputeThread, scheduling::process_cpu_time};
 const CALIBRATION: Duration = Duration::from_millis(200);
 /// Twenty periods of a fine CPU quota, and one of the default.
 const WINDOW: Duration = Duration::from_millis(100);
+/// Where the share keeps swinging, as on a crowded machine, it is averaged over up to this many windows.
+const MOST_WINDOWS: u32 = 32;
 /// A burst shorter than this can slip in under a quota, and would show a slow worker as fast.
 const SHORTEST_BURST: Duration = Duration::from_millis(3);
 /// A window that runs this long saw the process stopped, which says nothing about its speed.
@@ -31,9 +33,13 @@ pub struct Speedometer {
     rate: f64,
     share: f64,
     changed: bool,
+    /// Whether the last change was a fall.
+    fell: bool,
+    /// How many make one measurement.
+    windows: u32,
     /// Since when there has been one task after another.
     burst: Option<Stopwatch>,
-    window: Usage,
+    sample: Usage,
     probe_gap: Duration,
     next_probe: Instant,
 }
@@ -52,8 +58,8 @@ impl Speedometer {
 
     fn new(rate: f64, share: f64) -> Self {
         let probe_gap = if share * NOTABLE_RATIO < 1.0 { FIRST_PROBE_GAP } else { LAST_PROBE_GAP };
-        let next_probe = Instant::now() + probe_gap;
-        Self { rate, share, changed: false, burst: None, window: Usage::default(), probe_gap, next_probe }
+        let (changed, burst, sample) = Default::default();
+        Self { rate, share, changed, fell: true, windows: 1, burst, sample, probe_gap, next_probe: in_about(probe_gap) }
     }
 
     pub fn speed(&self) -> f64 {
@@ -63,42 +69,55 @@ impl Speedometer {
     /// The new speed, if it has changed. Call it after handing out work, and by [`Self::next_wake`].
     pub fn poll(&mut self, compute: &ComputeThread) -> Option<f64> {
         let (now, busy) = (Instant::now(), compute.is_busy());
-        if let Some(burst) = self.burst.take_if(|burst| !busy || now >= burst.wall + WINDOW - self.window.wall) {
+        let due = now >= self.next_wake();
+        if let Some(burst) = self.burst.take_if(|_| due || !busy) {
             self.count(burst.read(), busy);
         }
         if busy {
             self.burst.get_or_insert_with(Stopwatch::start);
         } else if now >= self.next_probe {
             compute.probe();
-            self.probe_gap = LAST_PROBE_GAP.min(self.probe_gap * 2);
-            self.next_probe = now + self.probe_gap;
+            self.probe_gap = LAST_PROBE_GAP.min(self.probe_gap * 3);
+            self.next_probe = in_about(self.probe_gap);
         }
         std::mem::take(&mut self.changed).then(|| self.speed())
     }
 
     pub fn next_wake(&self) -> Instant {
-        self.burst.as_ref().map_or(self.next_probe, |burst| burst.wall + WINDOW - self.window.wall)
+        let lacking = (self.windows * WINDOW).saturating_sub(self.sample.wall);
+        self.burst.as_ref().map_or(self.next_probe, |burst| burst.wall + lacking.min(WINDOW))
     }
 
     fn count(&mut self, burst: Usage, continues: bool) {
         if burst.wall < LONGEST_WINDOW && (continues || burst.cpu >= SHORTEST_BURST) {
-            self.window += burst;
+            self.sample += burst;
         }
-        if self.window.wall >= WINDOW {
-            let share = std::mem::take(&mut self.window).share();
+        if self.sample.wall >= self.windows * WINDOW {
+            let share = std::mem::take(&mut self.sample).share();
+            if share * NOTABLE_RATIO < 1.0 {
+                self.probe_gap = FIRST_PROBE_GAP;
+            }
             self.observe(share);
         }
     }
 
     pub fn observe(&mut self, share: f64) {
-        if share * NOTABLE_RATIO < self.share {
-            self.probe_gap = FIRST_PROBE_GAP;
-        }
         if (share / self.share).max(self.share / share) > NOTABLE_RATIO {
-            (self.share, self.changed) = (share, true);
+            let fell = share < self.share;
+            if fell != self.fell {
+                self.windows = MOST_WINDOWS.min(self.windows * 2);
+            }
+            (self.share, self.changed, self.fell) = (share, true, fell);
+        } else {
+            self.windows = self.windows.div_ceil(2);
         }
-        self.next_probe = Instant::now() + self.probe_gap;
+        self.next_probe = in_about(self.probe_gap);
     }
+}
+
+/// Workers that share a machine must not probe together, or they would measure only each other.
+fn in_about(gap: Duration) -> Instant {
+    Instant::now() + gap.mul_f64(0.5 + f64::from(crate::credentials::random().0[0]) / 256.0)
 }
 
 /// Keeps this thread busy for a moment and returns the share of a processor that it got, unless it is interrupted.
@@ -192,6 +211,12 @@ mod tests {
     #[test]
     fn bursts_that_slip_under_the_quota_do_not_hide_it() {
         assert!(after([(20, 100)].into_iter().chain([(1, 1); 500])) < 0.21);
+    }
+
+    #[test]
+    fn a_share_that_keeps_swinging_is_averaged() {
+        let swings = [(10, 100), (90, 100)].repeat(50);
+        assert!((0.4..0.6).contains(&after(swings)));
     }
 
     #[test]
