@@ -28,7 +28,7 @@ class Etcd:
 
     def start(self):
         for member in self.members:
-            member.start(self._command(member, "new"))
+            member.start(self.command(member, "new"))
 
     def urls(self, site):
         """The nearest member first."""
@@ -60,7 +60,7 @@ class Etcd:
 
         wait_until(removed, f"{member} to be removed")
         wait_until(added, f"{member} to be added")
-        member.start(self._command(member, "existing"))
+        member.start(self.command(member, "existing"))
 
     def _running(self):
         return [member for member in self.members if member.alive and not member.paused]
@@ -76,7 +76,7 @@ class Etcd:
             return None
         return json.loads(answer) if status == 200 else None
 
-    def _command(self, member, state):
+    def command(self, member, state):
         if not (etcd := tool("etcd")):
             raise FileNotFoundError("etcd is missing: install Debian's etcd-server, or run `make tools`")
         command = [etcd, "--name", member.name, "--data-dir", member.data, *SETTINGS]

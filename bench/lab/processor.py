@@ -23,10 +23,11 @@ def cgroup_root():
 class Cgroup:
     def __init__(self, path):
         self.path = path
-        path.mkdir()
+        path.mkdir(exist_ok=True)
 
-    def slow_down(self, factor):
-        period, limited = round(QUOTA_MICROSECONDS * factor), factor > 1
+    def slow_down(self, factor, share=1):
+        """`share` is how much of a core it would have at full speed."""
+        period, limited = round(QUOTA_MICROSECONDS * factor / share), factor > 1
         if self.path.parent == V1:
             quota = QUOTA_MICROSECONDS if limited else -1
             settings = {"cpu.cfs_period_us": period, "cpu.cfs_quota_us": quota, "cpu.shares": round(1024 / factor)}
