@@ -148,7 +148,7 @@ impl Status {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
         let job = client.status(self.job).await?;
-        let text = || display::status(&job, None) + &display::events(&job);
+        let text = || display::status(&job, None);
         if self.live {
             let estimate = client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id);
             output.result(&LiveJob { job: &job, estimate }, || text() + &display::estimate(estimate));

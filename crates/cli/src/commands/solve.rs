@@ -7,7 +7,7 @@ use freewheel_model::{VectorWriter, default_blocks};
 use tracing::level_filters::LevelFilter;
 
 use super::{
-    cores,
+    blocking, cores,
     jobs::TimedJob,
     options::{InputOptions, JobOptions, open_vector},
 };
@@ -49,18 +49,23 @@ impl Solve {
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
         let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
-        let file = self.out.as_ref().map(|path| VectorWriter::create(path, unknowns)).transpose()?;
+        let read_s = started.elapsed().as_secs_f64();
 
         let blocks = cut.blocks.unwrap_or_else(|| default_blocks(unknowns, cores()));
         let workers = freewheel_node::start_embedded(self.workers.unwrap_or(cores().min(blocks as usize)))?;
         // The process ends with this command, which is quicker than stopping each worker.
         let client = ManuallyDrop::new(Client::embedded(workers));
-        client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
-        drop(steps);
-
-        let mut descent = display::Descent::new();
-        let job = client.run(submission, &vectors, descent.is_shown(), |news| descent.hear(news)).await?;
-        drop(descent);
+        let solve = async {
+            client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
+            drop(steps);
+            let (loaded_s, mut descent) = (started.elapsed().as_secs_f64(), display::Descent::new());
+            Ok((client.run(submission, &vectors, descent.is_shown(), |news| descent.hear(news)).await?, loaded_s))
+        };
+        // Reserving the file takes a while, so it is done meanwhile. A wrong path still ends the command at once.
+        let out = self.out.clone();
+        let create = blocking(move || Ok(out.map(|path| VectorWriter::create(path, unknowns)).transpose()?));
+        let (file, (job, loaded_s)) = tokio::try_join!(create, solve)?;
+        let solved_s = started.elapsed().as_secs_f64();
 
         if let Some(file) = file.filter(|_| job.certified) {
             let reader = client.reader(job.id, Which::default()).await?;
@@ -68,7 +73,20 @@ impl Solve {
         }
         let written = self.out.filter(|_| job.certified).map(|path| ("written to", path.display().to_string()));
         let timed = TimedJob::since(started, job);
-        output.result(&timed, || display::verdict(&timed.job, Some(timed.wall_s), written));
-        Ok(Exit::after(&timed.job))
+        let (cut_s, solve_s, write_s) = (loaded_s - read_s, solved_s - loaded_s, timed.wall_s - solved_s);
+        let solved = Solved { timed, read_s, cut_s, solve_s, write_s };
+        output.result(&solved, || display::verdict(&solved.timed.job, Some(solved.timed.wall_s), written));
+        Ok(Exit::after(&solved.timed.job))
     }
+}
+
+/// The four times add up to `wall_s`.
+#[derive(serde::Serialize)]
+struct Solved {
+    #[serde(flatten)]
+    timed: TimedJob,
+    read_s: f64,
+    cut_s: f64,
+    solve_s: f64,
+    write_s: f64,
 }

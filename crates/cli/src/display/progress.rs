@@ -1,11 +1,11 @@
 //! Progress on standard error. It is cleared when it is dropped.
 
-use std::time::Duration;
+use std::{io::Write, time::Duration};
 
 use console::style;
 use freewheel_api::{
     Progress,
-    json::{Estimate, Event, Job, JobState, News},
+    json::{Estimate, Job, JobState, News},
 };
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -13,7 +13,7 @@ use super::seconds;
 
 const SPINNER: &str = "{spinner:.cyan} {prefix:.bold} {elapsed:.dim}";
 const BLOCKS: &str = "{spinner:.cyan} {prefix:.bold} {bar:30.cyan/black.bright} {pos}/{len} {elapsed:.dim}";
-const DIGITS: &str = "{spinner:.cyan} {prefix:.bold} {bar:24.cyan/black.bright} {wide_msg}";
+const DIGITS: &str = "{spinner:.cyan} {prefix:.bold} {bar:20.cyan/black.bright} {msg}";
 
 fn look(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("a valid template").progress_chars("━╸━").tick_chars("⠋⠙⠹⠸⠼⠴⠦⠧⠇⠏ ")
@@ -73,6 +73,7 @@ pub struct Descent {
 
 impl Descent {
     const STEPS: f64 = 1000.0;
+    const EVENTS_SHOWN: usize = 3;
 
     pub fn new() -> Self {
         let bar = bar(DIGITS, "submitting");
@@ -88,10 +89,6 @@ impl Descent {
         match news {
             News::Estimate(estimate) => self.estimate = Some(*estimate),
             News::Job(job) => {
-                let is_new = |event: &&Event| self.job.as_ref().is_none_or(|before| !before.events.contains(event));
-                for event in job.events.iter().filter(is_new) {
-                    self.say(&format!("at {}: {}", seconds(event.elapsed_s), event.text));
-                }
                 let before = self.job.replace(job.clone()).and_then(|before| before.message);
                 if let Some(message) = job.message.as_ref().filter(|_| job.message != before && !job.state.has_ended())
                 {
@@ -104,7 +101,6 @@ impl Descent {
 
     /// Also where no bar is shown: a paused job must say what to do.
     fn say(&self, text: &str) {
-        use std::io::Write;
         self.bar.suspend(|| writeln!(std::io::stderr(), "{} {text}", style("•").for_stderr().yellow()).ok());
     }
 
@@ -131,7 +127,9 @@ impl Descent {
             sweeps.map(|sweeps| dim(format!("{sweeps:.0} sweeps"))),
             Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64()))),
         ];
-        self.bar.set_message(parts.into_iter().flatten().collect::<Vec<_>>().join("  "));
+        let events = job.events[job.events.len().saturating_sub(Self::EVENTS_SHOWN)..].iter();
+        let events = events.map(|event| dim(format!("\n  at {}: {}", seconds(event.elapsed_s), event.text)));
+        self.bar.set_message(parts.into_iter().flatten().collect::<Vec<_>>().join("  ") + &String::from_iter(events));
     }
 }
 

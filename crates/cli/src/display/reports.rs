@@ -51,7 +51,7 @@ fn describe(job: &Job, subject: &str, wall_s: Option<f64>, more: Option<(&str, S
         ));
         list.push(("hashes", hashes(&report.residual)));
     }
-    text + &facts(list.into_iter().chain(more))
+    text + &facts(list.into_iter().chain(more)) + &events(job)
 }
 
 fn aside(text: String) -> impl std::fmt::Display {
@@ -84,9 +84,11 @@ fn hashes(Residual { matrix_hash, rhs_hash, vector_hash, .. }: &Residual) -> Str
     format!("A {matrix_hash:.12}  b {rhs_hash:.12}  x {vector_hash:.12}")
 }
 
-pub fn events(job: &Job) -> String {
-    let times: Vec<_> = job.events.iter().map(|event| format!("at {}", seconds(event.elapsed_s))).collect();
-    facts(times.iter().map(String::as_str).zip(job.events.iter().map(|event| event.text.clone())))
+fn events(job: &Job) -> String {
+    const SHOWN: usize = 5;
+    let latest = &job.events[job.events.len().saturating_sub(SHOWN)..];
+    let times: Vec<_> = latest.iter().map(|event| format!("at {}", seconds(event.elapsed_s))).collect();
+    facts(times.iter().map(String::as_str).zip(latest.iter().map(|event| event.text.clone())))
 }
 
 pub fn estimate(estimate: Option<Estimate>) -> String {
