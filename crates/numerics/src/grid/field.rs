@@ -32,7 +32,7 @@ impl Extent {
         self.rows * self.columns * self.layers
     }
 
-    /// The even rows and columns, and one beyond the end if the last is odd, so that every place lies between two.
+    /// The even rows and columns and the last ones, so that every other lies between two.
     pub fn coarser(self) -> Self {
         Self { rows: self.rows / 2 + 1, columns: self.columns / 2 + 1, layers: self.layers }
     }

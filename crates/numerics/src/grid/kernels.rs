@@ -109,8 +109,8 @@ vectorised! {
         }
     }
 
-    /// `x += T⁻¹ r` for the symmetric tridiagonal `T` of each vertical line in a run. Spoils `r`.
-    pub(super) fn solve_lines<T: Number>(x: &mut [T], r: &mut [T], below: &[T], inverse_pivots: &[f32], stride: usize) {
+    /// `x += ω T⁻¹ r` for the symmetric tridiagonal `T` of each vertical line in a run. Spoils `r`.
+    pub(super) fn solve_lines<T: Number>(x: &mut [T], r: &mut [T], below: &[T], inverse_pivots: &[f32], omega: T, stride: usize) {
         let (r, step) = (lanes_mut(r), stride / LANES);
         let (x, below, inverse) = (&mut lanes_mut(x)[..r.len()], &lanes(below)[..r.len()], &lanes(inverse_pivots)[..r.len()]);
         for i in 0..step {
@@ -122,12 +122,12 @@ vectorised! {
         }
         for i in r.len() - step..r.len() {
             let (here, old) = (r[i], x[i]);
-            x[i] = array::from_fn(|k| old[k] + here[k]);
+            x[i] = array::from_fn(|k| old[k] + omega * here[k]);
         }
         for i in (0..r.len() - step).rev() {
             let (here, next, coupling, inverse, old) = (r[i], r[i + step], below[i], inverse[i], x[i]);
             let z: [T; LANES] = array::from_fn(|k| here[k] - coupling[k] * inverse[k].into() * next[k]);
-            (r[i], x[i]) = (z, array::from_fn(|k| old[k] + z[k]));
+            (r[i], x[i]) = (z, array::from_fn(|k| old[k] + omega * z[k]));
         }
     }
 
@@ -170,16 +170,22 @@ vectorised! {
         squares.iter().sum()
     }
 
-    pub(super) fn dot(a: &[f64], b: &[f64]) -> f64 {
-        let mut sums = [0.0; LANES];
-        for (a, b) in lanes(a).iter().zip(lanes(b)) {
-            sums = array::from_fn(|k| sums[k] + a[k] * b[k]);
+    pub(super) fn dot<T: Number>(a: &[T], b: &[T]) -> f64 {
+        let mut sums = [0.0; 2 * LANES];
+        for (a, b) in a.as_chunks::<{ 2 * LANES }>().0.iter().zip(b.as_chunks::<{ 2 * LANES }>().0) {
+            sums = array::from_fn(|k| sums[k] + a[k].into() * b[k].into());
         }
         sums.iter().sum()
     }
 
     /// `y += a x`.
-    pub(super) fn add_multiple(y: &mut [f64], a: f64, x: &[f64]) {
-        y.iter_mut().zip(x).for_each(|(y, x)| *y += a * x);
+    pub(super) fn add_multiple<T: Number>(y: &mut [T], a: f64, x: &[T]) {
+        let a = T::rounded(a);
+        y.iter_mut().zip(x).for_each(|(y, &x)| *y += a * x);
+    }
+
+    pub(super) fn scale<T: Number>(y: &mut [T], a: f64) {
+        let a = T::rounded(a);
+        y.iter_mut().for_each(|y| *y = *y * a);
     }
 }

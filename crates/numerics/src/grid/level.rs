@@ -21,6 +21,17 @@ pub(super) struct Level<T> {
     pub b: Field<T>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Smoothing {
+    pub sweeps: usize,
+    /// Over-relaxation.
+    pub omega: f64,
+}
+
+impl Smoothing {
+    pub const NONE: Self = Self { sweeps: 0, omega: 1.0 };
+}
+
 /// Takes each row of the residual that a pass leaves.
 pub(super) type Residuals<'a, T> = Option<&'a mut dyn FnMut(usize, &[T])>;
 
@@ -50,13 +61,13 @@ impl<T: Number> Level<T> {
     pub fn pass<C: Number>(
         &mut self,
         correction: Option<(&Interpolation, &Field<C>)>,
-        smoothings: usize,
+        smoothing: Smoothing,
         mut residuals: Residuals<T>,
     ) {
         let (rows, run) = (self.extent().rows, self.extent().run());
         let mut merged = correction.map_or_else(Vec::new, |(p, _)| p.scratch());
         let mut r = vec![T::default(); 2 * run];
-        let stages = 2 * smoothings;
+        let stages = 2 * smoothing.sweeps;
         for front in 0..=rows + stages {
             let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < rows);
             if let (Some(row), Some((p, coarse))) = (behind(0), correction) {
@@ -64,7 +75,7 @@ impl<T: Number> Level<T> {
             }
             for stage in 0..stages {
                 if let Some(row) = behind(stage + 1) {
-                    self.relax_half(row, stage % 2, &mut r[..run]);
+                    self.relax_half(row, stage % 2, T::rounded(smoothing.omega), &mut r[..run]);
                 }
             }
             if let (Some(row), Some(take)) = (behind(stages + 1), &mut residuals) {
@@ -77,7 +88,7 @@ impl<T: Number> Level<T> {
     }
 
     /// A row's part of one half of a smoothing: red or black where only faces are coupled, else two of four colours.
-    fn relax_half(&mut self, row: usize, half: usize, r: &mut [T]) {
+    fn relax_half(&mut self, row: usize, half: usize, omega: T, r: &mut [T]) {
         let parities: &[isize] = match (self.a.planes == FACES, (row + half) % 2) {
             (true, 0) => &[0],
             (true, _) => &[1],
@@ -88,7 +99,7 @@ impl<T: Number> Level<T> {
             let (at, stride) = ([row as isize, parity, 0], self.extent().stride());
             self.a.residual(r, &self.b, &self.x, at);
             let (below, inverse_pivots) = (self.a.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
-            kernels::solve_lines(self.x.run_mut(0, at), r, below, inverse_pivots, stride);
+            kernels::solve_lines(self.x.run_mut(0, at), r, below, inverse_pivots, omega, stride);
         }
     }
 }

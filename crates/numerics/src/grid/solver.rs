@@ -3,13 +3,13 @@
 use super::{
     CoarseMatrix,
     banded::Banded,
-    field::{Extent, Field},
+    field::Extent,
     galerkin,
-    kernels::{add_multiple, dot},
-    level::Level,
-    multigrid::{Multigrid, knob},
+    krylov::{Krylov, Patience},
+    level::{Level, Smoothing},
+    multigrid::{Multigrid, Stage, knob},
     pages::Pages,
-    stencil::{DIAGONAL, FORWARD, Stencil, runs},
+    stencil::{DIAGONAL, FORWARD, Stencil},
     weights::{self, Straight},
 };
 
@@ -18,11 +18,8 @@ const DIRECT_PLACES: usize = 25;
 
 pub struct Solver {
     multigrid: Multigrid<f64>,
-    bottom: Banded,
-    x: Field<f64>,
-    /// The last direction of search, and `A` times it.
-    direction: Field<f64>,
-    image: Field<f64>,
+    direct: Banded,
+    krylov: Krylov<f64>,
 }
 
 impl Solver {
@@ -43,54 +40,42 @@ impl Solver {
             });
         }
 
-        let (mut levels, mut interpolations, open) = (Vec::new(), Vec::new(), Straight::default());
-        while a.extent().rows * a.extent().columns > DIRECT_PLACES {
+        let (mut stages, open) = (Vec::new(), Straight::default());
+        while a.extent().rows * a.extent().columns > DIRECT_PLACES || stages.is_empty() {
             let p = weights::interpolation(&a, &open, &mut pages);
             let mut coarse = Stencil::coarse(a.extent().coarser(), &mut pages);
             galerkin::multiply(&mut coarse, &a, &p);
-            levels.push(Level::new(std::mem::replace(&mut a, coarse), &open, &mut pages));
-            interpolations.push(p);
+            let level = Level::new(std::mem::replace(&mut a, coarse), &open, &mut pages);
+            stages.push(Stage {
+                level,
+                p,
+                smoothing: Smoothing { sweeps: knob("TS", 2), omega: 1.0 },
+                asks_twice: knob("TW", 0) >> stages.len() & 1 == 1,
+                krylov: None,
+            });
         }
-        let bottom = Banded::new(&a);
-        levels.push(Level::new(a, &open, &mut pages));
-        let [x, direction, image] = [(); 3].map(|()| Field::zeros(extent, 1, &mut pages));
-        let multigrid = Multigrid { levels, interpolations, smoothings: knob("TS", 2), twice: knob("TW", 0) };
-        Self { multigrid, bottom, x, direction, image }
+        let direct = Banded::new(&a);
+        let krylov = Krylov::new(
+            extent,
+            Patience { reduction: knob("TRED", 10) as f64 / 1000.0, steps: knob("TSTEPS", 30) },
+            &mut pages,
+        );
+        Self { multigrid: Multigrid { stages, bottom: Level::new(a, &open, &mut pages) }, direct, krylov }
     }
 
-    /// Improves `x` until a step gains less than `reduction` of what the first did, in the energy norm, or for at most
-    /// `steps`. Returns how many it made. Both vectors are in the natural order.
-    pub fn improve(&mut self, x: &mut [f64], b: &[f64], reduction: f64, steps: usize) -> usize {
-        self.x.load(x.iter().copied());
-        self.image.load(b.iter().copied());
-        let Level { a, b: r, .. } = &mut self.multigrid.levels[0];
-        runs(a.extent()).for_each(|at| a.residual(r.run_mut(0, at), &self.image, &self.x, at));
-
-        let (mut made, mut first_gain, mut curvature) = (0, 0.0, 0.0);
-        while made < steps {
-            self.multigrid.cycle(&mut |level| level.x.load(self.bottom.solve(&level.b.to_natural())));
-            let Level { a, x: z, b: r, .. } = &mut self.multigrid.levels[0];
-            if made > 0 {
-                let overlap = dot(z.all(), self.image.all()) / curvature;
-                add_multiple(z.all_mut(), -overlap, self.direction.all());
-            }
-            std::mem::swap(z, &mut self.direction);
-            a.multiply(&mut self.image, &self.direction);
-            curvature = dot(self.direction.all(), self.image.all());
-            if !(curvature > 0.0) {
-                break;
-            }
-            let length = dot(self.direction.all(), r.all()) / curvature;
-            add_multiple(self.x.all_mut(), length, self.direction.all());
-            add_multiple(r.all_mut(), -length, self.image.all());
-            made += 1;
-            let gain = length * length * curvature;
-            first_gain = gain.max(first_gain);
-            if gain <= reduction * reduction * first_gain {
+    /// Both vectors are in the natural order.
+    pub fn improve(&mut self, x: &mut [f64], b: &[f64]) {
+        let Self { multigrid, direct, krylov } = self;
+        multigrid.first().x.load(x.iter().copied());
+        multigrid.first().b.load(b.iter().copied());
+        krylov.start(multigrid.first(), true);
+        loop {
+            multigrid.solve(&mut |level| level.x.load(direct.solve(&level.b.to_natural())));
+            if !krylov.step(multigrid.first()) {
                 break;
             }
         }
-        x.copy_from_slice(&self.x.to_natural());
-        made
+        krylov.finish(multigrid.first());
+        x.copy_from_slice(&multigrid.first().x.to_natural());
     }
 }

@@ -4,7 +4,7 @@ use super::{
     field::Field,
     galerkin,
     interpolation::Interpolation,
-    level::Level,
+    level::{Level, Smoothing},
     pages::Pages,
     stencil::{BELOW, DIAGONAL, EAST, FACES, SOUTH, Stencil},
     weights::{self, Straight},
@@ -99,7 +99,7 @@ impl Aquifer {
                 let cells = window(coarse, frame.shape().rows.own_coarse(), frame.shape().columns.own_coarse());
                 cells.into_iter().zip(frame.share()).for_each(|(cell, share)| load[cell] += share);
             }
-            top.improve(&mut u, &load, 0.01, 30);
+            top.improve(&mut u, &load);
             for i in 0..frames.len() {
                 for (index, place) in frames[i].shape().ring().into_iter().enumerate() {
                     let owner = frames.iter().find(|frame| frame.shape().owns(place)).unwrap();
@@ -221,7 +221,11 @@ fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
         let mut level = Level::new(a.rounded::<f64>(&mut pages()), &Straight::default(), &mut pages());
         let mut residual = field(extent, &[]);
         level.b.load(b.iter().copied());
-        level.pass::<f64>(None, 2, Some(&mut |row, r| residual.row_mut(0, row).copy_from_slice(r)));
+        level.pass::<f64>(
+            None,
+            Smoothing { sweeps: 2, omega: 1.0 },
+            Some(&mut |row, r| residual.row_mut(0, row).copy_from_slice(r)),
+        );
         assert!(distance(&level.x.to_natural(), &x) < 1e-5);
         let image = product(&matrix, &level.x.to_natural());
         let sum = Vec::from_iter(residual.to_natural().iter().zip(image).map(|(r, image)| r + image));

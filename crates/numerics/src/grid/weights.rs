@@ -29,6 +29,13 @@ enum Line {
 }
 
 impl Line {
+    fn far_corner(self) -> usize {
+        match self {
+            Self::WestToEast => corner(0, 1),
+            Self::NorthToSouth => corner(1, 0),
+        }
+    }
+
     fn offset(self, along: isize, across: isize, layer: isize) -> Offset {
         match self {
             Self::WestToEast => [across, along, layer],
@@ -52,13 +59,22 @@ pub(super) fn interpolation(a: &Stencil<f64>, straight: &Straight, pages: &mut P
             chooser.p.weights.run_mut(corner(0, 0), [row as isize, 0, 0]).fill(ONE);
             chooser.between_two([row as isize, 1, 0], Line::WestToEast);
             if straight.rows.contains(&row) {
-                (1..extent.columns).step_by(2).for_each(|column| chooser.halve(row, column, corner(0, 1)));
+                (1..extent.columns).step_by(2).for_each(|column| chooser.set(row, column, Line::WestToEast, ONE / 2));
+            }
+            if extent.columns.is_multiple_of(2) {
+                chooser.set(row, extent.columns - 1, Line::WestToEast, ONE);
             }
         }
-        if row > 0 {
-            chooser.between_two([row as isize - 1, 0, 0], Line::NorthToSouth);
-            straight.columns.iter().for_each(|&column| chooser.halve(row - 1, column, corner(1, 0)));
-            chooser.between_four([row as isize - 1, 1, 0]);
+        let Some(row) = row.checked_sub(1) else { continue };
+        if row + 1 < extent.rows {
+            chooser.between_two([row as isize, 0, 0], Line::NorthToSouth);
+            straight.columns.iter().for_each(|&column| chooser.set(row, column, Line::NorthToSouth, ONE / 2));
+        } else {
+            (0..extent.columns).step_by(2).for_each(|column| chooser.set(row, column, Line::NorthToSouth, ONE));
+        }
+        chooser.between_four([row as isize, 1, 0]);
+        if row + 1 == extent.rows && extent.columns.is_multiple_of(2) {
+            chooser.set_corner(row, extent.columns - 1);
         }
     }
     chooser.p
@@ -71,10 +87,17 @@ struct Chooser<'a> {
 }
 
 impl Chooser<'_> {
-    fn halve(&mut self, row: usize, column: usize, far: usize) {
+    fn set(&mut self, row: usize, column: usize, line: Line, far: i16) {
         for layer in 0..self.a.extent().layers {
-            *self.p.weights.get_mut(corner(0, 0), row, column, layer) = ONE / 2;
-            *self.p.weights.get_mut(far, row, column, layer) = ONE / 2;
+            *self.p.weights.get_mut(corner(0, 0), row, column, layer) = ONE - far;
+            *self.p.weights.get_mut(line.far_corner(), row, column, layer) = far;
+        }
+    }
+
+    /// Makes the place where an odd last row meets an odd last column a coarse one.
+    fn set_corner(&mut self, row: usize, column: usize) {
+        for (plane, layer) in (0..4).flat_map(|plane| (0..self.a.extent().layers).map(move |layer| (plane, layer))) {
+            *self.p.weights.get_mut(plane, row, column, layer) = if plane == corner(1, 1) { ONE } else { 0 };
         }
     }
 
@@ -100,13 +123,9 @@ impl Chooser<'_> {
         }
         collapse([above, below, sink, near, far], a.entries.run(DIAGONAL, at));
         solve_collapsed([above, below, sink, near, far, pivots], a.extent().stride());
-        let far_corner = match line {
-            Line::WestToEast => corner(0, 1),
-            Line::NorthToSouth => corner(1, 0),
-        };
         sum.fill(0.0);
         round_on(p.weights.run_mut(corner(0, 0), at), near, sum);
-        round_on(p.weights.run_mut(far_corner, at), far, sum);
+        round_on(p.weights.run_mut(line.far_corner(), at), far, sum);
     }
 
     fn between_four(&mut self, at: Offset) {

@@ -42,7 +42,7 @@ impl<'a> Geometry<'a> {
         Shape::new(Extent { rows, columns, layers }, wide(&tile.rows), wide(&tile.columns), self.spacing as usize)
     }
 
-    /// A frame's coarse cells in the natural order. One beyond the grid goes by the nearest cell within it.
+    /// A frame's coarse cells in the natural order.
     pub fn coarse_points(&self, patch: &Patch, shape: &Shape) -> Vec<CoarsePoint> {
         let near = std::iter::once(patch.block).chain(patch.neighbours.iter().map(|neighbour| neighbour.block));
         let shapes: Vec<_> = near.map(|block| (block, self.shape(block))).collect();

@@ -21,7 +21,7 @@ use super::{
     field::Field,
     interpolation::Interpolation,
     kernels,
-    level::Level,
+    level::{Level, Smoothing},
     multigrid::{Multigrid, knob},
 };
 
@@ -59,14 +59,14 @@ impl Frame {
         self.fine.x.clear();
         self.coarse.fill(0.0);
         self.ring_detail.fill(0.0);
-        self.pass(false, 0);
+        self.pass(false, Smoothing::NONE);
     }
 
     /// Moves to the `x` that `read` gives within the ring, as standing for the coarse values `u`.
     pub fn start_from(&mut self, read: impl FnMut(usize, usize, &mut [f64]), u: &[f64]) {
         fill_within_ring(&self.shape, &mut self.fine.x, read);
         self.coarse.copy_from_slice(u);
-        self.pass(false, 0);
+        self.pass(false, Smoothing::NONE);
     }
 
     /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail) gave.
@@ -83,15 +83,13 @@ impl Frame {
     /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
     pub fn sweep(&mut self, u: &[f64]) -> f64 {
         self.move_ring();
-        let mut change: Option<Vec<_>> = Some(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32).collect());
-        self.coarser.cycle(&mut |level| {
-            match change.take() {
-                Some(change) => level.x.load(change),
-                None => level.x.clear(),
-            }
-            level.pass::<f32>(None, knob("SB", 2), None);
+        kernels::scale(self.coarser.first().b.all_mut(), knob("O0", 100) as f64 / 100.0);
+        self.load_news(u);
+        self.coarser.solve(&mut |level| {
+            level.pass::<f32>(None, Smoothing { sweeps: knob("S4", 2), omega: knob("R4", 100) as f64 / 100.0 }, None)
         });
-        let residual_squared = self.pass(true, knob("S0", 2));
+        let residual_squared =
+            self.pass(true, Smoothing { sweeps: knob("S0", 3), omega: knob("R0", 150) as f64 / 100.0 });
         self.coarse.copy_from_slice(u);
         self.read_coarse_values();
         residual_squared
@@ -103,9 +101,8 @@ impl Frame {
         let Shape { spacing, layers, .. } = self.shape;
         let (fine, ring) = (self.shape.extent(), self.shape.ring_lines(0));
         for ((row, column), line) in self.shape.coarse_extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
-            let (row, column) = (row * spacing, column * spacing);
-            if row < fine.rows && column < fine.columns && !ring.rows.contains(&row) && !ring.columns.contains(&column)
-            {
+            let (row, column) = ((row * spacing).min(fine.rows - 1), (column * spacing).min(fine.columns - 1));
+            if !ring.rows.contains(&row) && !ring.columns.contains(&column) {
                 let cells = self.fine.x.line(row, column).zip(self.fine.a.entries.line(row, column));
                 line.iter_mut()
                     .zip(cells)
@@ -117,9 +114,9 @@ impl Frame {
 
     /// The tile's part of the coarse right-hand side, on [`Shape::own_coarse_extent`].
     pub fn share(&mut self) -> Vec<f64> {
-        for (level, p) in self.coarser.interpolations.iter().enumerate() {
+        for (level, stage) in self.coarser.stages.iter().enumerate() {
             let [fine, coarse, ..] = &mut self.own_residuals[level..] else { unreachable!("each level has one") };
-            p.restrict_all(coarse, fine);
+            stage.p.restrict_all(coarse, fine);
         }
         let restricted = self.own_residuals.last().expect("there is a coarser level");
         let (own, all, (top, left)) = (self.matrix.extent(), restricted.extent, self.shape.own_coarse_start());
@@ -135,19 +132,14 @@ impl Frame {
 
     /// The tile's cells in the natural order, as they would be with the coarse values `u`.
     pub fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        let Multigrid { levels, interpolations, .. } = &mut self.coarser;
-        let coarsest = levels.last_mut().expect("there is a coarser level");
-        coarsest.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32 * knob("NEWEST", 1) as f32));
-        for (level, p) in interpolations.iter().enumerate().rev() {
-            let [fine, coarse, ..] = &mut levels[level..] else { unreachable!("it lies between two levels") };
-            p.prolong_all(&mut fine.x, &coarse.x);
-        }
+        self.load_news(u);
+        let news = self.coarser.interpolate();
         let (extent, rows, columns) = (self.shape.extent(), self.shape.rows.inner(), self.shape.columns.inner());
         let mut values = Vec::with_capacity(rows.len() * columns.len() * extent.layers);
         let (mut x, mut merged, stride) = (vec![0.0; 2 * extent.run()], self.p.scratch(), extent.stride());
         for row in rows {
             x.copy_from_slice(self.fine.x.row(0, row));
-            self.p.prolong(&mut x, row, &levels[0].x, &mut merged);
+            self.p.prolong(&mut x, row, news, &mut merged);
             for top in columns.clone().map(|column| extent.in_row(column, 0)) {
                 values.extend((0..extent.layers).map(|layer| x[top + layer * stride]));
             }
@@ -155,11 +147,16 @@ impl Frame {
         values
     }
 
+    /// Puts `u − û` on the coarsest level.
+    fn load_news(&mut self, u: &[f64]) {
+        self.coarser.bottom.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32));
+    }
+
     /// Gives the ring its latest detail, and the restricted residual the effect of that on the cells next to it.
     fn move_ring(&mut self) {
         use super::stencil::{EAST, SOUTH};
         let (Level { a, x, .. }, extent) = (&mut self.fine, self.shape.extent());
-        let (restricted, lines) = (&mut self.coarser.levels[0].b, self.shape.ring_lines(0));
+        let (restricted, lines) = (&mut self.coarser.first().b, self.shape.ring_lines(0));
         for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(extent.layers)) {
             let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
             let (plane, next) = if lines.rows.contains(&row) {
@@ -179,8 +176,8 @@ impl Frame {
     }
 
     /// The pass over the finest level. Returns the squared norm of the residual on the tile.
-    fn pass(&mut self, corrects: bool, smoothings: usize) -> f64 {
-        let (Level { x: correction, b: restricted, .. }, p) = (&mut self.coarser.levels[0], &self.p);
+    fn pass(&mut self, corrects: bool, smoothing: Smoothing) -> f64 {
+        let (Level { x: correction, b: restricted, .. }, p) = (self.coarser.first(), &self.p);
         let (own, own_rows, own_columns) = (&mut self.own_residuals[0], self.shape.rows.inner(), &self.own_columns);
         restricted.clear();
         own.clear();
@@ -194,7 +191,7 @@ impl Frame {
                 p.restrict(own, row, &masked, &mut merged);
             }
         };
-        self.fine.pass(corrects.then_some((p, &*correction)), smoothings, Some(&mut restrict));
+        self.fine.pass(corrects.then_some((p, &*correction)), smoothing, Some(&mut restrict));
         residual_squared
     }
 }
@@ -204,7 +201,11 @@ fn straight(shape: &Shape, coarse: &[f64], row: usize, column: usize) -> impl It
     let (extent, spacing) = (shape.coarse_extent(), shape.spacing);
     let first = &coarse[extent.index(row / spacing, column / spacing, 0)..][..extent.layers];
     let second = &coarse[extent.index(row.div_ceil(spacing), column.div_ceil(spacing), 0)..];
-    let along = (row % spacing + column % spacing) as f64 / spacing as f64;
+    let part = |at: usize, length: usize| match at % spacing {
+        0 => 0.0,
+        past => past as f64 / spacing.min(length - 1 - (at - past)) as f64,
+    };
+    let along = part(row, shape.rows.all.len()) + part(column, shape.columns.all.len());
     first.iter().zip(second).map(move |(first, second)| first + along * (second - first))
 }
 

@@ -6,8 +6,9 @@ use crate::grid::{
     field::Field,
     galerkin,
     interpolation::Interpolation,
-    level::Level,
-    multigrid::{Multigrid, knob},
+    krylov::{Krylov, Patience},
+    level::{Level, Smoothing},
+    multigrid::{Multigrid, Stage, knob},
     pages::Pages,
     stencil::{BELOW, DIAGONAL, EAST, FACES, SOUTH, Stencil},
     weights,
@@ -58,11 +59,29 @@ impl Frame {
         for column in shape.columns.inner() {
             (0..extent.layers).for_each(|layer| own_columns[extent.in_row(column, layer)] = 1.0);
         }
+        let (p, bottom) = (interpolations.remove(0), levels.pop().expect("there is a coarser level"));
+        let stage = |((level, p), depth): ((Level<f32>, _), usize)| Stage {
+            smoothing: Smoothing {
+                sweeps: if depth == 1 { knob("S1", 2) } else { knob("S2", 2) },
+                omega: if depth < 3 { 1.3 } else { 1.0 },
+            },
+            asks_twice: depth == 1 && knob("W1", 1) == 1,
+            krylov: (depth == 2).then(|| {
+                Krylov::new(
+                    level.extent(),
+                    Patience { reduction: knob("RED2", 25) as f64 / 100.0, steps: 10 },
+                    &mut pages,
+                )
+            }),
+            level,
+            p,
+        };
+        let stages = levels.into_iter().zip(interpolations).zip(1..).map(stage).collect();
         let ring: Vec<_> = shape.ring().into_iter().map(|place| shape.local(place)).collect();
         Self {
             fine: Level::new(a, &shape.ring_lines(0), &mut pages),
-            p: interpolations.remove(0),
-            coarser: Multigrid { levels, interpolations, smoothings: knob("S1", 2), twice: knob("W", 2) },
+            p,
+            coarser: Multigrid { stages, bottom },
             coarse: vec![0.0; shape.coarse_extent().cells()],
             ring_detail: vec![0.0; ring.len() * extent.layers],
             ring,

@@ -27,7 +27,7 @@ impl Span {
         before.into_iter().chain(after)
     }
 
-    /// The coarse lines that the frame interpolates from. The last may lie beyond the grid.
+    /// The coarse lines that the frame interpolates from. The grid's last line is one too, however near the one before.
     pub fn coarse(&self) -> Range<usize> {
         self.all.start / self.spacing..(self.all.end - 1).div_ceil(self.spacing) + 1
     }
