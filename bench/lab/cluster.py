@@ -1,9 +1,10 @@
 """Freewheel, started on a lab's machines with the commands that an operator would use."""
 
+import json
 import subprocess
 
 from .build import program
-from .client import API_PORT, Client, CommandFailed
+from .client import API_PORT, Client
 from .etcd import Etcd
 from .fleet import SITES
 from .waiting import wait_until
@@ -41,12 +42,13 @@ class Cluster:
 
         def all_listed():
             self.check_for_crashes()
+            running = [worker for worker in self.workers if worker.alive and not worker.paused]
             try:
-                listed = self.client("workers", "--patience", 2)["workers"]
-            except CommandFailed:
+                status, body = self.client.request("GET", "/v1/cluster", via=running[0])
+            except OSError:
                 return False
-            running = {worker.name for worker in self.workers if worker.alive and not worker.paused}
-            return running <= {worker["machine"] for worker in listed if worker["alive"]}
+            listed = json.loads(body)["workers"] if status == 200 else []
+            return {worker.name for worker in running} <= {worker["machine"] for worker in listed if worker["alive"]}
 
         wait_until(all_listed, "the workers to join", seconds)
 
