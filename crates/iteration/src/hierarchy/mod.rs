@@ -17,6 +17,12 @@ use serde::{Deserialize, Serialize};
 /// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
 /// the very same `P` from messages that the neighbours have kept.
 pub trait SetUp: Send {
+    /// The points that the [`CoarsePart`] will have, if they are known before any work is done. The tiers above can then
+    /// agree on who uses what while the blocks set up, and save a crossing of the slow link.
+    fn foreseen_points(&self) -> Option<Vec<CoarsePoint>> {
+        None
+    }
+
     /// Does the next piece of work. After a [`Progress::Exchange`], `heard` is what each of the patch's neighbours said
     /// in the same exchange, in their order. Otherwise it is empty.
     fn advance(&mut self, heard: &[Bytes]) -> Progress;

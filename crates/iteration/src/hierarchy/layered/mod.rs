@@ -13,7 +13,7 @@ use freewheel_numerics::grid::{Frame, Shape};
 use geometry::Geometry;
 pub(crate) use geometry::suits;
 
-use super::{CoarsePart, Hierarchy, Progress, SetUp};
+use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
 pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
@@ -26,6 +26,11 @@ struct LayeredSetUp {
 }
 
 impl SetUp for LayeredSetUp {
+    fn foreseen_points(&self) -> Option<Vec<CoarsePoint>> {
+        let geometry = Geometry::of(&self.layout)?;
+        Some(geometry.coarse_points(&self.patch, &geometry.shape(self.patch.block)))
+    }
+
     fn advance(&mut self, _: &[Bytes]) -> Progress {
         if let Some(built) = self.built.take() {
             return Progress::Done(Box::new(built));

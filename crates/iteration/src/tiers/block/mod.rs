@@ -13,7 +13,7 @@ use freewheel_model::{Neighbour, Patch};
 use interim::Interim;
 
 use super::{
-    PART,
+    CLAIMS, PART,
     circle::{Circle, Contact},
 };
 use crate::{
@@ -44,7 +44,7 @@ enum Stage {
 #[derive(Default)]
 struct Run {
     start: Start,
-    has_told_neighbours: bool,
+    has_opened: bool,
     has_told_parent: bool,
     has_started: bool,
     /// Until the first sweep.
@@ -54,7 +54,7 @@ struct Run {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
-    TellNeighbours,
+    Open,
     TellParent,
     SetUp,
     Start,
@@ -88,7 +88,7 @@ impl TieredBlock {
         let may_sweep =
             || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
         match &self.stage {
-            _ if !run.has_told_neighbours => Task::TellNeighbours,
+            _ if !run.has_opened => Task::Open,
             _ if !run.has_told_parent && self.coarse_rows.is_some() => Task::TellParent,
             Stage::SettingUp(exchanges) if exchanges.can_advance() => Task::SetUp,
             Stage::Ready(_) if !run.has_started && may_start() => Task::Start,
@@ -98,12 +98,18 @@ impl TieredBlock {
         }
     }
 
-    fn tell_neighbours(&mut self, publish: &mut Vec<Update>) {
+    fn open(&mut self, publish: &mut Vec<Update>) {
         for (i, neighbour) in self.patch.neighbours.iter().enumerate() {
             let guess = guess_for(&self.patch, i, self.run.start.guess.as_deref());
             publish.push(Update::values(neighbour.block.into(), GUESS, guess));
         }
-        self.run.has_told_neighbours = true;
+        if let Stage::SettingUp(exchanges) = &mut self.stage
+            && let Some(mut points) = exchanges.foreseen_points()
+        {
+            points.retain(|point| point.owner != self.patch.block);
+            publish.push(Update { peer: self.parent().unit, channel: CLAIMS, payload: Payload::encode(&points) });
+        }
+        self.run.has_opened = true;
     }
 
     fn tell_parent(&mut self, publish: &mut Vec<Update>) {
@@ -179,7 +185,8 @@ impl TieredBlock {
             return if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
         }
         let is_news = self.circle.contacts.iter().any(|contact| contact.run.is_fresh);
-        let is_useful = self.parent().run.is_fresh || is_news && self.run.sweeps_on_this_u < SWEEPS_ON_ONE_U;
+        let is_useful = self.parent().run.is_fresh
+            || is_news && self.run.sweeps_on_this_u < super::knob("ONE_U", SWEEPS_ON_ONE_U.into()) as u32;
         if is_useful { Readiness::Fresh } else { Readiness::Stale }
     }
 }
@@ -212,7 +219,7 @@ impl Unit for TieredBlock {
             _ if self.run.start.rhs.is_none() => Readiness::Blocked,
             // The tier above can set itself up once it has every block's part, so what follows that part comes second.
             Task::SetUp if self.coarse_rows.is_some() && !self.run.start.late => Readiness::Fresh,
-            Task::TellNeighbours | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => Readiness::Urgent,
+            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => Readiness::Urgent,
             Task::Sweep => self.sweep_readiness(),
             Task::Wait => Readiness::Stale,
         }
@@ -221,7 +228,7 @@ impl Unit for TieredBlock {
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         let mut step = Step::Preparing;
         match self.task() {
-            Task::TellNeighbours => self.tell_neighbours(publish),
+            Task::Open => self.open(publish),
             Task::TellParent => self.tell_parent(publish),
             Task::SetUp => self.set_up(publish),
             Task::Start => self.start(),

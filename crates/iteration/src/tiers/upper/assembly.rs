@@ -116,8 +116,8 @@ impl Assembly {
             };
             source.part =
                 part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
-            // A block's part is its claim as well.
-            if let (Some(block), Some(part)) = (source.unit.block(), &source.part) {
+            // A block that could not foresee its claims makes them with its part.
+            if let (Some(block), Some(part), None) = (source.unit.block(), &source.part, &source.claims) {
                 source.claims = Some(part.points.iter().filter(|point| point.owner != block).copied().collect());
             }
         }

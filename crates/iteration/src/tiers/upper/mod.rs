@@ -191,7 +191,7 @@ impl UpperUnit {
             if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
         } else if news as f64 >= knob("NEWS", URGENT_NEWS) * children.len() as f64 || is_answered && !self.is_top {
             Readiness::Urgent
-        } else if news > 0 || is_answered {
+        } else if (news > 0 || is_answered) && knob("TOPFRESH", 1.0) > 0.0 {
             Readiness::Fresh
         } else if self.is_top && self.can_ascend() {
             Readiness::Stale
