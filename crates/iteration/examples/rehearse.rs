@@ -1,4 +1,4 @@
-//! Solves a system in simulated time on one core, and prints what it took.
+//! Solves a system in simulated time, and prints what it took.
 //!
 //! `cargo run --release -p freewheel-iteration --example rehearse -- basin:side=768 --blocks 36 --workers 9`
 

@@ -1,6 +1,6 @@
 //! Drives a method's units in simulated time: real numerics on modelled workers and links, with no protocol.
 //!
-//! It answers "how many sweeps, and what do delays and faults cost?" on one core. Snapshots, storage and the time to
+//! It answers "how many sweeps, and what do delays and faults cost?" in a minute. Snapshots, storage and the time to
 //! notice a fault are not in the model.
 
 #![allow(dead_code, unused_imports, reason = "the tests and the example each use a part")]
@@ -8,11 +8,13 @@
 mod links;
 mod systems;
 
-use std::{collections::BTreeMap, sync::Arc, time::Instant};
+use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_iteration::{Channel, Method, Payload, Readiness, Role, Start, Step, Unit, UnitId, Update};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 pub use systems::{basin, block, line};
 
 /// How long a worker with nothing but stale units rests between their steps.
@@ -62,8 +64,44 @@ pub struct Member {
     worker: usize,
     paused_until: f64,
     hint: f64,
+    first_sweep_s: Option<f64>,
+    /// When its step began, until that is really made. Steps of a known cost are put off and made side by side.
+    owed_since: Option<f64>,
+    /// What has arrived since.
+    unread: Vec<Update>,
     /// What the step in progress will publish when it ends.
     pending: Vec<Update>,
+}
+
+impl Member {
+    fn new(role: Role, unit: Box<dyn Unit>, worker: usize) -> Self {
+        Self {
+            role,
+            sweeps: 0,
+            steps: 0,
+            busy_s: 0.0,
+            is_unsuited: false,
+            unit,
+            worker,
+            paused_until: 0.0,
+            hint: f64::INFINITY,
+            first_sweep_s: None,
+            owed_since: None,
+            unread: Vec::new(),
+            pending: Vec::new(),
+        }
+    }
+
+    fn make_step(&mut self) {
+        let Some(began) = self.owed_since.take() else { return };
+        let step = self.unit.step(&mut self.pending);
+        self.unread.drain(..).for_each(|update| self.unit.receive(update));
+        (self.steps, self.is_unsuited) = (self.steps + 1, step == Step::Unsuited);
+        if let Step::Swept { residual_squared } = step {
+            (self.sweeps, self.hint) = (self.sweeps + 1, residual_squared);
+            self.first_sweep_s.get_or_insert(began);
+        }
+    }
 }
 
 #[derive(Default)]
@@ -73,6 +111,8 @@ struct Worker {
     units: Vec<UnitId>,
     is_busy: bool,
     rests_until: f64,
+    /// Time spent on blocks less time spent on upper units, which go first only while this is not negative.
+    credit_s: f64,
 }
 
 enum Event {
@@ -97,7 +137,8 @@ pub struct Rehearsal {
     events: BTreeMap<(u64, u64), Event>,
     events_made: u64,
     now: f64,
-    set_up_s: f64,
+    /// The units whose steps have been put off.
+    owing: Vec<UnitId>,
 }
 
 impl Rehearsal {
@@ -118,7 +159,7 @@ impl Rehearsal {
             events: BTreeMap::new(),
             events_made: 0,
             now: 0.0,
-            set_up_s: 0.0,
+            owing: Vec::new(),
         };
         let mut loads = vec![0.0; this.workers.len()];
         for role in method.roles(&parts.layout).into_iter().rev() {
@@ -127,30 +168,27 @@ impl Rehearsal {
             let worker = (first..first + fleet.workers_a_site).min_by(|a, b| finish(a).total_cmp(&finish(b))).unwrap();
             loads[worker] += role.weight;
             this.workers[worker].units.push(role.unit);
-            this.members.insert(role.unit, this.member(role, worker));
+            this.members.insert(role.unit, Member::new(role, this.unit(role.unit), worker));
         }
         this.begin(parts.rhs.clone(), |_| None);
         this
     }
 
-    fn member(&self, role: Role, worker: usize) -> Member {
-        let patch = role.unit.block().map(|block| Arc::clone(&self.patches[block.index()]));
-        let unit = self.method.unit(Arc::clone(&self.layout), role.unit, patch);
-        let (sweeps, steps, busy_s, is_unsuited, paused_until, hint) = (0, 0, 0.0, false, 0.0, f64::INFINITY);
-        Member { role, sweeps, steps, busy_s, is_unsuited, unit, worker, paused_until, hint, pending: Vec::new() }
+    fn unit(&self, id: UnitId) -> Box<dyn Unit> {
+        self.method.unit(Arc::clone(&self.layout), id, id.block().map(|block| Arc::clone(&self.patches[block.index()])))
     }
 
     /// Begins another run at time zero, on the same units. `guess` is asked about each block's index.
     pub fn begin(&mut self, rhs: Vec<Slab<f64>>, guess: impl Fn(usize) -> Option<Slab<f64>>) {
-        (self.now, self.set_up_s, self.links, self.rhs) = (0.0, 0.0, Links::default(), rhs);
+        self.make_steps();
+        (self.now, self.links, self.rhs) = (0.0, Links::default(), rhs);
         self.events.clear();
         self.newest.retain(|edge, _| matches!(edge.channel, Channel::Setup(_)));
-        for (id, member) in &mut self.members {
+        for (id, Member { role, mut unit, worker, .. }) in std::mem::take(&mut self.members) {
             let block = id.block().map(|block| block.index());
             let rhs = block.map(|block| self.rhs[block].clone());
-            member.unit.begin(Start { rhs, guess: block.and_then(&guess), late: false });
-            (member.sweeps, member.steps, member.busy_s, member.paused_until) = (0, 0, 0.0, 0.0);
-            (member.hint, member.pending) = (f64::INFINITY, Vec::new());
+            unit.begin(Start { rhs, guess: block.and_then(&guess), late: false });
+            self.members.insert(id, Member::new(role, unit, worker));
         }
         for worker in 0..self.workers.len() {
             (self.workers[worker].is_busy, self.workers[worker].rests_until) = (false, 0.0);
@@ -170,7 +208,7 @@ impl Rehearsal {
         self.newest.retain(|edge, _| !lost.contains(&edge.from));
         for id in lost {
             let old = &self.members[id];
-            let mut successor = Member { sweeps: old.sweeps, ..self.member(old.role, old.worker) };
+            let mut successor = Member { sweeps: old.sweeps, ..Member::new(old.role, self.unit(*id), old.worker) };
             let rhs = id.block().map(|block| self.rhs[block.index()].clone());
             successor.unit.begin(Start { rhs, guess: None, late: true });
             self.members.insert(*id, successor);
@@ -197,7 +235,8 @@ impl Rehearsal {
         }
         let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
         let (bytes, set_up_bytes) = self.links.most_bytes();
-        let (seconds, set_up_s, sweeps) = (self.now, self.set_up_s, sweeps / self.patches.len() as f64);
+        let set_up_s = self.blocks().filter_map(|block| block.first_sweep_s).fold(0.0, f64::max);
+        let (seconds, sweeps) = (self.now, sweeps / self.patches.len() as f64);
         Outcome { residual: self.residual(), seconds, set_up_s, sweeps, bytes, set_up_bytes }
     }
 
@@ -265,6 +304,9 @@ impl Rehearsal {
     fn handle(&mut self, event: Event) {
         match event {
             Event::Finished(from) => {
+                if self.members[&from].owed_since.is_some() {
+                    self.make_steps();
+                }
                 let member = self.members.get_mut(&from).unwrap();
                 let worker = member.worker;
                 for Update { peer, channel, payload } in std::mem::take(&mut member.pending) {
@@ -278,7 +320,12 @@ impl Rehearsal {
             Event::Wake(worker) => self.work(worker),
             Event::Arrived(Edge { from, to, channel }, payload) => {
                 let member = self.members.get_mut(&to).unwrap();
-                member.unit.receive(Update { peer: from, channel, payload });
+                let update = Update { peer: from, channel, payload };
+                if member.owed_since.is_some() {
+                    member.unread.push(update)
+                } else {
+                    member.unit.receive(update)
+                }
                 let worker = member.worker;
                 self.work(worker);
             }
@@ -301,6 +348,12 @@ impl Rehearsal {
         }
     }
 
+    fn make_steps(&mut self) {
+        let mut owing: Vec<Member> = self.owing.drain(..).filter_map(|id| self.members.remove(&id)).collect();
+        owing.par_iter_mut().for_each(Member::make_step);
+        self.members.extend(owing.into_iter().map(|member| (member.role.unit, member)));
+    }
+
     /// Starts the step that does most good, if the worker is free.
     fn work(&mut self, index: usize) {
         let (worker, now) = (&mut self.workers[index], self.now);
@@ -308,7 +361,11 @@ impl Rehearsal {
             return;
         }
         let awake = worker.units.iter().enumerate().filter(|(_, id)| self.members[id].paused_until <= now);
-        let best = awake.map(|(turn, id)| (self.members[id].unit.readiness(), turn)).rev().max_by_key(|best| best.0);
+        let readiness = |id: &UnitId| match self.members[id].unit.readiness() {
+            Readiness::Urgent if worker.credit_s < 0.0 => Readiness::Fresh,
+            readiness => readiness,
+        };
+        let best = awake.map(|(turn, id)| (readiness(id), turn)).rev().max_by_key(|best| best.0);
         let turn = match best {
             None | Some((Readiness::Blocked, _)) => return,
             Some((Readiness::Stale, _)) if now < worker.rests_until => return,
@@ -317,20 +374,26 @@ impl Rehearsal {
         let id = worker.units.remove(turn);
         worker.units.push(id);
         let member = self.members.get_mut(&id).unwrap();
-        let started = Instant::now();
-        let step = member.unit.step(&mut member.pending);
-        let seconds = self.fleet.row_s.map_or(started.elapsed().as_secs_f64(), |row_s| row_s * member.role.weight);
+        member.owed_since = Some(now);
+        let seconds = if let Some(row_s) = self.fleet.row_s {
+            self.owing.push(id);
+            row_s * member.role.weight
+        } else {
+            let started = processor_s();
+            member.make_step();
+            processor_s() - started
+        };
+        member.busy_s += seconds;
+        worker.credit_s = (worker.credit_s + if id.tier == 0 { seconds } else { -seconds }).clamp(-0.05, 0.05);
         let end = now + 20e-6 + seconds * worker.slowdown;
-        (member.steps, member.busy_s) = (member.steps + 1, member.busy_s + seconds);
-        member.is_unsuited = step == Step::Unsuited;
-        if let Step::Swept { residual_squared } = step {
-            (member.sweeps, member.hint) = (member.sweeps + 1, residual_squared);
-            if member.sweeps == 1 && id.tier == 0 {
-                self.set_up_s = now;
-            }
-        }
         (worker.is_busy, worker.rests_until) = (true, end + REST_S);
         self.at(end, Event::Finished(id));
         self.at(end + REST_S, Event::Wake(index));
     }
+}
+
+/// This thread's own time, which a busy machine stretches far less than the clock's.
+fn processor_s() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
