@@ -42,7 +42,7 @@ impl ComputeThread {
                     })
                     .map(Finished::Probe),
                 };
-                finished.map(|finished| report.send(finished));
+                finished.map(|finished| report.send(finished).ok());
             }
         });
         thread.trying_to("start a thread")?;

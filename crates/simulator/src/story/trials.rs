@@ -56,7 +56,7 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
     };
 
     let deadline = simulation.now() + TIME_TO_PAUSE;
-    while !job.state.has_ended() && !(job.state == JobState::Paused && job.missing_blocks.contains(&lost.block)) {
+    while !(job.state.has_ended() || (job.state == JobState::Paused && job.missing_blocks.contains(&lost.block))) {
         require!(
             Pauses,
             simulation.now() < deadline,
