@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    sync::{Arc, Mutex},
+    sync::Mutex,
     time::{Duration, Instant},
 };
 
@@ -45,14 +45,14 @@ pub enum Failure {
 
 pub struct Gateway {
     /// The nearest first.
-    pub endpoints: Vec<Arc<Endpoint>>,
+    pub endpoints: Vec<Endpoint>,
 }
 
 impl Gateway {
     pub fn new(credentials: &Credentials, members: &[SocketAddr]) -> Self {
         let endpoint = |&address| {
             let connector = credentials.client().into();
-            Arc::new(Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Mutex::default() })
+            Endpoint { address, connector, idle: Mutex::default(), disgrace_ends: Mutex::default() }
         };
         Self { endpoints: members.iter().map(endpoint).collect() }
     }

@@ -98,7 +98,9 @@ impl Etcd {
     /// `None` if the outcome is unknown.
     pub async fn transact(&self, transaction: &Transaction) -> Result<Option<Outcome>> {
         let known = self.revision.load(Relaxed);
-        let repeat = if transaction.writes.is_empty() { Repeat::Harmless } else { Repeat::Never };
+        let writes = !transaction.writes.is_empty();
+        let (repeat, _steady) =
+            if writes { (Repeat::Never, Some(self.leadership.steady().await)) } else { (Repeat::Harmless, None) };
         let response: TxnResponse = match self.gateway.call("kv/txn", &self.translate(transaction), repeat).await {
             Ok(response) => response,
             Err(error) => {
@@ -119,9 +121,8 @@ impl Etcd {
             return Ok(None);
         }
         self.revision.fetch_max(revision, Relaxed);
-        if held
-            && transaction.writes.iter().any(|(key, _)| key.starts_with(keys::MODELS) || key.starts_with(keys::JOBS))
-        {
+        // Only the coordinator gets past this guard, so two sites never pull for long.
+        if held && transaction.guard.as_ref().is_some_and(|(key, _)| key == keys::COORDINATOR_SEAT) {
             self.leadership.attract(&self.gateway);
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect() }))

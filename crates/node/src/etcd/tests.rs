@@ -13,14 +13,14 @@ use rustls::{
     ClientConfig, RootCertStore,
     pki_types::{CertificateDer, pem::PemObject},
 };
-use serde_json::json;
+
 use tempfile::{TempDir, tempdir};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{sleep, timeout},
 };
 
-use super::{messages::Status, *};
+use super::*;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -186,15 +186,18 @@ async fn a_member_that_lost_its_disk_is_replaced_and_counts_again() {
 }
 
 #[tokio::test]
-async fn leadership_follows_the_writer_of_the_catalog() {
+async fn leadership_follows_the_coordinator_and_loses_none_of_its_writes() {
     let cluster = Cluster::start(3);
     for order in [[0, 1, 2], [1, 2, 0]] {
         let etcd = cluster.join(&order, "", None).await.unwrap();
-        insist(&etcd, put("catalog/job/1", "")).await.unwrap();
+        let commit = Transaction { guard: Some((keys::COORDINATOR_SEAT.into(), 0)), ..put("catalog/job/1", "") };
+        insist(&etcd, commit.clone()).await.unwrap();
         let leads = async {
-            let status = async || etcd.gateway.endpoints[0].call::<Status>("maintenance/status", &json!({})).await;
+            let status = async || leadership::status(&etcd.gateway.endpoints[0]).await;
+            let mut pauses = [0, 10, 150, 300, 450].into_iter().map(Duration::from_millis).cycle();
             while !status().await.is_ok_and(|status| status.leader == status.header.member_id) {
-                sleep(JOIN_GAP).await;
+                assert!(etcd.transact(&commit).await.unwrap().is_some());
+                sleep(pauses.next().unwrap()).await;
             }
         };
         timeout(PATIENCE, leads).await.unwrap();

@@ -9,7 +9,7 @@ pub const LAYOUTS: &str = "catalog/layout/";
 pub const MANIFESTS: &str = "catalog/manifest/";
 
 pub(crate) const SEATS: &str = "seat/";
-pub(crate) const COORDINATOR_SEAT: &str = "seat/coordinator";
+pub const COORDINATOR_SEAT: &str = "seat/coordinator";
 pub(crate) const LEAD_SEATS: &str = "seat/lead/";
 /// Written only to raise the revision, and so to reserve more numbers.
 pub(crate) const RESERVATION: &str = "reservation";
