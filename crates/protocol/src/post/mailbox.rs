@@ -33,6 +33,9 @@ impl Mailbox {
         let (to, from, lane) = (letter.to, letter.from, letter.lane);
         let newer = self.get(to, from, lane).is_none_or(|kept| kept.stamp < letter.stamp);
         if newer && letter.stamp.setup >= self.setup {
+            if !matches!(lane, Lane::Update(channel) if channel.is_live()) {
+                tracing::trace!(written_here, "holds {lane:?} from {from} to {to}: {:?}", letter.stamp);
+            }
             self.letters.entry(to).or_default().insert((from, lane), Kept { letter, written_here, sent_to: None });
             self.unread.entry(to).or_default().insert((from, lane));
             self.unsent.insert((to, from, lane));
