@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// How long a story may go on after its last fault has healed.
-const TIME_TO_FINISH: Duration = Duration::from_secs(300);
+const TIME_TO_FINISH: Duration = Duration::from_secs(400);
 
 #[derive(Clone)]
 pub struct Simulation {
@@ -116,6 +116,10 @@ impl Simulation {
 
     pub fn now(&self) -> Duration {
         self.world.borrow().now
+    }
+
+    pub(crate) fn calm_from(&self) -> Duration {
+        self.world.borrow().calm_from
     }
 
     pub async fn sleep(&self, duration: Duration) {

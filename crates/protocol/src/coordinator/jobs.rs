@@ -155,7 +155,7 @@ impl Coordinator {
         self.jobs().find(|job| job.key == key)
     }
 
-    fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {
+    pub(super) fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {
         self.ledger
             .agreed
             .jobs

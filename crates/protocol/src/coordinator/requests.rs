@@ -33,10 +33,17 @@ impl Coordinator {
 
     pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
         let mut answered = Vec::new();
+        // A refusal may end a draft. It is for all who wait for that draft, and not just one whose client has gone.
+        let mut refused: Vec<(Request, Refusal)> = Vec::new();
         for (key, mut waiting) in std::mem::take(&mut self.waiting) {
             let request = waiting.errand.request.as_ref().expect("only requests wait");
-            if waiting.reply.is_none() && self.ledger.has_room() {
+            if let Some((_, refusal)) = refused.iter().find(|(refused, _)| refused == request) {
+                waiting.reply.get_or_insert(Err(refusal.clone()));
+            } else if waiting.reply.is_none() && self.ledger.has_room() {
                 waiting.reply = self.evaluate(now, request, sites).transpose();
+                if let Some(Err(refusal @ Refusal::Storage(_))) = &waiting.reply {
+                    refused.push((request.clone(), refusal.clone()));
+                }
             }
             // A deposed coordinator may not know it, and would tell of a catalog that has moved on. So it answers only
             // after a write that began later than the request, unless the answer cannot be out of date.
@@ -44,7 +51,7 @@ impl Coordinator {
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
-                    answered.push(waiting.errand.answered(reply))
+                    answered.push(waiting.errand.answered(reply.map(|reply| self.up_to_date(reply))))
                 }
                 reply if now < waiting.repeated_at + FORGET_AFTER => {
                     if reply.is_some() && self.ledger.writes_begun == waiting.writes_before {
@@ -56,6 +63,14 @@ impl Coordinator {
             }
         }
         answered
+    }
+
+    /// A write that was in flight when the reply was decided may have been seen by the client before it asked.
+    fn up_to_date(&self, reply: Reply) -> Reply {
+        match &reply {
+            Reply::Job(job) => self.agreed_job(job.id, |_| true).unwrap_or(reply),
+            _ => reply,
+        }
     }
 
     fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {

@@ -126,7 +126,7 @@ impl Host {
         if let Some(run) = run {
             mailbox.advance_to(run.setup);
             for (&id, &duty) in &briefing.duties {
-                self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run.setup)).duty = duty;
+                self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run.setup)).renew(duty, mailbox);
             }
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);

@@ -31,6 +31,8 @@ pub(super) struct Resident {
     /// Whether each live source has been heard from in this round.
     sources: BTreeMap<(UnitId, Channel), bool>,
     letters_written: u64,
+    /// What it has said in this run on the channels that it will not use again.
+    said_once: BTreeMap<(UnitId, Channel), Payload>,
 }
 
 impl Resident {
@@ -51,6 +53,16 @@ impl Resident {
             round_at: Time::ZERO,
             sources,
             letters_written,
+            said_once: BTreeMap::new(),
+        }
+    }
+
+    /// Another host may have had the unit between two tenures, and its letters would outrank what is not said again.
+    pub fn renew(&mut self, duty: Duty, mailbox: &mut Mailbox) {
+        if std::mem::replace(&mut self.duty, duty).tenure != duty.tenure {
+            for ((to, channel), payload) in self.said_once.clone() {
+                self.write(to, Lane::Update(channel), self.progress.run.0, payload, mailbox);
+            }
         }
     }
 
@@ -64,6 +76,7 @@ impl Resident {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         self.progress = Progress::of(begun.run);
         self.sources.clear();
+        self.said_once.clear();
         mailbox.mark_unread(self.id);
     }
 
@@ -86,6 +99,9 @@ impl Resident {
 
     pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
         for Update { peer, channel, payload } in updates {
+            if matches!(channel, Channel::Start(_)) {
+                self.said_once.insert((peer, channel), payload.clone());
+            }
             self.write(peer, Lane::Update(channel), self.progress.run.0, payload, mailbox);
         }
         match step {

@@ -3,8 +3,6 @@
 //! Nobody records where copies ought to be. Each worker says what its disk really holds, so one that comes back with an
 //! old or an empty disk is simply not counted for what it lacks.
 
-use std::collections::BTreeSet;
-
 use freewheel_model::{BlockId, Hash};
 
 use super::members::Members;
@@ -42,10 +40,5 @@ impl Census {
 
     pub fn holders(&self, name: BlobName) -> impl Iterator<Item = WorkerId> + Clone {
         self.versions(name.dataset, name.block).iter().filter(move |(held, _)| *held == name).map(|&(_, holder)| holder)
-    }
-
-    /// The machines on which a blob is synced and will stay.
-    pub fn machines<'a>(&self, name: BlobName, members: &'a Members) -> BTreeSet<&'a str> {
-        self.holders(name).filter_map(|id| members.usable_profile(id)).map(|profile| profile.machine.as_str()).collect()
     }
 }

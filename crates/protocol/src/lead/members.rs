@@ -65,6 +65,11 @@ impl Members {
         self.alive.get(&id).map(|member| member.profile.machine.as_str())
     }
 
+    /// The machines of those of these workers that are here to stay.
+    pub fn machines(&self, workers: impl Iterator<Item = WorkerId>) -> BTreeSet<&str> {
+        workers.filter_map(|id| self.usable_profile(id)).map(|profile| profile.machine.as_str()).collect()
+    }
+
     pub fn top_speed(&self) -> f64 {
         self.usable().map(|(_, profile)| profile.speed).fold(0.0, f64::max)
     }

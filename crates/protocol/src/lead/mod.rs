@@ -69,6 +69,9 @@ pub(crate) struct Lead {
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
     storage: Storage,
+    /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
+    roll_called_at: Time,
+    awaits_roll_call: bool,
     short_since: BTreeMap<BlobName, Time>,
     tallied: Option<Tallied>,
 
@@ -101,6 +104,8 @@ impl Lead {
             bulletin: None,
             routes: None,
             storage: Storage::default(),
+            roll_called_at: now,
+            awaits_roll_call: false,
             short_since: BTreeMap::new(),
             tallied: None,
             upsets: 0,
@@ -137,6 +142,7 @@ impl Lead {
 
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
         self.plan_is_stale |= news || (self.storage.short_of_copies > 0 && now >= self.next_plan + REVIEW);
+        self.plan_is_stale |= self.awaits_roll_call && beat.is_some();
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
@@ -207,7 +213,7 @@ impl Lead {
         self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
         self.reduce(post);
-        self.storage = self.repair(now, &orders, &post.library, &mut plan);
+        self.storage = self.repair(now, &orders, post, &mut plan);
 
         let routes = share(&mut self.routes, self.cast.routes());
         let layouts = post.library.layouts.clone();

@@ -9,20 +9,25 @@ use freewheel_model::BlockId;
 use super::{Lead, placement::Place, plan::Plan};
 use crate::{
     BlobName, DatasetId, Time, WorkerId,
-    notice::{DatasetOrder, Library, Make, Orders, Storage},
+    notice::{DatasetOrder, Make, Orders, Storage},
+    post::Post,
 };
 
 /// A new blob's second copy is usually on its way already, and a silent worker may be back in a moment.
 const GRACE: Duration = Duration::from_millis(1500);
 
 impl Lead {
-    pub(super) fn repair(&mut self, now: Time, orders: &Orders, library: &Library, plan: &mut Plan) -> Storage {
+    pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
+        if orders.live.horizon != self.storage.horizon {
+            self.roll_called_at = now;
+        }
+        self.awaits_roll_call = false;
         let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
         let mut short_since = BTreeMap::new();
         let mut datasets: Vec<_> = orders.datasets.iter().collect();
         datasets.sort_by_key(|(_, order)| !order.awaited);
         for (&dataset, order) in datasets {
-            let manifest = library.manifests.get(&dataset);
+            let manifest = post.library.manifests.get(&dataset);
             let Some(placement) = self.placements.get(&order.model).filter(|_| manifest.is_some() || !order.pinned)
             else {
                 storage.short_of_copies += 1;
@@ -40,7 +45,10 @@ impl Lead {
                     supply(dataset, block, order, place, plan, &mut storage);
                     continue;
                 };
-                if self.census.machines(name, &self.members).len() >= self.copies {
+                if self.members.machines(self.census.holders(name)).len() >= self.copies {
+                    let is_confirmed = !order.awaited || self.is_confirmed(name, post);
+                    self.awaits_roll_call |= !is_confirmed;
+                    receipts.take_if(|_| !is_confirmed);
                     receipts.iter_mut().for_each(|receipts| receipts.push(name.hash));
                     continue;
                 }
@@ -60,9 +68,15 @@ impl Lead {
         storage
     }
 
+    /// A worker that died before the orders were given may not be suspected yet, so a receipt needs a sign of life.
+    fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
+        let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));
+        self.members.machines(present).len() >= self.copies
+    }
+
     /// A worker on a machine that lacks this blob: its home or its mirror if possible, since they would take it over.
     fn spare_worker(&self, name: BlobName, place: &Place) -> Option<WorkerId> {
-        let machines = self.census.machines(name, &self.members);
+        let machines = self.members.machines(self.census.holders(name));
         let suits = |&id: &WorkerId| {
             let profile = self.members.usable_profile(id);
             profile.is_some_and(|profile| profile.trouble.is_none() && !machines.contains(profile.machine.as_str()))

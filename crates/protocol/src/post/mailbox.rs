@@ -3,7 +3,7 @@
 //! Letters are kept after they are sent or read. When a unit moves, or a relay changes, each is simply sent again to its
 //! new next hop. That is all there is to recovering a successor's inputs, set-up included.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use freewheel_iteration::UnitId;
 
@@ -23,6 +23,7 @@ pub(crate) struct Mailbox {
 
 struct Kept {
     letter: Letter,
+    /// This worker has written in the slot, and so answers for it even if another host's letter is the newer.
     written_here: bool,
     /// The peer that it went to, and how often that peer had restarted by then.
     sent_to: Option<(WorkerId, u32)>,
@@ -31,15 +32,23 @@ struct Kept {
 impl Mailbox {
     pub fn deposit(&mut self, letter: Letter, written_here: bool) {
         let (to, from, lane) = (letter.to, letter.from, letter.lane);
-        let newer = self.get(to, from, lane).is_none_or(|kept| kept.stamp < letter.stamp);
-        if newer && letter.stamp.setup >= self.setup {
-            if !matches!(lane, Lane::Update(channel) if channel.is_live()) {
-                tracing::trace!(written_here, "holds {lane:?} from {from} to {to}: {:?}", letter.stamp);
-            }
-            self.letters.entry(to).or_default().insert((from, lane), Kept { letter, written_here, sent_to: None });
-            self.unread.entry(to).or_default().insert((from, lane));
-            self.unsent.insert((to, from, lane));
+        if letter.stamp.setup < self.setup {
+            return;
         }
+        if !matches!(lane, Lane::Update(channel) if channel.is_live()) {
+            tracing::trace!(written_here, "holds {lane:?} from {from} to {to}: {:?}", letter.stamp);
+        }
+        match self.letters.entry(to).or_default().entry((from, lane)) {
+            Entry::Occupied(mut kept) if letter.stamp <= kept.get().letter.stamp => {
+                kept.get_mut().written_here |= written_here;
+            }
+            entry => {
+                let written_here = written_here || matches!(&entry, Entry::Occupied(kept) if kept.get().written_here);
+                entry.insert_entry(Kept { letter, written_here, sent_to: None });
+                self.unread.entry(to).or_default().insert((from, lane));
+            }
+        }
+        self.unsent.insert((to, from, lane));
     }
 
     pub fn get(&self, to: UnitId, from: UnitId, lane: Lane) -> Option<&Letter> {

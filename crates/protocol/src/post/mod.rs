@@ -195,6 +195,11 @@ impl Post {
         id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
     }
 
+    /// Whether a peer has answered something that was sent at this time or later, and so was still alive then.
+    pub fn has_answered_since(&self, id: WorkerId, since: Time) -> bool {
+        id == self.me || self.peers.get(&id).is_some_and(|peer| peer.link.answered_up_to >= since)
+    }
+
     /// This worker was not listening for a while, so that much of the others' silence proves nothing.
     pub fn forgive_silence(&mut self, lapse: Time) {
         self.peers.values_mut().for_each(|peer| peer.link.forgive_silence(lapse));

@@ -72,7 +72,7 @@ impl Auditor {
         Ok(())
     }
 
-    fn note_setback(&mut self, job: &JobRecord, what: &str) {
+    pub fn note_setback(&mut self, job: &JobRecord, what: &str) {
         let order = &self.orders[&job.key].0;
         if order.options.tolerance.relative > HOPELESS {
             self.setbacks.entry(job.key.clone()).or_insert((order.clone(), format!("job {}: {what}", job.id)));

@@ -31,6 +31,9 @@ struct Arguments {
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
+    /// Also names the clean seeds whose work went on for this many seconds after their last fault.
+    #[arg(long, value_name = "SECONDS")]
+    slower_than: Option<f64>,
     /// Stops after this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: u64,
@@ -45,7 +48,7 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, level, threads, most_failures } = Arguments::parse();
+    let Arguments { seeds, replay, level, threads, slower_than, most_failures } = Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (began, next, totals) = (Instant::now(), AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
@@ -55,6 +58,12 @@ fn main() -> ExitCode {
             let (verdict, mut totals) = (simulate(seed), totals.lock().unwrap());
             match verdict {
                 Ok(statistics) => {
+                    if slower_than.is_some_and(|seconds| statistics.aftermath.as_secs_f64() > seconds) {
+                        println!(
+                            "simulate --replay {seed}  # clean, but took {:.1?} after its last fault",
+                            statistics.aftermath
+                        );
+                    }
                     (totals.clean, totals.slowest) =
                         (totals.clean + 1, totals.slowest.max((statistics.aftermath, seed)));
                     totals.statistics.include(statistics);

@@ -5,6 +5,7 @@ mod problem;
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_protocol::{
     BlobName, ClusterView, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest, ModelId,
@@ -17,6 +18,7 @@ use crate::{Breach, Dice, Node, Promise, Simulation};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const BACKOFF: Duration = Duration::from_millis(100);
+const LONGEST_JOB: Duration = Duration::from_secs(60);
 
 pub struct Client {
     simulation: Simulation,
@@ -157,10 +159,21 @@ impl Client {
 
     /// Watches a job to its end. While it is paused, does what its message advises.
     pub async fn see_through(&self, mut job: JobRecord, order: &Rc<Order>) -> Result<JobRecord, Breach> {
+        let mut began = self.simulation.now();
         while !job.state.has_ended() {
+            if job.state == JobState::Queued {
+                began = self.simulation.now();
+            } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {
+                self.simulation.auditor().note_setback(&job, "it ran for a minute after the last fault");
+                self.cancel(job.id).await?;
+            }
             if job.state == JobState::Paused {
                 self.load(&order.problem).await?;
                 self.submit(job.model, order).await?;
+            }
+            // It has had a setback, which is judged apart. The last method would now take hours.
+            if job.method == Method::GaussSeidel && !order.problem.is_easy {
+                self.cancel(job.id).await?;
             }
             job = self.watch(&job).await?.unwrap_or(job);
         }

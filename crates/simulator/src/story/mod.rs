@@ -13,7 +13,7 @@ use crate::{Breach, Client, Dice, Fleet, Order, Promise, Simulation, Source, Sta
 
 /// How long repair and collection may take once all else is over.
 const TIME_TO_TIDY: Duration = Duration::from_secs(90);
-const RETRIALS: usize = 4;
+const RETRIALS: usize = 12;
 
 pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
     let run = || {

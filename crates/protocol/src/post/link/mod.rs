@@ -55,6 +55,8 @@ pub(super) struct Link {
     /// When it last sent a frame that asks for an answer.
     asked_at: Option<Time>,
     unanswered_since: Option<Time>,
+    /// When it sent the latest frame that has been answered.
+    pub answered_up_to: Time,
     /// The connection broke. Only pings are sent until one is answered.
     broken: bool,
     /// What the peer's newest frame said of it, and that frame's number.
@@ -149,6 +151,7 @@ impl Link {
         let was_full = 2 * self.bytes_in_flight > self.window_bytes();
         let bytes = self.in_flight.get(&ack.frame).map_or(0, |flight| flight.bytes);
         self.window.handle_ack(now, ack, bytes, was_full);
+        self.answered_up_to = self.answered_up_to.max(ack.sent_at);
         self.settle(ack.frame, ack.accepted);
         while let Some((&oldest, flight)) = self.in_flight.first_key_value()
             && flight.sent_at + REORDERING < ack.sent_at
