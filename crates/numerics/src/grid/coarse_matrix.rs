@@ -1,20 +1,15 @@
 //! One tile's part of the coarse matrix, small enough to send.
 //!
 //! It is kept as a network: a conductance between each pair of neighbouring coarse cells, and one from each to ground.
-//! Rounding those cannot make a leak, as rounding a diagonal would, and rounding them *up* keeps the matrix at least as
-//! stiff as the true one, so it stays positive and never overcorrects.
-//!
-//! A slanting link, both sideways and down, is *lumped*: half of it goes to each side of the rectangle that it crosses.
-//! That changes nothing for heads that are level in either direction, and leaves 11 entries a row for 27. It also spares
-//! the top the modes of a mass matrix, on which algebraic multigrid gains only a tenth a cycle.
+//! Rounding those cannot make a leak, as rounding a diagonal would.
 
 use super::{
+    Shape,
     field::Extent,
-    stencil::{BELOW, DIAGONAL, FORWARD, Stencil, forward_pairs},
+    stencil::{DIAGONAL, FORWARD, Stencil, forward_pairs},
 };
 
-/// The first planes of [`FORWARD`] hold no slanting link.
-const PLANES: usize = 6;
+const PLANES: usize = FORWARD.len();
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CoarseMatrix {
@@ -24,35 +19,23 @@ pub struct CoarseMatrix {
 }
 
 impl CoarseMatrix {
-    /// The part of `a` from a (row, column) on, which must be coupled to nothing else.
-    pub(super) fn cut_from(a: &Stencil<f64>, (top, left): (usize, usize), extent: Extent) -> Self {
-        let mut exact = vec![[0.0; PLANES]; extent.cells()];
-        forward_pairs(extent, a.planes).for_each(|(plane, [row, column, layer], other)| {
-            let (cell, value) =
-                (extent.index(row, column, layer), a.entries.get(plane, top + row, left + column, layer));
-            if plane == DIAGONAL {
-                // The margin covers the rounding of the sum that follows, and gives an inactive cell a diagonal.
-                exact[cell][DIAGONAL] += value * (1.0 + 1e-14) + 1e-32;
-                return;
-            }
-            exact[cell][DIAGONAL] += value;
-            exact[other][DIAGONAL] += value;
-            if plane < PLANES {
-                exact[cell][plane] -= value;
-                return;
-            }
-            let ([down, across, _], beside) = (FORWARD[plane], other - 1);
-            let from = |offset, cell| FORWARD.iter().position(|&forward| forward == offset).zip(Some(cell));
-            let level = from([down, across, 0], cell).or_else(|| from([-down, -across, 0], beside));
-            let (level, cell_above) = level.expect("one of two opposite offsets is forward");
-            for (cell, plane) in [(cell_above, level), (cell_above + 1, level), (cell, BELOW), (beside, BELOW)] {
-                exact[cell][plane] -= value / 2.0;
-            }
+    /// A tile's part of its frame's coarsest matrix. Tiles share evenly what lies on the line between them.
+    pub(super) fn cut_from(a: &Stencil<f64>, shape: &Shape) -> Self {
+        let (extent, (top, left)) = (shape.own_coarse_extent(), shape.own_coarse_start());
+        let mut row_sums = vec![0.0; a.extent().cells()];
+        a.stored().for_each(|(plane, i, j, value)| {
+            row_sums[i] += value;
+            row_sums[j] += if plane == DIAGONAL { 0.0 } else { value };
         });
-        let links = forward_pairs(extent, PLANES);
-        let exact = links.map(|(plane, [row, column, layer], _)| exact[extent.index(row, column, layer)][plane]);
-        let up = |exact: f64| if f64::from(exact as f32) < exact { (exact as f32).next_up() } else { exact as f32 };
-        Self { extent, conductances: exact.map(up).collect() }
+        let conductance = |(plane, [row, column, layer], _): (usize, [usize; 3], usize)| {
+            let (entry, [down, across, _]) = (a.entries.get(plane, top + row, left + column, layer), FORWARD[plane]);
+            // The margin covers the rounding of a row's sum, and gives an inactive cell a diagonal.
+            let ground = row_sums[a.extent().index(top + row, left + column, layer)] + 1e-14 * entry + 1e-32;
+            let tiles = (1 + u8::from(down == 0 && shape.rows.is_shared(row)))
+                * (1 + u8::from(across == 0 && shape.columns.is_shared(column)));
+            (if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
+        };
+        Self { extent, conductances: forward_pairs(extent, PLANES).map(conductance).collect() }
     }
 
     pub fn extent(&self) -> Extent {

@@ -46,6 +46,11 @@ impl Number for f64 {
     }
 }
 
+#[inline(always)]
+pub(super) fn at_least_zero(value: f64) -> f64 {
+    if value > 0.0 { value } else { 0.0 }
+}
+
 /// Two runs to be multiplied cell by cell.
 pub(super) type Term<'a, T> = (&'a [T], &'a [T]);
 
@@ -100,13 +105,6 @@ vectorised! {
     /// `out = from − Σ a b`.
     pub(super) fn subtract_products<T: Number>(out: &mut [T], from: &[T], terms: &[Term<T>]) {
         with_products(out, terms, Some(from));
-    }
-
-    /// `out += Σ runs`.
-    pub(super) fn add_runs(out: &mut [f64], runs: &[&[f64]]) {
-        for run in runs {
-            out.iter_mut().zip(*run).for_each(|(sum, &term)| *sum += term);
-        }
     }
 
     /// `x += ω T⁻¹ r` for the symmetric tridiagonal `T` of each vertical line in a run. Spoils `r`.

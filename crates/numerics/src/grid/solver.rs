@@ -25,7 +25,7 @@ pub struct Solver {
 impl Solver {
     /// Sums some parts, each given with the (row, column) where it starts.
     pub fn new<'a>(extent: Extent, parts: impl IntoIterator<Item = ((usize, usize), &'a CoarseMatrix)>) -> Self {
-        let mut pages = Pages::expecting(256 * extent.padded());
+        let mut pages = Pages::expecting(160 * extent.padded());
         let mut a = Stencil::coarse(extent, &mut pages);
         for ((top, left), part) in parts {
             part.for_each_link(|plane, [row, column, layer], _, conductance| {
@@ -43,8 +43,7 @@ impl Solver {
         let (mut stages, open) = (Vec::new(), Straight::default());
         while a.extent().rows * a.extent().columns > DIRECT_PLACES || stages.is_empty() {
             let p = weights::interpolation(&a, &open, &mut pages);
-            let mut coarse = Stencil::coarse(a.extent().coarser(), &mut pages);
-            galerkin::multiply(&mut coarse, &a, &p);
+            let coarse = galerkin::coarser(&a, &p, &mut pages);
             let level = Level::new(std::mem::replace(&mut a, coarse), &open, &mut pages);
             stages.push(Stage {
                 level,

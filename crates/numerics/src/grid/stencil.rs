@@ -1,5 +1,5 @@
-//! A symmetric matrix that couples each cell only to the 26 around it. Each coupling is stored once, with the cell that
-//! it leads *forward* from, and is zero where it would leave the grid.
+//! A symmetric matrix that couples each cell only to the eight around it in its layer, and to those above and below.
+//! Each coupling is stored once, with the cell that it leads *forward* from, and is zero where it would leave the grid.
 
 use arrayvec::ArrayVec;
 
@@ -10,30 +10,18 @@ use super::{
 };
 
 /// The forward offsets, each with a plane of its own. The finest level has only the first [`FACES`].
-#[rustfmt::skip]
-pub(super) const FORWARD: [Offset; 14] = [
-    [0, 0, 0], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, -1, 0], [1, 1, 0],
-    [-1, -1, 1], [-1, 0, 1], [-1, 1, 1], [0, -1, 1], [0, 1, 1], [1, -1, 1], [1, 0, 1], [1, 1, 1],
-];
+pub(super) const FORWARD: [Offset; 6] = [[0, 0, 0], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, -1, 0], [1, 1, 0]];
 pub(super) const FACES: usize = 4;
 pub(super) const DIAGONAL: usize = 0;
 pub(super) const BELOW: usize = 1;
 pub(super) const EAST: usize = 2;
 pub(super) const SOUTH: usize = 3;
 
-/// For each of the 27 offsets, its plane, and whether it or its opposite is the forward one.
-const PLANES: [(usize, bool); 27] = {
-    let (mut planes, mut plane) = ([(0, true); 27], 0);
-    while plane < FORWARD.len() {
-        planes[26 - slot(FORWARD[plane])] = (plane, false);
-        planes[slot(FORWARD[plane])] = (plane, true);
-        plane += 1;
-    }
-    planes
-};
-
-const fn slot([row, column, layer]: Offset) -> usize {
-    (13 + 9 * row + 3 * column + layer) as usize
+/// The plane that holds an offset, and whether the offset is the forward one and not its opposite.
+#[inline]
+pub(super) fn plane_of(offset: Offset) -> Option<(usize, bool)> {
+    let find = |offset| FORWARD.iter().position(|&forward| forward == offset);
+    find(offset).map(|plane| (plane, true)).or_else(|| find(offset.map(|step| -step)).map(|plane| (plane, false)))
 }
 
 pub(super) struct Stencil<T> {
@@ -46,9 +34,8 @@ impl<T: Number> Stencil<T> {
         Self { entries: Field::zeros(extent, planes, pages), planes }
     }
 
-    /// Room for the Galerkin product of a finer level. One layer needs no planes that lead below.
     pub fn coarse(extent: Extent, pages: &mut Pages) -> Self {
-        Self::zeros(extent, if extent.layers == 1 { 6 } else { FORWARD.len() }, pages)
+        Self::zeros(extent, FORWARD.len(), pages)
     }
 
     pub fn extent(&self) -> Extent {
@@ -58,13 +45,13 @@ impl<T: Number> Stencil<T> {
     /// How the cells of the run `at` are coupled to those `offset` away, unless the stencil has no such entry.
     #[inline]
     pub fn coupling(&self, at: Offset, offset: Offset) -> Option<&[T]> {
-        let (plane, is_forward) = PLANES[slot(offset)];
+        let (plane, is_forward) = plane_of(offset)?;
         (plane < self.planes).then(|| self.entries.run(plane, if is_forward { at } else { plus(at, offset) }))
     }
 
     /// `A x` on one run, as products.
     #[inline]
-    fn terms<'a>(&'a self, x: &'a Field<T>, at: Offset) -> ArrayVec<kernels::Term<'a, T>, 27> {
+    fn terms<'a>(&'a self, x: &'a Field<T>, at: Offset) -> ArrayVec<kernels::Term<'a, T>, 11> {
         let mut terms = ArrayVec::new();
         terms.push((self.entries.run(DIAGONAL, at), x.run(0, at)));
         for (plane, &forward) in FORWARD[..self.planes].iter().enumerate().skip(1) {

@@ -171,8 +171,7 @@ fn for_each_level(mut check: impl FnMut(&Stencil<f64>, &Interpolation, &Stencil<
         let mut a = Aquifer::layered(rows, columns, layers).stencil();
         for _ in 0..3 {
             let p = weights::interpolation(&a, &Straight::default(), &mut pages());
-            let mut coarse = Stencil::coarse(a.extent().coarser(), &mut pages());
-            galerkin::multiply(&mut coarse, &a, &p);
+            let coarse = galerkin::coarser(&a, &p, &mut pages());
             check(&a, &p, &coarse);
             a = coarse;
         }
@@ -194,10 +193,24 @@ fn stencils_and_transfers_act_as_their_sparse_matrices() {
 }
 
 #[test]
-fn the_coarse_stencil_is_the_galerkin_product() {
+fn the_coarse_stencil_is_the_galerkin_product_trimmed_to_a_network() {
     for_each_level(|a, p, coarse| {
-        let (u, p) = (randoms(coarse.extent().cells()), sparse_interpolation(p));
-        let expected = product(&p.view().transpose(), &product(&sparse(a), &product(&p, &u)));
+        let (p, cells, layers) = (sparse_interpolation(p), coarse.extent().cells(), a.extent().layers);
+        let exact = p.view().transpose().view().product(sparse(a).view().product(p.view()).view());
+        let mut links = Vec::new();
+        for (i, (j, value)) in (0..cells).flat_map(|i| exact.entries(i).map(move |entry| (i, entry))) {
+            links.push((i, i, value));
+            // The corner of the square that has i's place and j's layer. It is i or j unless the link slants.
+            let corner = i - i % layers + j % layers;
+            let sides = [(i, corner), (corner, i), (corner, j), (j, corner)];
+            links.extend(sides.into_iter().filter(|(i, j)| i != j).map(|(i, j)| (i, j, -value / 2.0)));
+        }
+        let links =
+            Csr::from_triplets(cells, cells, links.into_iter().map(|(i, j, value)| (i as u32, j as u32, value)));
+        let u = randoms(cells);
+        let flow =
+            |i: usize, (j, conductance): (usize, f64)| conductance.max(0.0) * if i == j { u[i] } else { u[i] - u[j] };
+        let expected = Vec::from_iter((0..cells).map(|i| links.entries(i).map(|link| flow(i, link)).sum::<f64>()));
         assert!(distance(&product(&sparse(coarse), &u), &expected) < 1e-12);
     });
 }
@@ -261,7 +274,6 @@ fn a_thin_oblique_barrier_does_not_stall_the_sweeps() {
 }
 
 #[test]
-#[ignore = "known failure: the detail drifts at inactive coarse places"]
 fn inactive_cells_do_not_stall_the_sweeps() {
     // A bay, a pinched-out layer, and a peninsula between two coarse lines.
     let is_active = |row: usize, column: usize, layer: usize| {

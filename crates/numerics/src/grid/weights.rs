@@ -14,7 +14,7 @@ use arrayvec::ArrayVec;
 use super::{
     field::{Offset, plus},
     interpolation::{Interpolation, ONE, corner},
-    kernels::{self, Term, vectorised},
+    kernels::{self, Term, at_least_zero, vectorised},
     pages::Pages,
     stencil::{BELOW, DIAGONAL, Stencil},
 };
@@ -36,10 +36,10 @@ impl Line {
         }
     }
 
-    fn offset(self, along: isize, across: isize, layer: isize) -> Offset {
+    fn offset(self, along: isize, across: isize) -> Offset {
         match self {
-            Self::WestToEast => [across, along, layer],
-            Self::NorthToSouth => [along, across, layer],
+            Self::WestToEast => [across, along, 0],
+            Self::NorthToSouth => [along, across, 0],
         }
     }
 }
@@ -53,7 +53,7 @@ pub(super) struct Straight {
 
 pub(super) fn interpolation(a: &Stencil<f64>, straight: &Straight, pages: &mut Pages) -> Interpolation {
     let extent = a.extent();
-    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 13 * extent.run()] };
+    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 7 * extent.run()] };
     for row in (0..=extent.rows).step_by(2) {
         if row < extent.rows {
             chooser.p.weights.run_mut(corner(0, 0), [row as isize, 0, 0]).fill(ONE);
@@ -104,21 +104,17 @@ impl Chooser<'_> {
     fn between_two(&mut self, at: Offset, line: Line) {
         let Self { a, p, scratch } = self;
         let [above, below, sink, near, far, sum, pivots] = runs_of(scratch, a.extent().run());
-        let add_up = |out: &mut [f64], offsets: &mut dyn Iterator<Item = Offset>| {
-            out.fill(0.0);
-            kernels::add_runs(out, &offsets.filter_map(|offset| a.coupling(at, offset)).collect::<ArrayVec<_, 9>>());
-        };
-        for (out, layer) in [(&mut *above, -1), (&mut *sink, 0), (&mut *below, 1)] {
-            add_up(out, &mut (0..9).map(|place| [place / 3 - 1, place % 3 - 1, layer]));
-        }
+        let face = |at, offset| a.coupling(at, offset).expect("every stencil has faces");
+        above.copy_from_slice(face(at, [0, 0, -1]));
+        below.copy_from_slice(face(at, [0, 0, 1]));
+        let level = (0..9).filter_map(|place| a.coupling(at, [place / 3 - 1, place % 3 - 1, 0]));
+        sink.fill(0.0);
+        level.for_each(|entries| kernels::add_multiple(sink, 1.0, entries));
         for (towards, side) in [(&mut *near, -1), (&mut *far, 1)] {
-            add_up(towards, &mut (-1..=1).map(|layer| line.offset(side, 0, layer)));
+            towards.copy_from_slice(face(at, line.offset(side, 0)));
             for across in [-1, 1] {
-                let Some(to_cell) = a.coupling(at, line.offset(side, across, 0)) else { continue };
-                let beside = plus(at, line.offset(side, 0, 0));
-                let to_coarse = a.coupling(beside, line.offset(0, across, 0)).expect("every stencil has faces");
-                add_up(sum, &mut (-1..=1).map(|layer| line.offset(side, across, layer)));
-                add_in_series(towards, sum, to_coarse, to_cell);
+                let Some(to_cell) = a.coupling(at, line.offset(side, across)) else { continue };
+                add_in_series(towards, face(plus(at, line.offset(side, 0)), line.offset(0, across)), to_cell);
             }
         }
         collapse([above, below, sink, near, far], a.entries.run(DIAGONAL, at));
@@ -131,25 +127,18 @@ impl Chooser<'_> {
     fn between_four(&mut self, at: Offset) {
         let Self { a, p, scratch } = self;
         let (run, stride) = (a.extent().run(), a.extent().stride());
-        let (scratch, neighbours) = scratch.split_at_mut(6 * run);
-        let [ones, inverse_pivots, weights, sum, ..] = runs_of::<6>(scratch, run);
+        let [ones, inverse_pivots, weights, sum, in_row, in_column] = runs_of(scratch, run);
         let below = a.entries.run(BELOW, at);
         ones.fill(1.0);
         sum.fill(0.0);
         factor_lines(inverse_pivots, a.entries.run(DIAGONAL, at), below, stride);
         for (south, east) in [(0, 0), (0, 1), (1, 0), (1, 1)] {
             let (down, across) = (2 * south as isize - 1, 2 * east as isize - 1);
-            // Each has a layer of zeros on both sides, or of numbers that meet only couplings of zero.
-            let (in_row, in_column) = neighbours.split_at_mut(3 * run);
-            p.widen(&mut in_row[stride..][..run], corner(0, east), plus(at, [down, 0, 0]));
-            p.widen(&mut in_column[stride..][..run], corner(south, 0), plus(at, [0, across, 0]));
-            let mut terms = ArrayVec::<Term<f64>, 9>::new();
-            for layer in -1..=1 {
-                let shift = (layer + 1) as usize * stride;
-                terms.extend(a.coupling(at, [down, across, layer]).map(|coupling| (coupling, &*ones)));
-                terms.extend(a.coupling(at, [down, 0, layer]).map(|coupling| (coupling, &in_row[shift..][..run])));
-                terms.extend(a.coupling(at, [0, across, layer]).map(|coupling| (coupling, &in_column[shift..][..run])));
-            }
+            p.widen(in_row, corner(0, east), plus(at, [down, 0, 0]));
+            p.widen(in_column, corner(south, 0), plus(at, [0, across, 0]));
+            let neighbours = [([down, across, 0], &*ones), ([down, 0, 0], &*in_row), ([0, across, 0], &*in_column)];
+            let term = |(offset, weights)| Some((a.coupling(at, offset)?, weights));
+            let terms: ArrayVec<Term<f64>, 3> = neighbours.into_iter().filter_map(term).collect();
             kernels::sum_products(weights, &terms);
             solve_negated(weights, below, inverse_pivots, stride);
             round_on(p.weights.run_mut(corner(south, east), at), weights, sum);
@@ -160,11 +149,6 @@ impl Chooser<'_> {
 fn runs_of<const N: usize>(scratch: &mut [f64], run: usize) -> [&mut [f64]; N] {
     let mut runs = scratch.chunks_exact_mut(run);
     std::array::from_fn(|_| runs.next().expect("the scratch is long enough"))
-}
-
-#[inline(always)]
-fn at_least_zero(value: f64) -> f64 {
-    if value > 0.0 { value } else { 0.0 }
 }
 
 /// A cell whose pivot is lost in rounding, or in the range of single precision, is left alone.
@@ -191,12 +175,10 @@ fn upwards(run: &mut [f64], stride: usize, mut step: impl FnMut(&mut [f64], &[f6
 }
 
 vectorised! {
-    /// Adds the part of a diagonal neighbour's `coupling` that reaches the coarse place beside it.
-    fn add_in_series(towards: &mut [f64], coupling: &[f64], to_coarse: &[f64], to_cell: &[f64]) {
-        for (((towards, coupling), to_coarse), to_cell) in towards.iter_mut().zip(coupling).zip(to_coarse).zip(to_cell) {
-            let (to_coarse, to_cell) = (at_least_zero(-to_coarse), at_least_zero(-to_cell));
-            let part = if to_coarse >= to_cell { 1.0 } else { 2.0 * to_coarse / (to_coarse + to_cell) };
-            *towards += part * coupling;
+    /// Adds the part of a diagonal neighbour's coupling to the cell that reaches the coarse place beside it.
+    fn add_in_series(towards: &mut [f64], to_coarse: &[f64], to_cell: &[f64]) {
+        for ((towards, &to_coarse), &to_cell) in towards.iter_mut().zip(to_coarse).zip(to_cell) {
+            *towards += to_cell * if to_coarse <= to_cell { 1.0 } else { 2.0 * to_coarse / (to_coarse + to_cell) };
         }
     }
 

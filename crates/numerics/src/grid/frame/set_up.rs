@@ -5,7 +5,6 @@ use crate::grid::{
     CoarseMatrix,
     field::Field,
     galerkin,
-    interpolation::Interpolation,
     krylov::{Krylov, Patience},
     level::{Level, Smoothing},
     multigrid::{Multigrid, Stage, knob},
@@ -30,16 +29,14 @@ impl Frame {
     /// `read` is asked for the cells under each (row, column) of the frame, but for the ring's last row and column.
     pub fn new(shape: Shape, read: impl FnMut(usize, usize, &mut [Cell])) -> Self {
         let extent = shape.extent();
-        let (mut pages, mut scratch) =
-            (Pages::expecting(112 * extent.padded()), Pages::expecting(96 * extent.padded()));
+        let (mut pages, mut scratch) = (Pages::expecting(84 * extent.padded()), Pages::expecting(18 * extent.padded()));
         let a = finest(&shape, read, &mut pages);
 
         let (mut interpolations, mut exact) = (Vec::new(), Vec::<Stencil<f64>>::new());
         for level in 0..shape.depth() {
             let fine = exact.last().unwrap_or(&a);
             let p = weights::interpolation(fine, &shape.ring_lines(level), &mut pages);
-            let mut coarse = Stencil::coarse(fine.extent().coarser(), &mut scratch);
-            galerkin::multiply(&mut coarse, fine, &p);
+            let coarse = galerkin::coarser(fine, &p, &mut scratch);
             interpolations.push(p);
             exact.push(coarse);
         }
@@ -51,7 +48,7 @@ impl Frame {
             }
             levels.push(Level::new(a, &shape.ring_lines(level + 1), &mut pages));
         }
-        let matrix = coarse_matrix(&shape, own_part(&shape, &a, &mut scratch), &interpolations, exact);
+        let matrix = CoarseMatrix::cut_from(exact.last().expect("there is a coarser level"), &shape);
 
         let border = Border::new(&shape, &a, &interpolations);
         let own_residuals = levels.iter().map(|level| Field::zeros(level.extent(), 1, &mut pages)).collect();
@@ -133,39 +130,4 @@ fn finest(shape: &Shape, mut read: impl FnMut(usize, usize, &mut [Cell]), pages:
         }
     }
     a
-}
-
-/// The tile's part of `A`: its cells' leaks and their three forward faces. Over all tiles these sum to `A`.
-fn own_part(shape: &Shape, a: &Stencil<f64>, pages: &mut Pages) -> Stencil<f64> {
-    let (extent, columns) = (a.extent(), shape.columns.inner());
-    let mut own = Stencil::zeros(extent, FACES, pages);
-    for (plane, row) in (0..FACES).flat_map(|plane| shape.rows.inner().map(move |row| (plane, row))) {
-        let layers = own.entries.row_mut(plane, row).chunks_exact_mut(extent.stride());
-        for (i, (own, all)) in layers.zip(a.entries.row(plane, row).chunks_exact(extent.stride())).enumerate() {
-            let lanes = columns.start / 2..(columns.end + usize::from(i < extent.layers)) / 2;
-            own[lanes.clone()].copy_from_slice(&all[lanes]);
-        }
-    }
-    for face in Border::faces(shape) {
-        for layer in 0..extent.layers {
-            let coupling = face.coupling(a, layer);
-            *own.entries.get_mut(DIAGONAL, face.after.0, face.after.1, layer) +=
-                if face.is_own { -coupling } else { coupling };
-        }
-    }
-    own
-}
-
-/// `room` has a stencil for each coarser level, to be overwritten.
-fn coarse_matrix(
-    shape: &Shape,
-    own: Stencil<f64>,
-    interpolations: &[Interpolation],
-    room: Vec<Stencil<f64>>,
-) -> CoarseMatrix {
-    let coarsest = interpolations.iter().zip(room).fold(own, |fine, (p, mut coarse)| {
-        galerkin::multiply(&mut coarse, &fine, p);
-        coarse
-    });
-    CoarseMatrix::cut_from(&coarsest, shape.own_coarse_start(), shape.own_coarse_extent())
 }

@@ -37,6 +37,11 @@ impl Span {
         self.own.start / self.spacing..self.own.end.min(self.all.end - 1).div_ceil(self.spacing) + 1
     }
 
+    /// Whether another tile has the `index`-th of the [own coarse lines](Self::own_coarse) too.
+    pub(in crate::grid) fn is_shared(&self, index: usize) -> bool {
+        index == 0 && self.own.start > 0 || index + 1 == self.own_coarse().len() && self.own.end < self.all.end
+    }
+
     /// The own, counted from the frame's start.
     pub(super) fn inner(&self) -> Range<usize> {
         self.own.start - self.all.start..self.own.end - self.all.start
