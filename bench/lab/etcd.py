@@ -41,6 +41,10 @@ class Etcd:
             if status and status.get("leader") == status["header"]["member_id"]:
                 return member
 
+    def serves(self, member):
+        """Whether a member has caught up, and can make a linearizable read."""
+        return self._ask(member, "kv/range", key="AA==") is not None
+
     def replace(self, member):
         """Wipes a member and adds it anew. It must not come back under its old identity: it has forgotten its votes."""
         member.wipe()

@@ -1,0 +1,8 @@
+"""Clients that use a cluster through its command line and write down all that they send and get. They judge nothing."""
+
+from .closing import fetch_everything, wait_for_jobs
+from .crowd import Crowd
+from .seat import Seat
+from .user import User
+
+__all__ = ["Crowd", "Seat", "User", "fetch_everything", "wait_for_jobs"]

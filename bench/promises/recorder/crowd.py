@@ -1,0 +1,49 @@
+"""Continuous load: enough users to keep jobs queued, and onlookers who ask about everything all the time."""
+
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from .user import User
+
+USERS = 6
+LOAD_SECONDS = 120
+
+
+class Crowd:
+    """At work inside a `with`, having loaded a basin and a system from files."""
+
+    def __init__(self, seats, seed, largest_side):
+        self.seats, self._leaving = seats, threading.Event()
+        self._seed, self._largest_side = seed, largest_side
+        self._threads, self._tasks = ThreadPoolExecutor(64), []
+
+    def user(self, number, leaving):
+        return User(self.seats[number % len(self.seats)], f"{self._seed}-{number}", leaving, self._largest_side)
+
+    def __enter__(self):
+        deadline = time.monotonic() + LOAD_SECONDS
+        loaders = [self.user(-number, lambda: time.monotonic() > deadline) for number in (1, 2)]
+        self.models = list(self._threads.map(User.new_model, loaders, (False, True)))
+        if not all(self.models):
+            raise RuntimeError(f"the first models could not be loaded; see {self.seats[0].record.folder}")
+        for number in range(USERS):
+            self._start(self.user(number, self._leaving.is_set).work, self.models)
+        for seat in self.seats:
+            self._start(self._look_on, seat, ["jobs"] * 4 + ["models"])
+            self._start(self._look_on, seat, ["workers"])
+        return self
+
+    def __exit__(self, *_):
+        self._leaving.set()
+        for task in self._tasks:
+            task.result()
+        self._threads.shutdown()
+
+    def _start(self, *task):
+        self._tasks.append(self._threads.submit(*task))
+
+    def _look_on(self, seat, verbs):
+        while not self._leaving.wait(random.uniform(0.1, 0.3) * len(self.seats)):
+            seat.run(random.choice(verbs), patience=1)
