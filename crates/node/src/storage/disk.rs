@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -11,11 +11,8 @@ use bytes::Bytes;
 use freewheel_model::{BlockId, Hash};
 use freewheel_protocol::{BlobName, DatasetId};
 
-use super::{Folder, MAX_BLOB_BYTES};
+use super::{Folder, MAX_BLOB_BYTES, direct};
 use crate::{Result, error::Context};
-
-/// Hashed while it is still in the processor's cache.
-const READ_CHUNK_BYTES: usize = 256 << 10;
 
 pub struct Disk {
     blobs: PathBuf,
@@ -38,8 +35,16 @@ impl Disk {
             for entry in fs::read_dir(&self.blobs)? {
                 let path = entry?.path();
                 match name_of(&path).filter(|&name| self.path(name) == path) {
-                    Some(name) if is_sound(&path, name.hash) => sound.push(name),
-                    Some(name) => self.discard(name, "it does not match its hash"),
+                    Some(name) => match read(&path, name.hash) {
+                        Ok(_) => sound.push(name),
+                        Err(error)
+                            if error.kind() == ErrorKind::InvalidData || error.raw_os_error() == Some(libc::EIO) =>
+                        {
+                            self.discard(name, &error.to_string())
+                        }
+                        // Such as a folder that belongs to another user, which is no reason to delete anything.
+                        Err(error) => return Err(error),
+                    },
                     None if path.extension() == Some("part".as_ref()) => fs::remove_file(path)?,
                     None => {}
                 }
@@ -57,7 +62,7 @@ impl Disk {
         let draft = path.with_extension("part");
         let write = || {
             let mut file = File::create(&draft)?;
-            file.write_all(bytes)?;
+            direct::write(&mut file, bytes)?;
             file.sync_data()?;
             fs::rename(&draft, &path)?;
             self.directory.sync_all()
@@ -112,20 +117,11 @@ fn name_of(path: &Path) -> Option<BlobName> {
     Some(BlobName { dataset, block, hash: parts.next()?.parse().ok()? })
 }
 
-fn is_sound(path: &Path, hash: Hash) -> bool {
-    let mut hasher = blake3::Hasher::new();
-    File::open(path).and_then(|file| hasher.update_reader(file)).is_ok_and(|hasher| hasher.finalize() == hash.0)
-}
-
 /// Copied, not mapped: a mapped file could change after it had been checked.
 fn read(path: &Path, hash: Hash) -> io::Result<Bytes> {
     let corrupt = || io::Error::new(ErrorKind::InvalidData, "it does not match its hash");
     let mut file = File::open(path)?;
     let length = usize::try_from(file.metadata()?.len()).ok().filter(|&length| length <= MAX_BLOB_BYTES);
-    let (mut bytes, mut hasher) = (vec![0; length.ok_or_else(corrupt)?], blake3::Hasher::new());
-    for chunk in bytes.chunks_mut(READ_CHUNK_BYTES) {
-        file.read_exact(chunk)?;
-        hasher.update(chunk);
-    }
-    if hasher.finalize() == hash.0 { Ok(bytes.into()) } else { Err(corrupt()) }
+    let bytes = direct::read(&mut file, length.ok_or_else(corrupt)?)?;
+    if Hash::of(&bytes) == hash { Ok(bytes) } else { Err(corrupt()) }
 }

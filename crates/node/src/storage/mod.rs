@@ -3,6 +3,7 @@
 //! A blob is on the *shelf* only once it is synced, and every change to the shelf is told to the worker, in order,
 //! whoever caused it.
 
+mod direct;
 mod disk;
 mod folder;
 #[cfg(test)]
