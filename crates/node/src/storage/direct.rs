@@ -17,15 +17,12 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub fn write(file: &mut File, bytes: &[u8]) -> io::Result<()> {
     let (body, tail) = bytes.split_at(bytes.len() / ALIGNMENT * ALIGNMENT);
     set_direct(file, true);
-    if body.as_ptr().addr().is_multiple_of(ALIGNMENT) {
-        insisting(file, |file, done| file.write(&body[done..]), body.len())?;
-    } else {
-        let (mut buffer, start) = aligned(body.len().min(CHUNK_BYTES));
-        for chunk in body.chunks(CHUNK_BYTES) {
-            let copy = &mut buffer[start..start + chunk.len()];
-            copy.copy_from_slice(chunk);
-            insisting(file, |file, done| file.write(&copy[done..]), chunk.len())?;
-        }
+
+    let (mut buffer, start) = aligned(body.len().min(CHUNK_BYTES));
+    for chunk in body.chunks(CHUNK_BYTES) {
+        let copy = &mut buffer[start..start + chunk.len()];
+        copy.copy_from_slice(chunk);
+        insisting(file, |file, done| file.write(&copy[done..]), chunk.len())?;
     }
     set_direct(file, false);
     file.write_all(tail)

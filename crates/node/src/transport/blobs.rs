@@ -21,7 +21,7 @@ use super::{
     Outbound, Transport,
     wire::{self, Purpose, invalid, read_message, write_message},
 };
-use crate::storage::{MAX_BLOB_BYTES, verified};
+use crate::storage::{MAX_BLOB_BYTES, off_thread, verified};
 
 /// For each peer, so that one which has stalled holds up only its own blobs.
 const TRANSFERS_PER_PEER: usize = 4;
@@ -179,7 +179,8 @@ impl Transport {
             return Err(invalid(format!("a blob of {length} bytes is over the limit")));
         }
         let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
-        let mut bytes = vec![0; length];
+        // Filled, so that its page faults, at times tens of milliseconds each, do not silence the protocol.
+        let mut bytes = off_thread(move || vec![u8::MAX; length]).await;
         for chunk in bytes.chunks_mut(CHUNK_BYTES) {
             timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
             yield_now().await;
