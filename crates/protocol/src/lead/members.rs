@@ -12,7 +12,7 @@ use crate::{
 };
 
 const HEIRS: usize = 3;
-/// A worker slower than this share of the fastest should hold no post that others wait for.
+/// A worker slower than this share of a brisk one should hold no post that others wait for.
 pub(super) const SLUGGISH: f64 = 0.45;
 
 #[derive(Default)]
@@ -70,8 +70,11 @@ impl Members {
         workers.filter_map(|id| self.usable_profile(id)).map(|profile| profile.machine.as_str()).collect()
     }
 
-    pub fn top_speed(&self) -> f64 {
-        self.usable().map(|(_, profile)| profile.speed).fold(0.0, f64::max)
+    /// The upper quartile: on a large site, some worker always seems far faster than the rest.
+    pub fn brisk_speed(&self) -> f64 {
+        let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
+        speeds.sort_by(f64::total_cmp);
+        speeds.get(speeds.len() * 3 / 4).copied().unwrap_or_default()
     }
 
     pub fn contact(&self, worker: WorkerId) -> Option<Contact> {
@@ -81,10 +84,7 @@ impl Members {
 
     /// Heirs are brisk, and on other machines than the lead if there are any.
     pub fn bulletin(&self, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
-        // On a large site some worker is always far faster than the rest, so measure against the upper quartile.
-        let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
-        speeds.sort_by(f64::total_cmp);
-        let brisk = speeds.get(speeds.len() * 3 / 4).copied().unwrap_or_default();
+        let brisk = self.brisk_speed();
         let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
 
         let mut heirs: Vec<_> = self.usable().filter(|&(id, _)| id != lead).collect();

@@ -169,7 +169,7 @@ impl Lead {
             self.lately_lost = Some(worker);
         }
         self.balancing.is_owed |= changed;
-        self.plan_is_stale |= self.stage.is_some() && self.balancing.is_due(now);
+        self.plan_is_stale |= self.planned.as_ref().is_some_and(|orders| self.may_balance(now, orders));
         let was_mustering = !self.mustering.is_empty();
         let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
@@ -263,11 +263,21 @@ impl Lead {
             };
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&self.members, post.me(), holders);
-            if run.is_some() && self.balancing.is_due(now) {
-                let moved = placement.balance(&self.members, post.me(), holders);
-                self.balancing.handle_round(now, self.members.alive.len(), moved);
+            if run.is_some() && self.may_balance(now, orders) {
+                let placement = self.placements.get_mut(&model).expect("it has just been placed");
+                let proposal = placement.propose(&self.members, post.me(), holders);
+                if self.balancing.accepts(now, self.members.alive.len(), &proposal) {
+                    placement.carry_out(proposal);
+                    placement.settle(&self.members, post.me(), holders);
+                }
             }
         }
+    }
+
+    /// Not while a snapshot is being stored, which is likely to be the job's last.
+    fn may_balance(&self, now: Time, orders: &Orders) -> bool {
+        let is_storing = orders.work.snapshot.is_some_and(|snapshot| snapshot.keep);
+        self.stage.is_some() && self.balancing.is_due(now) && !is_storing
     }
 
     /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.

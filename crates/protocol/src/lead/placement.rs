@@ -31,6 +31,14 @@ pub(super) struct Place {
     pub mirror: Option<WorkerId>,
 }
 
+pub(super) struct Proposal {
+    moves: BTreeMap<UnitId, WorkerId>,
+    /// By what factor the slowest worker's sweep would be shorter.
+    pub gain: f64,
+    /// Some worker that has nothing to do would have something.
+    pub employs_the_idle: bool,
+}
+
 /// Each usable worker's share of the work.
 struct Loads(BTreeMap<WorkerId, Load>);
 
@@ -68,33 +76,45 @@ impl Placement {
         self.choose_mirrors(members, holders);
     }
 
-    /// Moves units off the slowest worker for as long as that is worth it. Returns whether any has moved.
-    pub fn balance(&mut self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) -> bool {
-        let before: Vec<_> = self.units.values().map(|place| place.home).collect();
-        let (mut loads, brisk) = (self.loads(members, lead), SLUGGISH * members.top_speed());
+    /// The moves that would follow from taking units off the slowest worker for as long as that helps.
+    pub fn propose(&self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) -> Proposal {
+        let (mut loads, mut moves) = (self.loads(members, lead), BTreeMap::new());
+        let (sweep_before, idle_before) = (loads.sweep(), loads.idle());
+        // However light an upper unit is, every block waits for it.
+        let crawl = SLUGGISH * SLUGGISH.sqrt() * members.brisk_speed();
+        let mut is_urgent = false;
+        for (&unit, place) in self.units.iter().filter(|(unit, _)| unit.block().is_none()) {
+            if let Some(from) = place.home.filter(|home| loads.0[home].speed < crawl)
+                && let Some((to, _)) = loads.soonest(unit, place.weight, |_| Some(1.0))
+            {
+                loads.shift(unit, place.weight, from, to);
+                moves.insert(unit, to);
+                is_urgent = true;
+            }
+        }
         for _ in 0..self.units.len() {
             let slowest = loads.0.iter().max_by(|(_, a), (_, b)| a.finish(0.0).total_cmp(&b.finish(0.0)));
             let Some((&from, load)) = slowest else { break };
-            let moves = load.units.iter().filter_map(|&unit| {
+            let options = load.units.iter().filter_map(|&unit| {
                 let (weight, holders) = (self.units[&unit].weight, holders(unit));
                 let penalty = |id| (id != from).then(|| if holders.contains(&id) { 1.0 } else { COPY_PENALTY });
                 let (to, finish) = loads.soonest(unit, weight, penalty)?;
                 (finish < WORTH_MOVING * load.finish(0.0)).then(|| (unit, to, finish.max(load.finish(-weight)), finish))
             });
-            let Some((unit, to, ..)) = moves.min_by(|a, b| a.2.total_cmp(&b.2).then(a.3.total_cmp(&b.3))) else {
+            let Some((unit, to, ..)) = options.min_by(|a, b| a.2.total_cmp(&b.2).then(a.3.total_cmp(&b.3))) else {
                 break;
             };
-            let place = self.units.get_mut(&unit).expect("it was just listed");
-            loads.remove(from, unit, place.weight);
-            loads.add(to, unit, place.weight);
-            place.home = Some(to);
+            loads.shift(unit, self.units[&unit].weight, from, to);
+            moves.insert(unit, to);
         }
-        // However light an upper unit is, every block waits for it.
-        for (_, place) in self.units.iter_mut().filter(|(unit, _)| unit.block().is_none()) {
-            place.home.take_if(|home| loads.0[home].speed < brisk * SLUGGISH.sqrt());
+        let gain = if is_urgent { f64::INFINITY } else { sweep_before / loads.sweep() };
+        Proposal { moves, gain, employs_the_idle: loads.idle() < idle_before }
+    }
+
+    pub fn carry_out(&mut self, proposal: Proposal) {
+        for (unit, to) in proposal.moves {
+            self.units.get_mut(&unit).expect("a proposal moves known units").home = Some(to);
         }
-        self.settle(members, lead, holders);
-        !self.units.values().map(|place| place.home).eq(before)
     }
 
     /// A worker's blocks are mirrored on many others, so that when it fails they share its work.
@@ -171,9 +191,19 @@ impl Loads {
         load.units.push(unit);
     }
 
-    fn remove(&mut self, worker: WorkerId, unit: UnitId, weight: f64) {
-        let load = self.0.get_mut(&worker).expect("homes are usable");
+    fn shift(&mut self, unit: UnitId, weight: f64, from: WorkerId, to: WorkerId) {
+        let load = self.0.get_mut(&from).expect("homes are usable");
         load.weight -= weight;
         load.units.retain(|&other| other != unit);
+        self.add(to, unit, weight);
+    }
+
+    /// How long the slowest worker takes over a sweep.
+    fn sweep(&self) -> f64 {
+        self.0.values().map(|load| load.finish(0.0)).fold(0.0, f64::max)
+    }
+
+    fn idle(&self) -> usize {
+        self.0.values().filter(|load| load.units.is_empty()).count()
     }
 }

@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use super::placement::Proposal;
 use crate::Time;
 
 const LEAST_PAUSE_PER_MEMBER: Duration = Duration::from_millis(15);
@@ -12,11 +13,18 @@ const MOST_PAUSE: Duration = Duration::from_secs(60);
 /// How long a lead must be sluggish before it abdicates. A site's first lead was chosen by a race, and goes at once.
 const SLUGGISH_FOR: Duration = Duration::from_secs(5);
 
-/// The first moves are made at once. If more keep following, each round waits twice as long as the last.
+/// A move costs a copy, a set-up, some accuracy and the snapshot under way. It is made at once only for a great gain.
+const GREAT_GAIN: f64 = 2.2;
+/// A smaller one must have been on offer for a while.
+const FAIR_GAIN: f64 = 1.4;
+const FAIR_GAIN_FOR: Duration = Duration::from_secs(3);
+
+/// If moves keep following one another, each round waits twice as long as the last.
 #[derive(Default)]
 pub(super) struct Balancing {
-    /// Speeds, members or the run have changed since the last round.
+    /// Speeds, members or the run have changed since the last round, or a fair gain is on offer.
     pub is_owed: bool,
+    tempted_since: Option<Time>,
     next: Time,
     pause: Duration,
     moved_at: Time,
@@ -27,14 +35,20 @@ impl Balancing {
         self.is_owed && now >= self.next
     }
 
-    pub fn handle_round(&mut self, now: Time, members: usize, moved: bool) {
+    pub fn accepts(&mut self, now: Time, members: usize, proposal: &Proposal) -> bool {
+        let is_tempting = proposal.gain >= FAIR_GAIN || proposal.employs_the_idle;
+        let since = self.tempted_since.unwrap_or(now);
+        let accepts = proposal.gain >= GREAT_GAIN || (is_tempting && now >= since + FAIR_GAIN_FOR);
+        self.tempted_since = (is_tempting && !accepts).then_some(since);
+
         let least = LEAST_PAUSE_PER_MEMBER * members as u32;
-        if moved {
-            let is_restless = now < self.moved_at + 8 * self.pause;
-            self.pause = if is_restless { (2 * self.pause).min(MOST_PAUSE) } else { least };
+        if accepts {
+            let is_restless = now < self.moved_at + FAIR_GAIN_FOR + 8 * self.pause;
+            self.pause = if is_restless { (2 * self.pause).clamp(least, MOST_PAUSE.max(least)) } else { least };
             self.moved_at = now;
         }
-        (self.is_owed, self.next) = (false, now + if moved { self.pause } else { least });
+        (self.is_owed, self.next) = (self.tempted_since.is_some(), now + if accepts { self.pause } else { least });
+        accepts
     }
 }
 
