@@ -8,7 +8,7 @@ mod schedule;
 mod shelf;
 mod task;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
@@ -91,6 +91,11 @@ impl Host {
 
     pub fn is_busy(&self) -> bool {
         self.briefing.work.running
+    }
+
+    /// How long it takes to sweep each of its blocks once.
+    pub fn sweep(&self) -> Duration {
+        Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
     }
 
     pub fn next_wake(&self) -> Option<Time> {
@@ -274,7 +279,7 @@ impl Host {
         if beat {
             let mut progress = self.effort;
             self.residents.values().for_each(|resident| progress.include(&resident.progress));
-            progress.sweep_s = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
+            progress.sweep_s = self.sweep().as_secs_f64();
             let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
             let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
             post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps, blocks }));

@@ -11,6 +11,7 @@ use super::{Lead, plan::Plan};
 use crate::{
     BlobName, DatasetId, RunId, SetupId, WorkerId,
     notice::{Duty, Library, Orders, Routes, RunOrder, Tenure},
+    post::Post,
 };
 
 #[derive(Default)]
@@ -66,6 +67,25 @@ impl Lead {
                 self.cast.assign(self.term, unit, worker, run.run, false);
             }
         }
+    }
+
+    /// A worker that was wrongly suspected still has its blocks. It gets back those whose successors have yet to sweep.
+    pub(super) fn reinstate(&mut self, worker: WorkerId, post: &Post) -> Option<()> {
+        let (run, profile) = (self.planned.as_ref()?.work.run?, self.members.usable_profile(worker)?);
+        let placement = self.placements.get_mut(&run.model).filter(|_| profile.run == Some(run))?;
+        let swept_by =
+            |host| post.heard(host).and_then(|heard| heard.pulse.as_ref()).map_or(&[][..], |pulse| &pulse.blocks);
+        let mut reinstated = 0;
+        for unit in swept_by(worker).iter().map(|view| UnitId::from(view.block)) {
+            let successor = self.cast.parts.get(&unit).and_then(|part| part.host).filter(|&host| host != worker);
+            let is_behind = |host| !swept_by(host).iter().any(|view| unit.block() == Some(view.block));
+            if let Some(place) = placement.units.get_mut(&unit).filter(|_| successor.is_some_and(is_behind)) {
+                place.home = Some(worker);
+                self.cast.assign(self.term, unit, worker, run.run, true);
+                reinstated += 1;
+            }
+        }
+        (reinstated > 0).then(|| self.upset(format!("gave {reinstated} blocks back to worker {worker}")))
     }
 
     /// Moves each unit to its home as soon as that has its blobs, and writes out every host's duties.

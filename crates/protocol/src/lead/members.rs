@@ -28,9 +28,14 @@ pub(super) struct Member {
     pub profile: Arc<Profile>,
 }
 
+pub(super) struct Turnover {
+    pub changed: bool,
+    pub lost: Vec<WorkerId>,
+    pub arrived: Vec<WorkerId>,
+}
+
 impl Members {
-    /// Returns whether anything has changed, and the workers that were lost.
-    pub fn update(&mut self, now: Time, term: Term, post: &Post) -> (bool, Vec<WorkerId>) {
+    pub fn update(&mut self, now: Time, term: Term, post: &Post) -> Turnover {
         let sane = |profile: &Arc<Profile>| profile.term == term && profile.speed.is_normal() && profile.speed > 0.0;
         let followers = post.all_heard().filter_map(|(id, heard)| {
             let profile = heard.profile.clone().filter(sane)?;
@@ -48,8 +53,9 @@ impl Members {
         let survives = |id, member: &Member| alive.get(id).is_some_and(|now| now.incarnation == member.incarnation);
         let lost = self.alive.iter().filter(|(id, member)| !survives(*id, member)).map(|(&id, _)| id).collect();
         let changed = alive != self.alive;
+        let arrived = alive.keys().filter(|id| !self.alive.contains_key(id)).copied().collect();
         self.alive = alive;
-        (changed, lost)
+        Turnover { changed, lost, arrived }
     }
 
     /// Those that may be given work and copies.

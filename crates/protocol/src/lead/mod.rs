@@ -24,7 +24,7 @@ use cast::Cast;
 use census::Census;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::Layout;
-use members::Members;
+use members::{Members, Turnover};
 use placement::Placement;
 use plan::Plan;
 use restraint::{Abdication, Balancing};
@@ -162,11 +162,14 @@ impl Lead {
     }
 
     fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
-        let (changed, lost) = self.members.update(now, self.term, post);
+        let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
         for worker in lost {
             tracing::warn!("lost worker {worker}");
             self.cast.lose(worker);
             self.lately_lost = Some(worker);
+        }
+        for worker in arrived {
+            self.reinstate(worker, post);
         }
         self.balancing.is_owed |= changed;
         self.plan_is_stale |= self.planned.as_ref().is_some_and(|orders| self.may_balance(now, orders));

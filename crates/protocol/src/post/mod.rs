@@ -177,16 +177,24 @@ impl Post {
     }
 
     /// Sends what the links have room for. On a beat, also probes those that are owed an answer.
-    pub fn flush(&mut self, now: Time, beat: bool, out: &mut Vec<Output>) {
+    ///
+    /// While beats are `brisk`, acknowledgements within the site wait for the next, or for a frame that is going anyway.
+    pub fn flush(&mut self, now: Time, beat: bool, brisk: bool, out: &mut Vec<Output>) {
         if beat {
-            let probing = self.peers.iter_mut().filter_map(|(&id, peer)| peer.link.probe_if_owed(now).then_some(id));
-            self.stirred.extend(probing);
+            let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
+            self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
         }
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
-            out.extend(std::iter::from_fn(|| link.poll_frame(now, sender)).map(|frame| Output::Send { to, frame }));
+            let hold_acks = brisk && !beat && !link.far;
+            let frames = std::iter::from_fn(|| link.poll_frame(now, sender, hold_acks));
+            out.extend(frames.map(|frame| Output::Send { to, frame }));
         }
+    }
+
+    pub fn suspect_no_sooner_than(&mut self, least: Time) {
+        self.suspicion.least = least;
     }
 
     /// Whether a peer has owed an answer for `patience` times as long as is suspicious.

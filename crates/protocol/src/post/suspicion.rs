@@ -7,21 +7,23 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// Within a site, and between sites, where a lost packet costs a round trip or two.
-const LEAST: [Duration; 2] = [Duration::from_millis(250), Duration::from_millis(800)];
+/// Between sites, a lost packet costs a round trip or two.
+const FAR_ALLOWANCE: Duration = Duration::from_millis(550);
 const MOST: Duration = Duration::from_secs(8);
 const MARGIN: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(super) struct Suspicion {
+    /// It is not worth suspecting a peer sooner than its work could be taken over.
+    pub least: Duration,
     /// The slowest recent answer and when it came, for near and for far peers.
     slowest: [(Duration, Time); 2],
 }
 
 impl Suspicion {
     pub fn timeout(&self, now: Time, far: bool) -> Duration {
-        (self.slowest(now, far) * MARGIN).clamp(LEAST[usize::from(far)], MOST)
+        (self.slowest(now, far) * MARGIN).max(self.least + FAR_ALLOWANCE * u32::from(far)).min(MOST)
     }
 
     pub fn note_answer(&mut self, now: Time, far: bool, wait: Duration) {

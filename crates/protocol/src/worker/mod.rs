@@ -25,8 +25,11 @@ use crate::{
 
 /// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
 const IDLE_BEAT: Duration = Duration::from_millis(400);
-const BUSY_BEAT: Duration = Duration::from_millis(10);
+const BUSY_BEAT: Duration = Duration::from_millis(20);
 const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
+/// Silence is not suspicious before this many busy beats or sweeps: the larger a site, the more of its machines stall
+/// for a moment, and the larger its blocks, the more a takeover costs.
+const LEAST_SILENCE: u32 = 10;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
@@ -211,8 +214,9 @@ impl Running {
             first = false;
         }
         self.dispatch_letters();
-        self.post.flush(now, beat, &mut self.out.list);
         self.beat = self.choose_beat();
+        self.post.suspect_no_sooner_than(self.busy_beat().max(self.host.sweep()) * LEAST_SILENCE);
+        self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
     }
 
@@ -261,12 +265,19 @@ impl Running {
         self.mailbox.dispatch(&mut self.post, self.lead.is_some(), next_hop);
     }
 
-    fn choose_beat(&self) -> Duration {
+    fn is_busy(&self) -> bool {
+        self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy)
+    }
+
+    fn busy_beat(&self) -> Duration {
         let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
+        (BUSY_BEAT + BEAT_PER_MEMBER * members).min(IDLE_BEAT)
+    }
+
+    fn choose_beat(&self) -> Duration {
         let vacancy = self.lead_seat.is_vacant() || (self.lead.is_some() && self.coordinator_seat.is_vacant());
-        let busy = self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy);
-        match (busy, vacancy) {
-            (true, _) => (BUSY_BEAT + BEAT_PER_MEMBER * members).min(IDLE_BEAT),
+        match (self.is_busy(), vacancy) {
+            (true, _) => self.busy_beat(),
             (false, true) => IDLE_BEAT / 4,
             (false, false) => IDLE_BEAT,
         }

@@ -51,6 +51,7 @@ pub(super) struct Link {
     in_flight: BTreeMap<u64, Flight>,
     bytes_in_flight: usize,
     acks: Vec<Ack>,
+    bytes_unacknowledged: usize,
     ping: bool,
     /// When it last sent a frame that asks for an answer.
     asked_at: Option<Time>,
@@ -85,7 +86,7 @@ impl Link {
         self.outbox.withdraw(slot);
     }
 
-    pub fn poll_frame(&mut self, now: Time, sender: Sender) -> Option<Bytes> {
+    pub fn poll_frame(&mut self, now: Time, sender: Sender, hold_acks: bool) -> Option<Bytes> {
         let far_room = (self.window.bytes() / FAR_FRAMES_IN_WINDOW).clamp(FAR_FRAME_BYTES.start, FAR_FRAME_BYTES.end);
         let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
@@ -107,10 +108,11 @@ impl Link {
         if ping || !pieces.is_empty() {
             self.asked_at = Some(now);
             self.unanswered_since.get_or_insert(now);
-        } else if self.acks.is_empty() {
+        } else if !self.owes_acks() || (hold_acks && self.bytes_unacknowledged < NEAR_WINDOW_BYTES / 8) {
             return None;
         }
         self.frames_sent += 1;
+        self.bytes_unacknowledged = 0;
         self.bytes_sent += flight.bytes as u64;
         if !pieces.is_empty() {
             self.bytes_in_flight += flight.bytes;
@@ -135,6 +137,7 @@ impl Link {
         if frame.ping || !frame.pieces.is_empty() {
             let mut accepted = true;
             for piece in frame.pieces {
+                self.bytes_unacknowledged += piece.bytes.len() + OVERHEAD_BYTES;
                 match self.inbox.accept(piece) {
                     Ok(message) => arrival.messages.extend(message),
                     Err(inbox::Unusable) => accepted = false,
@@ -180,6 +183,10 @@ impl Link {
         self.handle_disconnection();
         let (outbox, frames_sent) = (std::mem::take(&mut self.outbox), self.frames_sent);
         *self = Self { far: self.far, outbox, frames_sent, ..Self::default() };
+    }
+
+    pub fn owes_acks(&self) -> bool {
+        !self.acks.is_empty()
     }
 
     pub fn ping_if_quiet(&mut self, now: Time, interval: Duration) {

@@ -63,7 +63,7 @@ impl Wire {
             }
         }
         self.ends[end].probe_if_owed(self.now);
-        while let Some(frame) = self.ends[end].poll_frame(self.now, SENDER) {
+        while let Some(frame) = self.ends[end].poll_frame(self.now, SENDER, false) {
             let mut leaves = self.now;
             if end == 0 {
                 self.bytes_sent += frame.len();
