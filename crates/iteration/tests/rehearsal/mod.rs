@@ -63,7 +63,7 @@ pub struct Member {
     pub unit: Box<dyn Unit>,
     worker: usize,
     paused_until: f64,
-    hint: f64,
+    pub hint: f64,
     first_sweep_s: Option<f64>,
     /// When its step began, until that is really made. Steps of a known cost are put off and made side by side.
     owed_since: Option<f64>,
