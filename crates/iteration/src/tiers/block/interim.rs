@@ -9,14 +9,15 @@ use crate::{
     plain::{GUESS, PlainBlock, Sweep},
 };
 
-/// The wait is usually short, and its work is then thrown away. So the first idle moments are left idle...
-const PATIENCE: u32 = 8;
-/// ...and rings, which share the slow link with the set-up that is awaited, go out only once in so many sweeps.
-const SWEEPS_A_RING: u32 = 4;
+/// The wait is usually short, and its work is then thrown away. So this many idle moments, about a second's worth, are
+/// left idle...
+const PATIENCE: u64 = 40;
+/// ...and later only one in so many is used: sweeps and rings compete with the very set-up that is awaited.
+const MOMENTS_A_SWEEP: u64 = 4;
 
 pub(super) struct Interim {
     block: PlainBlock,
-    steps: u32,
+    steps: u64,
 }
 
 impl Interim {
@@ -35,12 +36,13 @@ impl Interim {
     }
 
     pub fn step(&mut self, publish: &mut Vec<Update>) {
-        self.steps = self.steps.saturating_add(1);
-        let mut said = Vec::new();
-        if self.steps > PATIENCE {
-            self.block.step(&mut said);
+        self.steps += 1;
+        if self.steps <= PATIENCE || !self.steps.is_multiple_of(MOMENTS_A_SWEEP) {
+            return;
         }
-        said.retain(|update| update.channel == Channel::Ring && self.steps.is_multiple_of(SWEEPS_A_RING));
+        let mut said = Vec::new();
+        self.block.step(&mut said);
+        said.retain(|update| update.channel == Channel::Ring);
         publish.extend(said.into_iter().map(|ring| Update { channel: Channel::Interim, ..ring }));
     }
 
