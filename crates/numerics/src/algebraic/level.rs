@@ -3,10 +3,11 @@
 //! All the smoothing comes after the coarse correction. That converges as well as smoothing on both sides, and the
 //! level's matrix is then never used to form a residual, so it can be stored roughly.
 
-use super::{Interpolation, Smoother};
+use super::{Interpolation, Smoother, Transfer};
+use crate::CsrView;
 
 pub struct Level {
-    pub interpolation: Interpolation,
+    pub transfer: Transfer,
     smoother: Smoother,
     sweeps: u32,
     /// The residual, padded as the interpolation of the level above needs.
@@ -17,11 +18,13 @@ pub struct Level {
 }
 
 impl Level {
-    pub fn new(smoother: Smoother, interpolation: Interpolation, sweeps: u32) -> Self {
+    /// Columns of `a` past its last row are ignored.
+pub fn new(a: CsrView, transfer: Transfer, sweeps: u32) -> Self {
+ let smoother = Smoother::new(a, transfer.interpolation.points());
         let residual = vec![0.0; Interpolation::padded(smoother.height())];
         let (steps, mut correction) = (smoother.vector(), smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);
-        Self { interpolation, smoother, sweeps, residual, steps, correction }
+        Self { transfer, smoother, sweeps, residual, steps, correction }
     }
 
     pub fn height(&self) -> usize {
@@ -40,7 +43,7 @@ impl Level {
         coarse.resize(Interpolation::padded(coarse.len()), 0.0);
         let mut below = &coarse[..];
         for level in levels.iter_mut().rev() {
-            level.interpolation.prolong(below, &mut level.correction);
+            level.transfer.interpolation.prolong(below, &mut level.correction);
             level.smoother.divide(&level.residual, 1.0 / unit, &mut level.steps);
             (0..level.sweeps).for_each(|_| level.smoother.sweep(&level.steps, &mut level.correction));
             below = &level.correction;
@@ -53,13 +56,13 @@ impl Level {
         while let Some((level, rest)) = levels.split_first_mut() {
             let below = rest.first_mut().map_or(&mut *coarse, |below| &mut below.residual);
             below.fill(0.0);
-            level.interpolation.restrict(level.residual[..rows].iter().copied().enumerate(), below);
-            (rows, levels) = (level.interpolation.width(), rest);
+            level.transfer.restriction().restrict(level.residual[..rows].iter().copied().enumerate(), below);
+            (rows, levels) = (level.transfer.interpolation.width(), rest);
         }
     }
 
     /// Adds some (row, value) pairs to the residual, and their restriction to `below`.
     pub fn add_and_restrict(&mut self, terms: impl Iterator<Item = (usize, f64)>, below: &mut [f64]) {
-        self.interpolation.restrict(terms.inspect(|&(i, term)| self.residual[i] += term), below);
+        self.transfer.restriction().restrict(terms.inspect(|&(i, term)| self.residual[i] += term), below);
     }
 }

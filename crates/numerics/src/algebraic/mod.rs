@@ -6,7 +6,7 @@
 mod accumulator;
 mod coarsen;
 mod dense;
-mod galerkin;
+mod transfer;
 mod interpolation;
 mod level;
 mod multigrid;
@@ -20,3 +20,4 @@ pub use level::Level;
 pub use multigrid::Multigrid;
 pub use smoother::Smoother;
 pub use strength::Strength;
+pub use transfer::Transfer;

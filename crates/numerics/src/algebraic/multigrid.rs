@@ -1,12 +1,14 @@
 //! A whole hierarchy for one matrix, and its V-cycle.
 
-use super::{Interpolation, Level, Smoother, Strength, coarsen, dense::Dense};
+use super::{Interpolation, Level, Strength, Transfer, coarsen, dense::Dense};
 use crate::{Csr, CsrView};
 
 /// A level this small is solved exactly.
 const DENSE_ROWS: usize = 100;
 /// A level that keeps more than this part of its points is not worth having.
 const SLOWEST_COARSENING: f64 = 0.9;
+/// Rows that differ from their columns by less than this part of their size count as symmetric.
+const SKEW: f64 = 1e-5;
 /// On the first levels one sweep does as well as three. On the small ones more are cheap, and do help.
 const SWEEPS: [u32; 3] = [1, 2, 3];
 
@@ -21,6 +23,10 @@ pub struct Multigrid {
 impl Multigrid {
     /// Columns past the last row are ignored: the correction is 0 there.
     pub fn new(a: CsrView) -> Self {
+        Self::knowing(a, is_nearly_symmetric(a))
+    }
+
+    pub fn knowing(a: CsrView, is_symmetric: bool) -> Self {
         let sign = |i| if a.entries(i).any(|(j, value)| j == i && value < 0.0) { -1.0 } else { 1.0 };
         let signs: Vec<f32> = (0..a.height()).map(sign).collect();
         let is_ready = a.width == a.height() && signs.iter().all(|&sign| sign > 0.0);
@@ -38,12 +44,13 @@ impl Multigrid {
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
                 is_coarse.fill(false);
             }
-            let interpolation = Interpolation::new(a, &strength, &is_coarse);
-            drop(strength);
-            let smoother = Smoother::new(a);
-            matrix = Some(interpolation.galerkin(a));
-            let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
-            levels.push(Level::new(smoother, interpolation, sweeps));
+            let transposed = (!is_symmetric).then(|| a.transpose());
+ let transfer = Transfer::new(a, &strength, &is_coarse, transposed.as_ref().map(Csr::view));
+            drop((strength, transposed));
+            let coarse = transfer.galerkin(a);
+            let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)].max(crate::knob!("S", 0.0) as u32);
+            levels.push(Level::new(a, transfer, sweeps));
+            matrix = Some(coarse);
         }
     }
 
@@ -75,4 +82,17 @@ fn square_and_signed(a: CsrView, signs: &[f32]) -> Csr {
         matrix.end_row();
     }
     matrix
+}
+
+/// Compares `A w` with `Aᵀ w`, for a vector `w` with no pattern.
+fn is_nearly_symmetric(a: CsrView) -> bool {
+    let w = |i: usize| f64::from((i as u32).wrapping_mul(0x9E37_79B9)) / f64::from(u32::MAX);
+    let mut skews = vec![0.0; a.height()];
+    for i in 0..a.height() {
+        for (j, value) in a.entries(i).filter(|&(j, _)| j < a.height()) {
+            skews[i] += value * w(j);
+            skews[j] -= value * w(i);
+        }
+    }
+    (0..a.height()).all(|i| skews[i].abs() <= SKEW * a.row(i).1.iter().map(|value| value.abs()).sum::<f64>())
 }

@@ -14,15 +14,22 @@ const LANES: usize = 16;
 const WINDOW: usize = 4096;
 /// Entries under this part of their row's largest are dropped.
 const NEGLIGIBLE: f64 = 0.005;
+/// Half for the fine rows and half for the coarse ones.
 const COLOURS: usize = 32;
 /// Longer rows are not told apart when sorting.
 const LENGTHS: usize = 64;
 
 pub struct Smoother {
-    slices: Vec<Slice>,
-    words: Vec<[i32; LANES]>,
+    /// The fine rows, and then the coarse ones.
+    passes: [Pass; 2],
     inverse_diagonal: Vec<f64>,
     column_mask: i32,
+}
+
+#[derive(Default)]
+struct Pass {
+    slices: Vec<Slice>,
+    words: Vec<[i32; LANES]>,
 }
 
 /// `z[row] = r[row] / diagonal + scale · Σ word · z[column]`, for each lane.
@@ -43,20 +50,24 @@ struct PackedRow {
 }
 
 impl Smoother {
-    /// Columns past the last row are ignored.
-    pub fn new(a: CsrView) -> Self {
+    /// Columns past the last row are ignored. The `coarse_points` are relaxed last: the level below has just given them
+    /// better values than their neighbours have.
+    pub fn new(a: CsrView, coarse_points: &[u32]) -> Self {
         let height = a.height();
         let column_bits = (height + 1).next_power_of_two().ilog2();
         assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
         let mut smoother = Self {
-            slices: Vec::with_capacity(height.div_ceil(LANES)),
-            words: Vec::with_capacity(a.nonzeros() / LANES),
+            passes: [height - coarse_points.len(), coarse_points.len()].map(|rows| Pass {
+                slices: Vec::with_capacity(rows / LANES + height / WINDOW + 1),
+                words: Vec::with_capacity(a.nonzeros() / LANES * rows / height.max(1) * 5 / 4),
+            }),
             inverse_diagonal: Vec::with_capacity(height),
             column_mask: (1 << column_bits) - 1,
         };
         // Each point's colour as a bit, or 0 if it has none yet.
         let mut colours = vec![0u32; height];
         let (mut rows, mut sorted, mut words) = (Vec::new(), Vec::new(), Vec::new());
+        let mut coarse_points = coarse_points.iter().peekable();
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
             let entries = |a: CsrView| (a.starts[window.end] - a.starts[first]) as usize;
@@ -67,7 +78,8 @@ impl Smoother {
                 let (scale, length) = smoother.pack(a.entries(i), i, height, &mut words[end..]);
                 let column = |word: &i32| (word & smoother.column_mask) as usize;
                 let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
-                let colour = taken.trailing_ones() as usize % COLOURS;
+                let lowest = if coarse_points.next_if_eq(&&(i as u32)).is_some() { COLOURS / 2 } else { 0 };
+                let colour = lowest + (taken >> lowest).trailing_ones() as usize % (COLOURS / 2);
                 colours[i] = 1 << colour;
                 // Lengths rise in one colour and fall in the next, so that a slice of two colours wastes little.
                 let rank = length.min(LENGTHS - 1) ^ (colour % 2 * (LENGTHS - 1));
@@ -76,9 +88,11 @@ impl Smoother {
                 end += length;
             }
             counting_sort(&rows, &mut sorted);
-            sorted.chunks(LANES).for_each(|rows| smoother.push_slice(rows, &words, height));
+            let (fine, coarse) = sorted.split_at(sorted.partition_point(|row| usize::from(row.key) < COLOURS / 2 * LENGTHS));
+            for (pass, rows) in smoother.passes.iter_mut().zip([fine, coarse]) {
+                rows.chunks(LANES).for_each(|rows| pass.push_slice(rows, &words, height));
+            }
         }
-        smoother.words.shrink_to_fit();
         smoother
     }
 
@@ -101,7 +115,7 @@ impl Smoother {
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
         for (j, value) in entries.clone() {
-            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
+            let is_kept = is_coupling(j) & (value.abs() >= crate::knob!("NEG", NEGLIGIBLE) * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
             words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);
@@ -114,20 +128,6 @@ impl Smoother {
         let inverse = if diagonal.is_normal() { 1.0 / diagonal } else { 0.0 };
         self.inverse_diagonal.push(inverse);
         ((-inverse / to_word) as f32, length)
-    }
-
-    /// Spare lanes and words point at `z[spare]`, which is always 0.
-    fn push_slice(&mut self, rows: &[PackedRow], words: &[i32], spare: usize) {
-        let length = rows.iter().map(|row| row.length).max().unwrap_or(0);
-        let mut slice = Slice { rows: [spare as u32; LANES], scales: [0.0; LANES], length };
-        let first = self.words.len();
-        self.words.resize(first + length as usize, [spare as i32; LANES]);
-        for (lane, row) in rows.iter().enumerate() {
-            (slice.rows[lane], slice.scales[lane]) = (row.row, row.scale);
-            let words = &words[row.start as usize..][..row.length as usize];
-            self.words[first..].iter_mut().zip(words).for_each(|(step, &word)| step[lane] = word);
-        }
-        self.slices.push(slice);
     }
 
     pub fn height(&self) -> usize {
@@ -154,8 +154,25 @@ impl Smoother {
 
     /// One sweep on `A z = r`, given [`Smoother::divide`]'s steps.
     pub(super) fn sweep(&self, steps: &[f32], z: &mut [f32]) {
-        sweep(&self.slices, &self.words, self.column_mask as u32, steps, z);
+        self.passes.iter().for_each(|pass| sweep(&pass.slices, &pass.words, self.column_mask as u32, steps, z));
     }
+}
+
+impl Pass {
+    /// Spare lanes and words point at `z[spare]`, which is always 0.
+    fn push_slice(&mut self, rows: &[PackedRow], words: &[i32], spare: usize) {
+        let length = rows.iter().map(|row| row.length).max().unwrap_or(0);
+        let mut slice = Slice { rows: [spare as u32; LANES], scales: [0.0; LANES], length };
+        let first = self.words.len();
+        self.words.resize(first + length as usize, [spare as i32; LANES]);
+        for (lane, row) in rows.iter().enumerate() {
+            (slice.rows[lane], slice.scales[lane]) = (row.row, row.scale);
+            let words = &words[row.start as usize..][..row.length as usize];
+            self.words[first..].iter_mut().zip(words).for_each(|(step, &word)| step[lane] = word);
+        }
+        self.slices.push(slice);
+    }
+
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]

@@ -1,4 +1,4 @@
-//! The rows of `P` that neighbours need exactly, and a block's part of the coarse matrix.
+//! The rows of `P` and `R` that neighbours need exactly, and a block's part of the coarse matrix.
 
 use std::collections::BTreeMap;
 
@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use super::descent::Descent;
 use crate::hierarchy::{CoarsePart, CoarsePoint};
 
-/// Some rows of `P`, as they travel.
+/// Some rows, as they travel.
 #[derive(Serialize, Deserialize)]
 struct Parcel {
     points: Vec<CoarsePoint>,
-    /// For the sender's rows next to the receiver.
+    /// `R` for the sender's rows next to the receiver.
     adjacent: Vec<Vec<(u32, f64)>>,
-    /// For the sender's rows on the receiver's ring.
+    /// `P` for the sender's rows on the receiver's ring.
     ring: Vec<Vec<(u32, f64)>>,
     /// Without overlap, the receiver lacks the entries of A from the adjacent rows to its own: here they are, with each
     /// of its rows named by its place among those next to the sender.
@@ -30,11 +30,11 @@ pub(super) struct Border {
     pub exports: Vec<Csr>,
     /// `P` on the ring.
     pub ring: Csr,
-    /// `P` on the points at distance 1.
+    /// `R` on the points at distance 1.
     pub adjacent: Csr,
     /// A from those points to the own rows.
     pub couplings: Csr,
-    /// `Pᵀ A[:, own] P[own]`.
+    /// `Rᵀ A[:, own] P[own]`.
     pub product: Csr,
 }
 
@@ -46,7 +46,7 @@ impl Border {
         let points: Vec<_> = descent.points.iter().zip(&descent.owners).map(point).collect();
         let (mut exports, mut messages) = (Vec::new(), Vec::new());
         for neighbour in &patch.neighbours {
-            let adjacent = descent.interpolation(&neighbour.exports[0]);
+            let adjacent = descent.restriction(&neighbour.exports[0]);
             let ring = descent.interpolation(&neighbour.exports[patch.overlap()]);
             let mut used = Numbering::default();
             let mut pack = |p: &Csr| -> Vec<Vec<_>> {

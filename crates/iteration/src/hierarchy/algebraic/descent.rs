@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_model::{BlockId, Patch};
 use freewheel_numerics::{
     Csr, CsrView,
-    algebraic::{Interpolation, Strength, coarsen},
+    algebraic::{Interpolation, Strength, Transfer, coarsen},
 };
 
 use super::{finest::Finest, rows::Rows};
@@ -25,8 +25,8 @@ struct Shared {
 pub(super) struct Descent {
     pub rows: Rows,
     pub finest: Option<Finest>,
-    /// The interpolations of the levels below the finest.
-    pub lower: Vec<Interpolation>,
+    /// The transfers of the levels below the finest.
+    pub lower: Vec<Transfer>,
     pub exchanges_left: u32,
     /// How many own points are few enough.
     aim: f64,
@@ -40,6 +40,8 @@ pub(super) struct Descent {
     pub inner: Option<Csr>,
     /// ...and that of the rest of the sealed patch.
     outer: Csr,
+    /// The same, sealed so as to keep the sums of columns rather than of rows, unless A is symmetric.
+    column_outer: Option<Csr>,
     choice: Option<Choice>,
 }
 
@@ -51,7 +53,7 @@ struct Choice {
 }
 
 impl Descent {
-    pub fn new(patch: Arc<Patch>, ratio: f64) -> Self {
+    pub fn new(patch: Arc<Patch>, ratio: f64, is_symmetric: bool) -> Self {
         let (own, stored, overlap) = (patch.own_rows(), patch.stored_rows(), patch.overlap());
         let mut owners = vec![patch.block; stored];
         let mut shared = Vec::with_capacity(patch.neighbours.len());
@@ -64,7 +66,8 @@ impl Descent {
 
         let rows = Rows::new(patch);
         Self {
-            outer: rows.outer(true),
+            outer: rows.outer(&rows.ties()),
+ column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),
             rows,
             finest: None,
             lower: Vec::new(),
@@ -111,14 +114,18 @@ impl Descent {
             return Some(());
         }
 
-        let p = Interpolation::new(self.or_rows(&sealed), &strength, &is_coarse);
-        drop((sealed, strength));
-        let inner = p.galerkin(self.inner.as_ref().map_or_else(|| self.rows.view().top(self.own), Csr::view));
-        self.outer = p.galerkin(self.outer.view());
-        self.keep(p.points());
+        let inner = self.inner.as_ref().map_or_else(|| self.rows.inner(), Csr::view);
+        let transposed = self.column_outer.as_ref().map(|outer| transposed_sum(inner, outer.view()));
+        let transfer = Transfer::new(self.or_rows(&sealed), &strength, &is_coarse, transposed.as_ref().map(Csr::view));
+        drop((sealed, strength, transposed));
+        let inner = transfer.galerkin(inner);
+        for outer in [&mut self.outer].into_iter().chain(&mut self.column_outer) {
+            *outer = transfer.galerkin(outer.view());
+        }
+        self.keep(transfer.interpolation.points());
         match self.finest {
-            None => self.finest = Some(Finest::new(&self.rows, p, &inner)),
-            Some(_) => self.lower.push(p),
+            None => self.finest = Some(Finest::new(&self.rows, transfer, &inner)),
+            Some(_) => self.lower.push(transfer),
         }
         self.inner = Some(inner);
         Some(())
@@ -135,8 +142,25 @@ impl Descent {
         self.owners = kept.iter().map(|&point| self.owners[point as usize]).collect();
     }
 
+    fn transfers(&self) -> impl Iterator<Item = &Transfer> + Clone {
+        self.finest.iter().map(|finest| &finest.transfer).chain(&self.lower)
+    }
+
     /// The rows of `P` for some own points.
     pub fn interpolation(&self, points: &[u32]) -> Csr {
-        Interpolation::composed(self.finest.iter().map(|finest| &finest.interpolation).chain(&self.lower), points)
+        Interpolation::composed(self.transfers().map(|transfer| &transfer.interpolation), points)
     }
+
+    /// The rows of `R` for some own points.
+    pub fn restriction(&self, points: &[u32]) -> Csr {
+        Interpolation::composed(self.transfers().map(Transfer::restriction), points)
+    }
+}
+
+/// `(inner + outer)ᵀ`. The inner matrix may have fewer rows, and its columns past them are ignored.
+fn transposed_sum(inner: CsrView, outer: CsrView) -> Csr {
+    let mut transposed = inner.transpose();
+    transposed.starts.truncate(inner.height() + 1);
+    transposed.starts.resize(outer.height() + 1, transposed.starts[inner.height()]);
+    transposed.view().sum(outer.transpose().view())
 }

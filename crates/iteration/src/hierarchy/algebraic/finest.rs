@@ -5,31 +5,41 @@
 //! which is half of all the work, only the outermost rows differ, so it is shared. Below it the cycle goes its own way:
 //! sharing more levels cost more in sweeps than it saved in set-up.
 
-use freewheel_numerics::{Csr, algebraic::Interpolation};
+use freewheel_numerics::{
+    Csr,
+    algebraic::{Interpolation, Transfer},
+};
 
-use super::rows::Rows;
+use super::rows::{Rows, Ties};
 
 pub(super) struct Finest {
-    pub interpolation: Interpolation,
-    /// Each row that fades, with the weight that it has lost for each unit of its tie to the ring.
+    pub transfer: Transfer,
+    /// Each row whose interpolation fades, with the weight that it has lost for each unit of its tie to the ring.
     pub faded: Vec<(u32, f64)>,
-    /// The Galerkin product of the patch's matrix, tied to the ring.
+    /// The coarse matrix of the patch, tied to the ring.
     pub coarse_matrix: Csr,
 }
 
 impl Finest {
-    /// `inner` is the product of the couplings between own rows, which never fade.
-    pub fn new(rows: &Rows, mut interpolation: Interpolation, inner: &Csr) -> Self {
-        let mut faded = Vec::new();
-        for (i, tie) in rows.ties().filter(|&(i, tie)| i >= rows.patch.own_rows() && tie > 0.0) {
-            if interpolation.points().binary_search(&(i as u32)).is_err() {
-                let diagonal = rows.view().entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
-                let before = interpolation.row_sum(i);
-                interpolation.shrink_row(i, (1.0 - tie / diagonal).max(0.0));
-                faded.push((i as u32, (before - interpolation.row_sum(i)) / tie));
-            }
+    /// `inner` is the coarse matrix of the couplings between own rows, which never fade.
+    pub fn new(rows: &Rows, mut transfer: Transfer, inner: &Csr) -> Self {
+        let faded = fade(&mut transfer.interpolation, rows, rows.ties());
+        if let Some(restriction) = &mut transfer.restriction {
+            fade(restriction, rows, rows.column_ties());
         }
-        let coarse_matrix = inner.view().sum(interpolation.galerkin(rows.outer(false).view()).view());
-        Self { interpolation, faded, coarse_matrix }
+        let coarse_matrix = inner.view().sum(transfer.galerkin(rows.outer(&[]).view()).view());
+        Self { transfer, faded, coarse_matrix }
     }
+}
+
+/// Takes from each fine row of the overlap the part of its diagonal that is its tie.
+fn fade(p: &mut Interpolation, rows: &Rows, mut ties: Ties) -> Vec<(u32, f64)> {
+    ties.retain(|&(i, tie)| i as usize >= rows.patch.own_rows() && tie > 0.0 && p.points().binary_search(&i).is_err());
+    for (i, tie) in &mut ties {
+        let (i, before) = (*i as usize, p.row_sum(*i as usize));
+        let diagonal = rows.view().entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
+        p.shrink_row(i, (1.0 - *tie / diagonal).max(0.0));
+        *tie = (before - p.row_sum(i)) / *tie;
+    }
+    ties
 }

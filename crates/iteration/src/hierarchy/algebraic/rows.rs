@@ -7,6 +7,9 @@ use freewheel_numerics::{Csr, CsrView};
 
 use crate::plain::rows_of;
 
+/// Some rows in order, each with the strength of its tie to the ring.
+pub(super) type Ties = Vec<(u32, f64)>;
+
 /// The patch's stored rows, with every diagonal made positive.
 pub(super) struct Rows {
     pub patch: Arc<Patch>,
@@ -43,25 +46,37 @@ impl Rows {
         flipped.into()
     }
 
-    /// How firmly each row of the patch's outermost shell is tied to the ring: minus the sum of its entries there.
-    pub fn ties(&self) -> impl Iterator<Item = (usize, f64)> {
-        let (a, inside) = (self.view(), self.patch.overlap().checked_sub(1));
-        let to_ring = move |i| a.entries(i).filter(|&(j, _)| j >= a.height()).map(|(_, value)| -value).sum();
-        (inside.map_or(0, |inside| self.patch.within[inside] as usize)..a.height()).map(move |i| (i, to_ring(i)))
+    /// The rows that may be next to the ring, in order.
+    fn edge(&self) -> Vec<u32> {
+        let (within, stored) = (&self.patch.within, self.patch.stored_rows() as u32);
+        self.patch.overlap().checked_sub(1).map_or_else(|| self.border(), |inside| (within[inside]..stored).collect())
     }
 
-    /// The patch's matrix, less the couplings between own rows. If it is `sealed`, ties leave the diagonal with the
-    /// ring, so that no water crosses the patch's edge.
-    pub fn outer(&self, sealed: bool) -> Csr {
+    /// How firmly rows are tied to the ring: minus the sum of their entries there.
+    pub fn ties(&self) -> Ties {
+        let a = self.view();
+        let tie = |i: u32| a.entries(i as usize).filter(|&(j, _)| j >= a.height()).map(|(_, value)| -value).sum();
+        self.edge().into_iter().map(|i| (i, tie(i))).filter(|&(_, tie)| tie != 0.0).collect()
+    }
+
+    /// The same for `Aᵀ`. The ring's rows are not stored, so whatever a column on the edge lacks is put down to them.
+    pub fn column_ties(&self) -> Ties {
+        let a = self.view();
+        let mut sums = vec![0.0; a.width];
+        a.columns.iter().zip(a.values).for_each(|(&j, value)| sums[j as usize] += value);
+        self.edge().into_iter().map(|i| (i, sums[i as usize])).filter(|&(_, tie)| tie > 0.0).collect()
+    }
+
+    /// The patch's matrix, less the couplings between own rows, and with some `ties` taken off its diagonal.
+    pub fn outer(&self, ties: &[(u32, f64)]) -> Csr {
         let (a, own) = (self.view(), self.patch.own_rows());
         let mut outer = Csr::with_capacity(a.height(), a.height(), a.nonzeros() - a.top(own).nonzeros());
-        let mut ties = self.ties().filter(|&(_, tie)| sealed && tie != 0.0).peekable();
-        let mut border = self.border().into_iter().peekable();
+        let (mut ties, mut border) = (ties.iter().peekable(), self.border().into_iter().peekable());
         for i in 0..a.height() {
-            let tie = ties.next_if(|&(row, _)| row == i).map_or(0.0, |(_, tie)| tie);
+            let tie = ties.next_if(|&&(row, _)| row as usize == i).map_or(0.0, |&(_, tie)| tie);
             if i >= own {
-                let inside = a.entries(i).filter(|&(j, _)| j < a.height());
-                inside.for_each(|(j, value)| outer.push(j as u32, if j == i { value - tie } else { value }));
+                let entry = |(j, value)| (j as u32, if j == i { value - tie } else { value }, j < a.height());
+                outer.push_wanted(a.row(i).0.len(), a.entries(i).map(entry));
             } else if border.next_if_eq(&(i as u32)).is_some() {
                 let outward = a.entries(i).filter(|(j, _)| (own..a.height()).contains(j));
                 outward.chain((tie != 0.0).then_some((i, -tie))).for_each(|(j, value)| outer.push(j as u32, value));
@@ -69,6 +84,11 @@ impl Rows {
             outer.end_row();
         }
         outer
+    }
+
+    /// The couplings between own rows.
+    pub fn inner(&self) -> CsrView<'_> {
+        self.view().top(self.patch.own_rows())
     }
 
     /// The own rows that are next to another block's, in order.

@@ -9,7 +9,7 @@
 use freewheel_model::Slab;
 use freewheel_numerics::{
     Csr,
-    algebraic::{Interpolation, Level, Multigrid, Smoother},
+    algebraic::{Level, Multigrid, Transfer},
 };
 
 use super::{border::Border, descent::Descent, finest::Finest, rows::Rows};
@@ -25,7 +25,7 @@ pub(super) struct Sweeper {
     second: Csr,
     cycle: Multigrid,
     /// The rest of `P`, from the second level down.
-    lower: Vec<Interpolation>,
+    lower: Vec<Transfer>,
     border: Border,
     /// The patch's point for each of its coarse points.
     coarse_points: Vec<u32>,
@@ -47,7 +47,7 @@ pub(super) struct Sweeper {
 impl Sweeper {
     pub fn new(descent: Descent, border: Border) -> Self {
         let Descent { rows, finest, lower, points: coarse_points, .. } = descent;
-        let Finest { interpolation, faded, coarse_matrix: second } = finest.expect("there is at least one level");
+        let Finest { transfer, faded, coarse_matrix: second } = finest.expect("there is at least one level");
         let (a, own, outward_rows) = (rows.view(), rows.patch.own_rows(), rows.border());
         let mut outward = Csr::new(a.width);
         for &i in &outward_rows {
@@ -55,8 +55,8 @@ impl Sweeper {
             outward.end_row();
         }
         Self {
-            finest: Level::new(Smoother::new(a), interpolation, SWEEPS),
-            cycle: Multigrid::new(second.view()),
+cycle: Multigrid::knowing(second.view(), transfer.restriction.is_none()),
+finest: Level::new(a, transfer, freewheel_numerics::knob!("S0", SWEEPS.into()) as u32),
             x: vec![0.0; a.width],
             ring: vec![0.0; a.width - a.height()],
             rows,
@@ -80,7 +80,7 @@ impl Sweeper {
     /// `u − x[c]`, interpolated to the second level.
     fn news(&self, u: &[f64]) -> Vec<f64> {
         let news = self.coarse_points.iter().zip(u).map(|(&point, u)| u - self.x[point as usize]).collect();
-        self.lower.iter().rfold(news, |news, p| p.interpolated(news))
+        self.lower.iter().rfold(news, |news, transfer| transfer.interpolation.interpolated(news))
     }
 
     /// The part of the residual that no news can change. The finest level keeps it too.
@@ -93,7 +93,7 @@ impl Sweeper {
             r[i as usize] += self.outward.view().dot(k, &self.x);
         }
         overlap.fill(0.0);
-        (self.finest.interpolation.restricted(r), residual_squared)
+        (self.finest.transfer.restriction().restricted(r), residual_squared)
     }
 
     /// Moves the ring to its new values. Rows that fade follow it by as much as they will fail to follow the news.
@@ -156,7 +156,7 @@ impl Hierarchy for Sweeper {
 
     fn share(&mut self) -> Vec<f64> {
         let own = self.restricted.take().unwrap_or_else(|| self.restrict_own());
-        let mut share = self.lower.iter().fold(own.0.clone(), |r, p| p.restricted(&r[..p.height()]));
+        let mut share = self.lower.iter().map(Transfer::restriction).fold(own.0.clone(), |r, p| p.restricted(&r[..p.height()]));
         self.restricted = Some(own);
         share.truncate(self.coarse_points.len());
         share.resize(self.border.points.len(), 0.0);
@@ -169,7 +169,7 @@ impl Hierarchy for Sweeper {
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        let mut values = self.finest.interpolation.interpolated(self.news(u));
+        let mut values = self.finest.transfer.interpolation.interpolated(self.news(u));
         values.truncate(self.rows.patch.own_rows());
         values.iter_mut().zip(&self.x).for_each(|(value, x)| *value += x);
         values

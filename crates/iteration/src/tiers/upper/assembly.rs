@@ -160,7 +160,7 @@ impl Assembly {
         // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
         let a = children.matrix(&parts, |i| self.is_symmetric && is_pinned[i as usize]);
         drop(parts);
-        let (condensation, coarse) = Condensation::new(a, &is_pinned);
+        let (condensation, coarse) = Condensation::new(a, &is_pinned, self.is_symmetric);
         let kept: Vec<_> = condensation.kept().iter().map(|&i| children.points[i as usize]).collect();
         let sketch = Sketch::new(&kept, &coarse, self.is_symmetric);
         let payload = Payload::encode(&sketch);

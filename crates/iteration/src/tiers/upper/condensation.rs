@@ -10,7 +10,7 @@
 
 use freewheel_numerics::{
     Csr,
-    algebraic::{Interpolation, Level, Smoother, Strength, coarsen},
+    algebraic::{Interpolation, Level, Strength, Transfer, coarsen},
 };
 
 use crate::tiers::knob;
@@ -32,7 +32,7 @@ pub(super) struct Condensation {
 
 impl Condensation {
     /// Also returns the Galerkin matrix on the kept points.
-    pub fn new(a: Csr, is_pinned: &[bool]) -> (Self, Csr) {
+    pub fn new(a: Csr, is_pinned: &[bool], is_symmetric: bool) -> (Self, Csr) {
         let mut kept: Vec<u32> = (0..a.height() as u32).collect();
         let (mut levels, mut pinned, mut coarse) = (Vec::new(), Vec::new(), None);
         loop {
@@ -51,11 +51,11 @@ impl Condensation {
                 break;
             }
             pinned[levels.len()].iter().for_each(|&i| is_coarse[i as usize] = true);
-            let interpolation = Interpolation::new(held.view(), &strength, &is_coarse);
-            coarse = Some(interpolation.galerkin(matrix.view()));
-            let smoother = Smoother::new(held.view());
-            kept = interpolation.points().iter().map(|&i| kept[i as usize]).collect();
-            levels.push(Level::new(smoother, interpolation, knob("USWEEPS", SWEEPS.into()) as u32));
+            let transposed = (!is_symmetric).then(|| with_identity_rows(&matrix.view().transpose(), is_pinned));
+ let transfer = Transfer::new(held.view(), &strength, &is_coarse, transposed.as_ref().map(Csr::view));
+            coarse = Some(transfer.galerkin(matrix.view()));
+            kept = transfer.interpolation.points().iter().map(|&i| kept[i as usize]).collect();
+            levels.push(Level::new(held.view(), transfer, knob("USWEEPS", SWEEPS.into()) as u32));
         }
         let coarse = coarse.unwrap_or_else(|| a.clone());
         if knob("SHOW", 0.0) > 0.0 {

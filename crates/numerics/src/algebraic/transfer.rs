@@ -1,0 +1,55 @@
+//! The way between two levels: interpolation `P` up, restriction `Rᵀ` down, and the coarse matrix `Rᵀ A P`.
+//!
+//! For a symmetric matrix `R` is `P`. For any other it is the interpolation of `Aᵀ` from the same points (Dendy, 1983):
+//! values come from upstream, and residuals go downstream. With `Pᵀ` in its place, cycles on transport diverge.
+
+use super::{
+    Interpolation, Strength,
+    accumulator::Accumulator,
+    interpolation::{SOURCES, SPARE_COLUMNS},
+};
+use crate::{Csr, CsrView};
+
+/// Rows of A are visited too irregularly for the processor to foresee, so they are fetched this many visits ahead.
+const LOOKAHEAD: usize = 24;
+
+pub struct Transfer {
+    pub interpolation: Interpolation,
+    /// `R`, unless it is `P`.
+    pub restriction: Option<Interpolation>,
+}
+
+impl Transfer {
+    /// `strength` is that of `a`. `transposed` is given unless `a` is symmetric.
+    pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool], transposed: Option<CsrView>) -> Self {
+        let restriction = transposed.map(|a| Interpolation::new(a, &Strength::of(a), is_coarse));
+        Self { interpolation: Interpolation::new(a, strength, is_coarse), restriction }
+    }
+
+    pub fn restriction(&self) -> &Interpolation {
+        self.restriction.as_ref().unwrap_or(&self.interpolation)
+    }
+
+    /// `Rᵀ A P`, a row at a time and in double precision, with no product stored on the way.
+    ///
+    /// Columns of `a` past its last row are ignored. Empty rows cost next to nothing.
+    pub fn galerkin(&self, a: CsrView) -> Csr {
+        let (p, height) = (&self.interpolation, a.height());
+        let restriction = self.restriction().transposed((0..height).filter(|&i| a.starts[i] < a.starts[i + 1]));
+        let (mut fine, mut coarse) = (Accumulator::new(a.width, 0), Accumulator::new(p.width(), SPARE_COLUMNS));
+        let mut product = Csr::with_capacity(p.width(), p.width(), 2 * a.nonzeros());
+        let mut upcoming = restriction.columns.iter().skip(LOOKAHEAD);
+        for row in 0..p.width() {
+            for (i, weight) in restriction.entries(row) {
+                upcoming.next().inspect(|&&i| a.prefetch(i as usize));
+                fine.add(a.row(i).0.len(), a.entries(i).map(|(j, value)| [(j, f64::from(weight) * value)]));
+            }
+            let bound = SOURCES * fine.len();
+            let inside = fine.drain().filter(|&(j, _)| j < height);
+            coarse.add(bound, inside.map(|(j, sum)| p.words(j).map(|(k, weight)| (k, sum * weight))));
+            product.push_wanted(coarse.len(), coarse.drain().map(|(k, sum)| (k as u32, sum, sum != 0.0)));
+            product.end_row();
+        }
+        product
+    }
+}
