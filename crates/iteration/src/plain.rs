@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use freewheel_model::{Patch, Slab};
-use freewheel_numerics::{CsrView, algebraic::Multigrid};
+use freewheel_numerics::{ConjugateResiduals, CsrView, algebraic::Multigrid};
 
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};
 
@@ -18,6 +18,10 @@ pub(crate) const GUESS: Channel = Channel::Start(0);
 const QUESTION: Channel = Channel::Start(1);
 const ANSWER: Channel = Channel::Start(2);
 
+/// A sweep cycles until the patch's residual has shrunk this much. One cycle does that on an easy matrix...
+const REDUCTION: f64 = 0.3;
+/// ...and on a hard one it stops here, which bounds both the sweep's length and its memory.
+const MOST_CYCLES: usize = 10;
 /// How many sweeps are worth making on the same ring.
 const SWEEPS_ON_ONE_RING: u32 = 2;
 /// How many sweeps a successor makes before its neighbours hear from it.
@@ -38,6 +42,7 @@ pub(crate) struct PlainBlock {
 
 struct Cycle {
     multigrid: Multigrid,
+    krylov: ConjugateResiduals,
     residual: Vec<f64>,
 }
 
@@ -120,11 +125,15 @@ impl PlainBlock {
             gauss_seidel(a, &b, x, own..a.height());
             return residual_squared;
         }
-        let Cycle { multigrid, residual } =
-            self.cycle.get_or_insert_with(|| Cycle { multigrid: Multigrid::new(a), residual: vec![0.0; a.height()] });
+        let Cycle { multigrid, krylov, residual } = self.cycle.get_or_insert_with(|| Cycle {
+            multigrid: Multigrid::new(a),
+            krylov: ConjugateResiduals::default(),
+            residual: vec![0.0; a.height()],
+        });
         a.residual(&b, x, residual);
-        multigrid.correct(residual, x);
-        residual[..own].iter().map(|r| r * r).sum()
+        let residual_squared = residual[..own].iter().map(|r| r * r).sum();
+        krylov.improve(a, (x, residual), (REDUCTION, MOST_CYCLES), |r, z| multigrid.correct(r, z));
+        residual_squared
     }
 }
 

@@ -15,6 +15,8 @@ const COARSE: u8 = u8::MAX;
 
 /// Says which of the first `own` points are coarse. Others choose for the rest.
 pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
+    // The cycle smooths only after its coarse correction, so it is restriction that must be served best.
+    let strength = strength.transposed.as_ref().map_or(strength, |transposed| &transposed.1);
     let dependents = Dependents::of(strength);
     let mut states: Vec<u8> = (0..own).map(|i| dependents.on(i).len().min(MOST_DEMAND.into()) as u8).collect();
     states.resize(strength.points(), FINE);

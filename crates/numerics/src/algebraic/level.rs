@@ -19,8 +19,8 @@ pub struct Level {
 
 impl Level {
     /// Columns of `a` past its last row are ignored.
-pub fn new(a: CsrView, transfer: Transfer, sweeps: u32) -> Self {
- let smoother = Smoother::new(a, transfer.interpolation.points());
+    pub fn new(a: CsrView, transfer: Transfer, sweeps: u32) -> Self {
+        let smoother = Smoother::new(a, transfer.interpolation.points());
         let residual = vec![0.0; Interpolation::padded(smoother.height())];
         let (steps, mut correction) = (smoother.vector(), smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);

@@ -6,12 +6,12 @@
 mod accumulator;
 mod coarsen;
 mod dense;
-mod transfer;
 mod interpolation;
 mod level;
 mod multigrid;
 mod smoother;
 mod strength;
+mod transfer;
 mod weights;
 
 pub use coarsen::coarsen;

@@ -39,16 +39,8 @@ impl Multigrid {
                 let bottom_residual = vec![0.0; Interpolation::padded(height)];
                 return Self { signs, levels, bottom: Dense::new(a), bottom_residual };
             }
-            let strength = Strength::of(a);
-            let mut is_coarse = coarsen(&strength, height);
-            if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() as f64 > SLOWEST_COARSENING * height as f64 {
-                is_coarse.fill(false);
-            }
-            let transposed = (!is_symmetric).then(|| a.transpose());
- let transfer = Transfer::new(a, &strength, &is_coarse, transposed.as_ref().map(Csr::view));
-            drop((strength, transposed));
-            let coarse = transfer.galerkin(a);
-            let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)].max(crate::knob!("S", 0.0) as u32);
+            let (transfer, coarse) = descend(a, is_symmetric);
+            let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
             levels.push(Level::new(a, transfer, sweeps));
             matrix = Some(coarse);
         }
@@ -72,6 +64,19 @@ impl Multigrid {
     pub fn sizes(&self) -> Vec<usize> {
         self.levels.iter().map(Level::height).collect()
     }
+}
+
+/// The next level down. It has no points if none are needed, or if none would be worth their cost.
+fn descend(a: CsrView, is_symmetric: bool) -> (Transfer, Csr) {
+    let strength = Strength::of(a, (!is_symmetric).then(|| a.transpose()));
+    let attempt = |is_coarse: Vec<bool>| {
+        let kept = is_coarse.iter().filter(|&&is_coarse| is_coarse).count();
+        (kept as f64 <= SLOWEST_COARSENING * a.height() as f64).then_some(())?;
+        let transfer = Transfer::new(a, &strength, &is_coarse);
+        transfer.sparse_galerkin(a).map(|coarse| (transfer, coarse))
+    };
+    let level = (!strength.is_dominant()).then(|| coarsen(&strength, a.height())).and_then(attempt);
+    level.unwrap_or_else(|| (Transfer::none(a.height()), Csr::new(0)))
 }
 
 fn square_and_signed(a: CsrView, signs: &[f32]) -> Csr {

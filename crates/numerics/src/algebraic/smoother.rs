@@ -88,7 +88,8 @@ impl Smoother {
                 end += length;
             }
             counting_sort(&rows, &mut sorted);
-            let (fine, coarse) = sorted.split_at(sorted.partition_point(|row| usize::from(row.key) < COLOURS / 2 * LENGTHS));
+            let (fine, coarse) =
+                sorted.split_at(sorted.partition_point(|row| usize::from(row.key) < COLOURS / 2 * LENGTHS));
             for (pass, rows) in smoother.passes.iter_mut().zip([fine, coarse]) {
                 rows.chunks(LANES).for_each(|rows| pass.push_slice(rows, &words, height));
             }
@@ -115,7 +116,7 @@ impl Smoother {
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
         for (j, value) in entries.clone() {
-            let is_kept = is_coupling(j) & (value.abs() >= crate::knob!("NEG", NEGLIGIBLE) * largest);
+            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
             words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);
@@ -172,7 +173,6 @@ impl Pass {
         }
         self.slices.push(slice);
     }
-
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]

@@ -8,6 +8,8 @@ const STRONG: f64 = 0.25;
 const FELT: f64 = 0.1;
 /// Relaxation alone settles a row whose sum is this part of its diagonal.
 const DOMINANT: f64 = 0.9;
+/// So it does a whole matrix, where every row's sum is this part.
+const DOMINANT_THROUGHOUT: f32 = 0.14;
 
 /// The couplings that matter. Only negative entries count: a hierarchy that trusted the others blew up.
 pub struct Strength {
@@ -17,11 +19,14 @@ pub struct Strength {
     pub(super) pulls: Csr<f32>,
     /// `Σ_j a_ij / a_ii`.
     pub(super) leaks: Vec<f32>,
+    /// `Aᵀ` and its couplings, unless A is symmetric.
+    pub(super) transposed: Option<Box<(Csr, Strength)>>,
 }
 
 impl Strength {
     /// Columns past the last row are folded onto the diagonal, as if the system were sealed there.
-    pub fn of(a: CsrView) -> Self {
+    /// `transposed` is given unless `a` is symmetric.
+    pub fn of(a: CsrView, transposed: Option<Csr>) -> Self {
         let height = a.height();
         let mut sources = Csr::with_capacity(height, height, a.nonzeros());
         let (mut pulls, mut leaks) = (Csr::with_capacity(height, height, a.nonzeros()), Vec::with_capacity(height));
@@ -47,7 +52,11 @@ impl Strength {
             pulls.end_row();
             sources.end_row();
         }
-        Self { sources, pulls, leaks }
+        let with_strength = |a: Csr| {
+            let strength = Self::of(a.view(), None);
+            Box::new((a, strength))
+        };
+        Self { sources, pulls, leaks, transposed: transposed.map(with_strength) }
     }
 
     /// The points on which `point` strongly depends.
@@ -60,6 +69,12 @@ impl Strength {
     #[inline]
     pub(super) fn is_settled(&self, point: usize) -> bool {
         self.leaks[point] == 1.0
+    }
+
+    /// Whether every row, or every column, leaks so much that relaxation needs no coarse level.
+    pub fn is_dominant(&self) -> bool {
+        let by_columns = || self.transposed.as_ref().is_some_and(|transposed| transposed.1.is_dominant());
+        self.leaks.iter().all(|&leak| leak >= DOMINANT_THROUGHOUT) || by_columns()
     }
 
     pub fn points(&self) -> usize {

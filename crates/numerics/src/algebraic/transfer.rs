@@ -13,6 +13,10 @@ use crate::{Csr, CsrView};
 /// Rows of A are visited too irregularly for the processor to foresee, so they are fetched this many visits ahead.
 const LOOKAHEAD: usize = 24;
 
+/// On a mesh, a coarse matrix has up to twice as many entries as the fine one.
+const MOST_GROWTH: usize = 3;
+const FREE_ENTRIES: usize = 20_000;
+
 pub struct Transfer {
     pub interpolation: Interpolation,
     /// `R`, unless it is `P`.
@@ -20,10 +24,15 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// `strength` is that of `a`. `transposed` is given unless `a` is symmetric.
-    pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool], transposed: Option<CsrView>) -> Self {
-        let restriction = transposed.map(|a| Interpolation::new(a, &Strength::of(a), is_coarse));
+    pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool]) -> Self {
+        let transposed = strength.transposed.as_deref();
+        let restriction = transposed.map(|(a, strength)| Interpolation::new(a.view(), strength, is_coarse));
         Self { interpolation: Interpolation::new(a, strength, is_coarse), restriction }
+    }
+
+    /// To a level with no points.
+    pub fn none(height: usize) -> Self {
+        Self { interpolation: Interpolation::injection(&vec![false; height]), restriction: None }
     }
 
     pub fn restriction(&self) -> &Interpolation {
@@ -34,6 +43,15 @@ impl Transfer {
     ///
     /// Columns of `a` past its last row are ignored. Empty rows cost next to nothing.
     pub fn galerkin(&self, a: CsrView) -> Csr {
+        self.galerkin_within(a, usize::MAX).expect("there is no limit")
+    }
+
+    /// Gives up if the coarse matrix fills in, as it does where every point is a few steps from every other.
+    pub fn sparse_galerkin(&self, a: CsrView) -> Option<Csr> {
+        self.galerkin_within(a, MOST_GROWTH * a.nonzeros() + FREE_ENTRIES)
+    }
+
+    fn galerkin_within(&self, a: CsrView, most_entries: usize) -> Option<Csr> {
         let (p, height) = (&self.interpolation, a.height());
         let restriction = self.restriction().transposed((0..height).filter(|&i| a.starts[i] < a.starts[i + 1]));
         let (mut fine, mut coarse) = (Accumulator::new(a.width, 0), Accumulator::new(p.width(), SPARE_COLUMNS));
@@ -49,7 +67,8 @@ impl Transfer {
             coarse.add(bound, inside.map(|(j, sum)| p.words(j).map(|(k, weight)| (k, sum * weight))));
             product.push_wanted(coarse.len(), coarse.drain().map(|(k, sum)| (k as u32, sum, sum != 0.0)));
             product.end_row();
+            (product.columns.len() <= most_entries).then_some(())?;
         }
-        product
+        Some(product)
     }
 }

@@ -124,7 +124,7 @@ impl Strongest {
     fn weights(&self, loss: f32) -> Option<Row> {
         let best = self.keys.map(|key| (key as u32, f32::from_bits((key >> 32) as u32)));
         let kept: f32 = best.iter().map(|&(_, pull)| pull).sum();
-        let scale = self.total / (self.total + loss).max(self.total / crate::knob!("CAP", MOST_WEIGHT.into()) as f32) / kept;
+        let scale = self.total / (self.total + loss).max(self.total / MOST_WEIGHT) / kept;
         scale.is_finite().then(|| best.map(|(column, pull)| (column, pull * scale)))
     }
 }

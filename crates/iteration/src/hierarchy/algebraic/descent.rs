@@ -67,7 +67,7 @@ impl Descent {
         let rows = Rows::new(patch);
         Self {
             outer: rows.outer(&rows.ties()),
- column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),
+            column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),
             rows,
             finest: None,
             lower: Vec::new(),
@@ -86,10 +86,15 @@ impl Descent {
         product.as_ref().map_or_else(|| self.rows.view(), Csr::view)
     }
 
+    fn inner(&self) -> CsrView<'_> {
+        self.inner.as_ref().map_or_else(|| self.rows.inner(), Csr::view)
+    }
+
     /// Chooses among the own points, and tells each neighbour of those in its patch.
     pub fn choose(&mut self) -> Vec<Bytes> {
         let sealed = self.inner.as_ref().map(|inner| inner.view().sum(self.outer.view()));
-        let strength = Strength::of(self.or_rows(&sealed));
+        let transposed = self.column_outer.as_ref().map(|outer| transposed_sum(self.inner(), outer.view()));
+        let strength = Strength::of(self.or_rows(&sealed), transposed);
         let goes_on = self.finest.is_none() || self.own as f64 > self.aim;
         let is_coarse = if goes_on { coarsen(&strength, self.own) } else { vec![true; self.own] };
         let byte = |points: &[u32]| points.iter().rfold(0, |byte, &i| byte << 1 | u8::from(is_coarse[i as usize]));
@@ -98,7 +103,7 @@ impl Descent {
         messages
     }
 
-    /// Makes the next level from everyone's choices. `None` if a message is malformed.
+    /// Makes the next level from everyone's choices. `None` if a message is malformed, or the matrix fills in.
     pub fn descend(&mut self, heard: &[Bytes]) -> Option<()> {
         let Choice { sealed, strength, mut is_coarse } = self.choice.take()?;
         is_coarse.resize(self.points.len(), false);
@@ -114,11 +119,9 @@ impl Descent {
             return Some(());
         }
 
-        let inner = self.inner.as_ref().map_or_else(|| self.rows.inner(), Csr::view);
-        let transposed = self.column_outer.as_ref().map(|outer| transposed_sum(inner, outer.view()));
-        let transfer = Transfer::new(self.or_rows(&sealed), &strength, &is_coarse, transposed.as_ref().map(Csr::view));
-        drop((sealed, strength, transposed));
-        let inner = transfer.galerkin(inner);
+        let transfer = Transfer::new(self.or_rows(&sealed), &strength, &is_coarse);
+        drop((sealed, strength));
+        let inner = transfer.sparse_galerkin(self.inner())?;
         for outer in [&mut self.outer].into_iter().chain(&mut self.column_outer) {
             *outer = transfer.galerkin(outer.view());
         }

@@ -33,14 +33,15 @@ const FEWEST_COARSE_POINTS: f64 = 20.0;
 pub fn set_up(layout: &Layout, patch: Arc<Patch>) -> Box<dyn SetUp> {
     let blocks = layout.blocks.len() as f64;
     let ratio = (RATIO_FOR_EACH_BLOCK * blocks).min(layout.unknowns as f64 / blocks / FEWEST_COARSE_POINTS);
-    Box::new(Stage::Start { patch, is_symmetric: layout.symmetric, ratio: if freewheel_numerics::knob!("R", 0.0) > 0.0 { freewheel_numerics::knob!("R", 0.0) } else { ratio.min(LARGEST_RATIO) } })
+    Box::new(Stage::Start { patch, is_symmetric: layout.symmetric, ratio: ratio.min(LARGEST_RATIO) })
 }
 
 enum Stage {
     /// Aiming at one coarse point for every `ratio` rows.
     Start {
         patch: Arc<Patch>,
-        ratio: f64, is_symmetric: bool,
+        ratio: f64,
+        is_symmetric: bool,
     },
     /// The next level's own coarse points are chosen, and the neighbours' are awaited.
     Choosing(Descent),

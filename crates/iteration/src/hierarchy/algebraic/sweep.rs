@@ -55,8 +55,8 @@ impl Sweeper {
             outward.end_row();
         }
         Self {
-cycle: Multigrid::knowing(second.view(), transfer.restriction.is_none()),
-finest: Level::new(a, transfer, freewheel_numerics::knob!("S0", SWEEPS.into()) as u32),
+            cycle: Multigrid::knowing(second.view(), transfer.restriction.is_none()),
+            finest: Level::new(a, transfer, SWEEPS),
             x: vec![0.0; a.width],
             ring: vec![0.0; a.width - a.height()],
             rows,
@@ -156,7 +156,8 @@ impl Hierarchy for Sweeper {
 
     fn share(&mut self) -> Vec<f64> {
         let own = self.restricted.take().unwrap_or_else(|| self.restrict_own());
-        let mut share = self.lower.iter().map(Transfer::restriction).fold(own.0.clone(), |r, p| p.restricted(&r[..p.height()]));
+        let mut share =
+            self.lower.iter().map(Transfer::restriction).fold(own.0.clone(), |r, p| p.restricted(&r[..p.height()]));
         self.restricted = Some(own);
         share.truncate(self.coarse_points.len());
         share.resize(self.border.points.len(), 0.0);

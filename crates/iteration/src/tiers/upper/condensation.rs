@@ -45,14 +45,14 @@ impl Condensation {
                 break;
             }
             let held = with_identity_rows(matrix, is_pinned);
-            let strength = Strength::of(held.view());
+            let transposed = (!is_symmetric).then(|| with_identity_rows(&matrix.view().transpose(), is_pinned));
+            let strength = Strength::of(held.view(), transposed);
             let mut is_coarse = coarsen(&strength, kept.len());
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() * 10 > free * 9 {
                 break;
             }
             pinned[levels.len()].iter().for_each(|&i| is_coarse[i as usize] = true);
-            let transposed = (!is_symmetric).then(|| with_identity_rows(&matrix.view().transpose(), is_pinned));
- let transfer = Transfer::new(held.view(), &strength, &is_coarse, transposed.as_ref().map(Csr::view));
+            let transfer = Transfer::new(held.view(), &strength, &is_coarse);
             coarse = Some(transfer.galerkin(matrix.view()));
             kept = transfer.interpolation.points().iter().map(|&i| kept[i as usize]).collect();
             levels.push(Level::new(held.view(), transfer, knob("USWEEPS", SWEEPS.into()) as u32));

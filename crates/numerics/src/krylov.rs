@@ -1,0 +1,62 @@
+//! Generalised conjugate residuals (Eisenstat, Elman and Schultz, 1983), around any preconditioner.
+//!
+//! The residual never grows, so a cycle that would diverge by itself on a few errors still serves.
+
+use crate::CsrView;
+
+/// Keeps its vectors from one use to the next.
+#[derive(Default)]
+pub struct ConjugateResiduals {
+    /// Each direction `z`, and `A z`. The latter are orthonormal.
+    directions: Vec<(Vec<f64>, Vec<f64>)>,
+}
+
+impl ConjugateResiduals {
+    /// Improves `x` until its residual `r` has shrunk by `reduction`, or for `most_steps`. Keeps `r` up to date. Columns
+    /// past the last row are held fixed. `correct(r, z)` adds to `z` a guess at `A⁻¹ r`.
+    pub fn improve(
+        &mut self,
+        a: CsrView,
+        (x, r): (&mut [f64], &mut [f64]),
+        (reduction, most_steps): (f64, usize),
+        mut correct: impl FnMut(&[f64], &mut [f64]),
+    ) {
+        let enough = reduction * reduction * dot(r, r);
+        for step in 0..most_steps {
+            if self.directions.len() == step {
+                self.directions.push((vec![0.0; a.width], vec![0.0; a.height()]));
+            }
+            let ((z, image), earlier) = self.directions[..=step].split_last_mut().expect("there is room for this step");
+            z.fill(0.0);
+            correct(r, z);
+            a.multiply(z, image);
+            for (earlier_z, earlier_image) in earlier {
+                let overlap = dot(image, earlier_image);
+                add(z, -overlap, earlier_z);
+                add(image, -overlap, earlier_image);
+            }
+            let scale = dot(image, image).sqrt().recip();
+            if !scale.is_normal() {
+                return;
+            }
+            z.iter_mut().chain(&mut *image).for_each(|value| *value *= scale);
+            let length = dot(r, image);
+            add(x, length, &z[..a.height()]);
+            add(r, -length, image);
+            if dot(r, r) <= enough {
+                return;
+            }
+        }
+    }
+}
+
+fn dot(a: &[f64], b: &[f64]) -> f64 {
+    // Several sums at once, since one would wait for each addition in turn.
+    let ((a, a_rest), (b, b_rest), mut sums) = (a.as_chunks::<8>(), b.as_chunks::<8>(), [0.0; 8]);
+    a.iter().zip(b).for_each(|(a, b)| (0..8).for_each(|k| sums[k] += a[k] * b[k]));
+    sums.into_iter().chain(a_rest.iter().zip(b_rest).map(|(a, b)| a * b)).sum()
+}
+
+fn add(y: &mut [f64], factor: f64, x: &[f64]) {
+    y.iter_mut().zip(x).for_each(|(y, x)| *y += factor * x);
+}
