@@ -40,8 +40,8 @@ pub struct Ending {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Statistics {
     pub simulated: Duration,
-    /// From the healing of the last fault to the end of the story.
-    pub aftermath: Duration,
+    /// The longest time without a fault in which nothing was committed.
+    pub longest_stall: Duration,
     pub counts: BTreeMap<String, u64>,
     /// Differs if any frame was sent at another time or had another length.
     pub fingerprint: u64,
@@ -50,7 +50,7 @@ pub struct Statistics {
 impl Statistics {
     pub fn include(&mut self, other: Self) {
         self.simulated += other.simulated;
-        self.aftermath = self.aftermath.max(other.aftermath);
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
         other.counts.into_iter().for_each(|(what, count)| *self.counts.entry(what).or_default() += count);
         self.fingerprint ^= other.fingerprint;
     }
@@ -99,8 +99,8 @@ impl Simulation {
     fn ending(&self) -> Ending {
         let (world, mut counts) = (self.world(), self.auditor().counts.clone());
         counts.extend([("frames".into(), world.network.frames), ("tasks".into(), world.tasks)]);
-        let (aftermath, fingerprint) = (world.now.saturating_sub(world.calm_from), world.network.fingerprint);
-        let statistics = Statistics { simulated: world.now, aftermath, counts, fingerprint };
+        let (longest_stall, fingerprint) = (self.auditor().longest_stall, world.network.fingerprint);
+        let statistics = Statistics { simulated: world.now, longest_stall, counts, fingerprint };
         Ending { statistics, setbacks: self.auditor().setbacks.values().cloned().collect() }
     }
 

@@ -17,16 +17,15 @@ impl Coordinator {
         let numbers = layouts.keys().map(|model| model.0).chain(datasets.keys().map(|dataset| dataset.0)).collect();
         let job = self.run.as_ref().and_then(|run| self.job(run.order.job));
         let snapshot = self.run.as_ref().and_then(|run| run.snapshot.as_ref());
+        // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
+        let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
+        let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live { horizon: self.ledger.horizon(), numbers }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
-            work: Work {
-                run: self.latest_run,
-                running: job.is_some(),
-                snapshot: snapshot.map(|snapshot| snapshot.order),
-            },
+            work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order) },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
             checkpoint: job.and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.vector.id),
         });

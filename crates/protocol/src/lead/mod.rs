@@ -143,6 +143,9 @@ impl Lead {
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
         self.plan_is_stale |= news || (self.storage.short_of_copies > 0 && now >= self.next_plan + REVIEW);
         self.plan_is_stale |= self.awaits_roll_call && beat.is_some();
+        // Orders may come before the news that their sender is the coordinator.
+        let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));
+        self.plan_is_stale |= self.mustering.is_empty() && newest.as_ref().map(Arc::as_ptr) != planned;
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);

@@ -8,7 +8,7 @@ use super::{
     Auditor, Breach, Promise, require,
     residual::{Recomputed, recompute},
 };
-use crate::{Order, world::World};
+use crate::{Order, Source, world::World};
 
 /// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
 const HOPELESS: f64 = 1e-17;
@@ -73,9 +73,14 @@ impl Auditor {
     }
 
     pub fn note_setback(&mut self, job: &JobRecord, what: &str) {
-        let order = &self.orders[&job.key].0;
+        let mut order = Order::clone(&self.orders[&job.key].0);
+        // So that it can be tried again by itself.
+        order.options.time_limit_s = None;
+        if let Source::ResultOf(earlier) = order.guess {
+            order.guess = Source::File(self.results[&earlier].clone());
+        }
         if order.options.tolerance.relative > HOPELESS {
-            self.setbacks.entry(job.key.clone()).or_insert((order.clone(), format!("job {}: {what}", job.id)));
+            self.setbacks.entry(job.key.clone()).or_insert((order.into(), format!("job {}: {what}", job.id)));
         }
     }
 
@@ -84,7 +89,8 @@ impl Auditor {
         let is_converged = job.state == JobState::Converged;
         require!(Certified, job.result.is_some() == is_converged, "job {id} is {:?} with {:?}", job.state, job.result);
         if let Some(result) = job.result {
-            let Recomputed { norm, rhs_norm, .. } = self.recompute(result, order, world)?;
+            let Recomputed { x, norm, rhs_norm, .. } = self.recompute(result, order, world)?;
+            self.results.insert(id, x);
             let limit = options.tolerance.absolute.max(options.tolerance.relative * rhs_norm);
             require!(Certified, norm <= limit, "job {id} converged with a residual of {norm:e}, over {limit:e}");
             self.judge_stored(result, asked_at, world)?;

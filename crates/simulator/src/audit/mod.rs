@@ -77,6 +77,8 @@ pub(crate) struct Auditor {
     /// What the store holds now.
     pub catalog: Catalog,
     pub counts: BTreeMap<String, u64>,
+    pub longest_stall: Duration,
+    committed_at: Duration,
     /// The jobs that stepped down or gave up, by key. That is right only if they would have without faults too.
     pub setbacks: BTreeMap<String, (Rc<Order>, String)>,
     /// Every record that has been committed, and when.
@@ -84,6 +86,7 @@ pub(crate) struct Auditor {
     /// What the users have asked for, by name or key, and when they first did.
     problems: BTreeMap<String, (Rc<Problem>, Duration)>,
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
+    results: BTreeMap<JobId, Vec<f64>>,
     cancelled: BTreeSet<JobId>,
     deleted: BTreeSet<u64>,
 }
@@ -121,6 +124,8 @@ impl Auditor {
     }
 
     fn judge_commit(&mut self, writes: Vec<(String, Option<Bytes>)>, world: &World) -> Result<(), Breach> {
+        let since = std::mem::replace(&mut self.committed_at, world.now).max(world.calm_from);
+        self.longest_stall = self.longest_stall.max(world.now.saturating_sub(since));
         let mut entries = Vec::new();
         for (key, value) in writes {
             match value {

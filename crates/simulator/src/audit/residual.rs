@@ -5,6 +5,7 @@ use bytes::Bytes;
 use crate::{Order, Source};
 
 pub(super) struct Recomputed {
+    pub x: Vec<f64>,
     pub norm: f64,
     pub rhs_norm: f64,
     /// How far rounding alone could put another such computation from this one.
@@ -24,13 +25,13 @@ pub(super) fn recompute(order: &Order, blobs: &[Bytes]) -> Recomputed {
             x[row as usize] = f64::from_le_bytes(value);
         }
     }
-    let mut sums = Recomputed { norm: 0.0, rhs_norm: 0.0, rounding: 0.0 };
+    let mut sums = Recomputed { x, norm: 0.0, rhs_norm: 0.0, rounding: 0.0 };
     for (row, b) in problem.matrix.iter().zip(b) {
-        let terms = row.iter().map(|&(column, entry)| entry * x[column as usize]);
-        let magnitude = b.abs() + terms.clone().map(f64::abs).sum::<f64>();
-        sums.norm = sums.norm.hypot(b - terms.sum::<f64>());
+        let terms = row.iter().map(|&(column, entry)| entry * sums.x[column as usize]);
+        let (sum, magnitude) = (terms.clone().sum::<f64>(), b.abs() + terms.map(f64::abs).sum::<f64>());
+        sums.norm = sums.norm.hypot(b - sum);
         sums.rhs_norm = sums.rhs_norm.hypot(b);
-        sums.rounding = sums.rounding.hypot((row.len() + 1) as f64 * f64::EPSILON * magnitude);
+        sums.rounding = sums.rounding.hypot((row.len() + 1) as f64 * (f64::EPSILON * magnitude + f64::MIN_POSITIVE));
     }
     sums
 }

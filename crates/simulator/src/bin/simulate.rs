@@ -31,9 +31,9 @@ struct Arguments {
     /// By default, one for each core.
     #[arg(long)]
     threads: Option<usize>,
-    /// Also names the clean seeds whose work went on for this many seconds after their last fault.
+    /// Also names the clean seeds that committed nothing for this many seconds, with no fault to blame.
     #[arg(long, value_name = "SECONDS")]
-    slower_than: Option<f64>,
+    stalls_over: Option<f64>,
     /// Stops after this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: u64,
@@ -48,7 +48,7 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, level, threads, slower_than, most_failures } = Arguments::parse();
+    let Arguments { seeds, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (began, next, totals) = (Instant::now(), AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
@@ -58,14 +58,11 @@ fn main() -> ExitCode {
             let (verdict, mut totals) = (simulate(seed), totals.lock().unwrap());
             match verdict {
                 Ok(statistics) => {
-                    if slower_than.is_some_and(|seconds| statistics.aftermath.as_secs_f64() > seconds) {
-                        println!(
-                            "simulate --replay {seed}  # clean, but took {:.1?} after its last fault",
-                            statistics.aftermath
-                        );
+                    if stalls_over.is_some_and(|seconds| statistics.longest_stall.as_secs_f64() > seconds) {
+                        println!("simulate --replay {seed}  # clean, but stalled for {:.1?}", statistics.longest_stall);
                     }
                     (totals.clean, totals.slowest) =
-                        (totals.clean + 1, totals.slowest.max((statistics.aftermath, seed)));
+                        (totals.clean + 1, totals.slowest.max((statistics.longest_stall, seed)));
                     totals.statistics.include(statistics);
                 }
                 Err(breach) => {
@@ -77,10 +74,10 @@ fn main() -> ExitCode {
     };
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
 
-    let Totals { statistics, clean, failed, slowest: (aftermath, slowest) } = totals.into_inner().unwrap();
+    let Totals { statistics, clean, failed, slowest: (longest_stall, slowest) } = totals.into_inner().unwrap();
     if replay.is_none() {
         statistics.counts.iter().for_each(|(what, count)| println!("{count:>12} {what}"));
-        println!("the longest that work went on after the last fault was {aftermath:.1?}, in seed {slowest}");
+        println!("the longest stall with no fault to blame was {longest_stall:.1?}, in seed {slowest}");
     }
     let (simulated, took) = (statistics.simulated, began.elapsed());
     println!("{clean} seeds clean and {failed} failed; {simulated:.0?} simulated in {took:.1?} on {threads} threads");

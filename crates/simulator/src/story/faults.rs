@@ -61,15 +61,20 @@ const FAULTS: [Fault; 22] = {
     ]
 };
 
-pub(super) async fn storm(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+/// Also returns about when the last fault begins.
+pub(super) fn storm(
+    simulation: &Simulation,
+    mut dice: Dice,
+) -> (Duration, impl Future<Output = Result<Vec<()>, Breach>>) {
     // A storm with few kinds of fault reaches corners that an even mix never does (Groce and others 2012).
     let kinds: Vec<_> = (0..dice.pick(&[1, 2, 4, 30])).map(|_| dice.pick(&FAULTS)).collect();
-    let mut begins = dice.seconds(0.1, 2.0);
+    let mut begins = dice.seconds(0.1, 1.2);
     let faults = (0..dice.pick(&[0, 1, 2, 2, 3, 3, 4, 5, 6, 9])).map(|_| {
         begins += dice.seconds(0.01, 1.5);
         strike(simulation, dice.pick(&kinds), begins, dice.fork())
     });
-    try_join_all(faults).await.map(drop)
+    let storm = try_join_all(faults);
+    (begins, storm)
 }
 
 async fn strike(simulation: &Simulation, fault: Fault, begins: Duration, mut dice: Dice) -> Result<(), Breach> {

@@ -6,7 +6,6 @@ mod users;
 
 use std::{panic::catch_unwind, rc::Rc, time::Duration};
 
-use freewheel_protocol::JobOptions;
 use futures::future::try_join;
 
 use crate::{Breach, Client, Dice, Fleet, Order, Promise, Simulation, Source, Statistics, audit::require};
@@ -39,7 +38,10 @@ async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
     match dice.count(0..=19) {
         0 => trials::pause_one_worker(simulation, &client, dice).await?,
         1 => trials::lose_every_copy(simulation, &client, dice).await?,
-        _ => _ = try_join(users::work(simulation, dice.fork()), faults::storm(simulation, dice)).await?,
+        _ => {
+            let (last_fault, storm) = faults::storm(simulation, dice.fork());
+            try_join(users::work(simulation, last_fault, dice), storm).await?;
+        }
     }
     settle(simulation).await?;
     delete_everything(simulation, &client).await?;
@@ -47,11 +49,17 @@ async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
 }
 
 /// Whether a job has a setback without any fault. An asynchronous method may have one only at some timings.
-fn fails_in_peace(fleet: &Fleet, order: &Order, dice: &mut Dice) -> Result<bool, Breach> {
-    let guess = if matches!(order.guess, Source::ResultOf(_)) { Source::Default } else { order.guess.clone() };
-    let order = Rc::new(Order { guess, options: JobOptions { time_limit_s: None, ..order.options }, ..order.clone() });
-    for _ in 0..RETRIALS {
-        let (order, client_dice) = (order.clone(), dice.fork());
+///
+/// Every other retrial starts from zero and goes one digit further, since a good guess, or a lucky snapshot just at the
+/// tolerance, can end a job before its method's weakness shows.
+fn fails_in_peace(fleet: &Fleet, order: &Rc<Order>, dice: &mut Dice) -> Result<bool, Breach> {
+    let mut harder = Order { guess: Source::Default, ..Order::clone(order) };
+    harder.options.tolerance.relative /= 10.0;
+    if matches!(&order.rhs, Source::File(b) if b.iter().all(|&b| b == 0.0)) {
+        harder.rhs = Source::Default;
+    }
+    for order in [order.clone(), harder.into()].into_iter().cycle().take(RETRIALS) {
+        let client_dice = dice.fork();
         tracing::info!("RETRIAL of order {} in peace", order.key);
         let ending = Simulation::run(fleet, dice.fork(), async move |simulation| {
             let client = Client::new(&simulation, client_dice);

@@ -1,6 +1,6 @@
 //! Users at work: every kind of job, some at once, some cancelled, some sent twice.
 
-use std::rc::Rc;
+use std::{rc::Rc, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
@@ -10,22 +10,32 @@ use futures::future::{try_join, try_join_all};
 
 use crate::{Breach, Client, Dice, Order, Problem, Simulation, Source, audit::require};
 
-pub(super) async fn work(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+const MOST_JOBS: usize = 6;
+
+/// They keep the cluster busy at least until a time.
+pub(super) async fn work(simulation: &Simulation, until: Duration, mut dice: Dice) -> Result<(), Breach> {
     let sites = simulation.world().fleet.shares();
     let common = Rc::new(Problem::draw("common", &sites, &mut dice));
     let users = (0..dice.pick(&[1, 1, 1, 2])).map(|user| {
         let own = (user > 0 && dice.chance(0.5))
             .then(|| Problem::draw("own", &sites[..dice.count(1..=sites.len())], &mut dice));
-        user_works(simulation, user, own.map_or(common.clone(), Rc::new), dice.fork())
+        user_works(simulation, user, own.map_or(common.clone(), Rc::new), until, dice.fork())
     });
     try_join_all(users).await.map(drop)
 }
 
-async fn user_works(simulation: &Simulation, user: usize, problem: Rc<Problem>, mut dice: Dice) -> Result<(), Breach> {
+async fn user_works(
+    simulation: &Simulation,
+    user: usize,
+    problem: Rc<Problem>,
+    until: Duration,
+    mut dice: Dice,
+) -> Result<(), Breach> {
     let client = Client::new(simulation, dice.fork());
     client.await_cluster().await?;
     let (model, mut certified) = (client.load(&problem).await?, None);
-    for number in 0..dice.pick(&[1, 1, 2, 3]) {
+    let least = dice.pick(&[1, 1, 1, 2]);
+    for number in (0..MOST_JOBS).take_while(|&number| number < least || simulation.now() < until) {
         let order = Rc::new(draw_order(format!("{user}-{number}"), &problem, certified, &mut dice));
         let job = client.submit(model, &order);
         let job = if dice.chance(0.15) {
