@@ -135,7 +135,7 @@ impl Client {
             let Ok(Reply::Locations(locations)) =
                 self.ask_once(Request::Locate { site: site.clone(), dataset }).await?
             else {
-                continue;
+                break;
             };
             for location in locations {
                 let (block, mirror) = (location.block, location.mirror.map(Node::of));

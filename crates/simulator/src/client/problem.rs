@@ -21,10 +21,11 @@ pub struct Problem {
 }
 
 impl Problem {
-    pub fn draw(name: &str, sites: &[SiteShare], dice: &mut Dice) -> Self {
-        let blocks = dice.count(sites.len()..=sites.len() + 4);
-        if dice.chance(0.55) {
-            let (rows, leak, overlap) = (blocks * dice.count(1..=24) + 1, dice.scale(0.15, 1.0), dice.count(0..=3));
+    pub fn draw(name: &str, sites: &[SiteShare], blocks_a_site: usize, dice: &mut Dice) -> Self {
+        let blocks = sites.len() * blocks_a_site + dice.count(0..=4);
+        if dice.chance(0.55) || blocks_a_site > 1 {
+            let (rows, leak, overlap) =
+                (blocks * dice.count(1..=24.min(600 / blocks)) + 1, dice.scale(0.15, 1.0), dice.count(0..=3));
             let system = m_matrix(rows, leak, dice.chance(0.6), dice);
             return Self::in_strips(name, &system, blocks, overlap as u32, sites);
         }

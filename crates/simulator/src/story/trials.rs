@@ -56,7 +56,13 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
     };
 
     let deadline = simulation.now() + TIME_TO_PAUSE;
-    while !(job.state.has_ended() || (job.state == JobState::Paused && job.missing_blocks.contains(&lost.block))) {
+    // A copy that was on its way may still arrive.
+    let is_gone = || {
+        let world = simulation.world();
+        world.nodes().all(|node| holders.contains(&node) || !world[node].disk.synced.contains_key(&lost))
+    };
+    let says_so = |job: &JobRecord| job.state == JobState::Paused && job.missing_blocks.contains(&lost.block);
+    while is_gone() && !job.state.has_ended() && !says_so(&job) {
         require!(
             Pauses,
             simulation.now() < deadline,
@@ -83,7 +89,8 @@ async fn start_job(
     client: &Client,
     dice: &mut Dice,
 ) -> Result<(Rc<Order>, JobRecord), Breach> {
-    let problem = Rc::new(Problem::draw("common", &simulation.world().fleet.shares(), dice));
+    let fleet = simulation.world().fleet.clone();
+    let problem = Rc::new(Problem::draw("common", &fleet.shares(), fleet.blocks, dice));
     let order = draw_order("trial".into(), &problem, None, dice);
     let order = Rc::new(Order { options: JobOptions { time_limit_s: None, ..order.options }, ..order });
     client.await_cluster().await?;

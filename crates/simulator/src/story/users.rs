@@ -14,11 +14,12 @@ const MOST_JOBS: usize = 6;
 
 /// They keep the cluster busy at least until a time.
 pub(super) async fn work(simulation: &Simulation, until: Duration, mut dice: Dice) -> Result<(), Breach> {
-    let sites = simulation.world().fleet.shares();
-    let common = Rc::new(Problem::draw("common", &sites, &mut dice));
+    let fleet = simulation.world().fleet.clone();
+    let sites = fleet.shares();
+    let common = Rc::new(Problem::draw("common", &sites, fleet.blocks, &mut dice));
     let users = (0..dice.pick(&[1, 1, 1, 2])).map(|user| {
         let own = (user > 0 && dice.chance(0.5))
-            .then(|| Problem::draw("own", &sites[..dice.count(1..=sites.len())], &mut dice));
+            .then(|| Problem::draw("own", &sites[..dice.count(1..=sites.len())], 1, &mut dice));
         user_works(simulation, user, own.map_or(common.clone(), Rc::new), until, dice.fork())
     });
     try_join_all(users).await.map(drop)

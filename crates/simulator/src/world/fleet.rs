@@ -10,6 +10,8 @@ use crate::Dice;
 pub struct Fleet {
     /// For each machine of each site, how many workers it has and how many times slower than usual they are.
     pub sites: Vec<Vec<(usize, f64)>>,
+    /// Its models have this many blocks a site, and a few more.
+    pub blocks: usize,
     /// One way, between sites.
     pub far_delay: Duration,
     /// Shared by all that one site sends to another.
@@ -29,6 +31,8 @@ impl Fleet {
     pub fn draw(dice: &mut Dice) -> Self {
         let (sites, crowding, slowness) =
             (dice.pick(&[1, 1, 2, 2, 3]), dice.pick(&[0.0, 0.0, 0.4]), dice.pick(&[0.0, 0.25]));
+        // Rarely, so many blocks that the tiers need middle blocks. Such a seed costs as much as fifty others.
+        let blocks = if sites < 3 && dice.chance(0.004) { 66 } else { 1 };
         let mut site = || {
             let machines = dice.pick(&[2, 2, 3, 3, 4]);
             let machine = |_| (1 + usize::from(dice.chance(crowding)), if dice.chance(slowness) { 5.0 } else { 1.0 });
@@ -36,10 +40,11 @@ impl Fleet {
         };
         Self {
             sites: (0..sites).map(|_| site()).collect(),
+            blocks,
             far_delay: dice.seconds(0.002, 0.08),
             far_bytes_per_s: dice.scale(3e5, 25e6),
             mishaps: dice.pick(&[0.0, 0.0, 0.002, 0.03]),
-            task: dice.seconds(0.002, 0.015),
+            task: dice.seconds(0.002, 0.015).div_f64((blocks as f64).sqrt()),
             sync: dice.seconds(0.001, 0.1),
             transaction: dice.seconds(0.002, 0.1),
             reaction: dice.seconds(0.0001, 0.003),
