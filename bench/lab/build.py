@@ -29,7 +29,7 @@ def program(name):
 
 
 def tool(name):
-    """The path of `etcd` or `ip`, or None if it is missing and cannot be installed."""
+    """The path of a program that .ci/install knows, or None if it is missing and cannot be installed."""
     if not shutil.which(name):
         subprocess.run([ROOT / ".ci" / "install", name], stdout=sys.stderr)
     return shutil.which(name)

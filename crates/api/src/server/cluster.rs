@@ -50,7 +50,8 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 }
 
 /// Answers if this process is running. Needs no token.
-#[utoipa::path(get, path = "/v1/health", tag = "cluster", security(()), responses((status = 200, body = String)))]
+#[utoipa::path(get, path = "/v1/health", tag = "cluster", security(()),
+    responses((status = 200, content_type = "application/json", body = String)))]
 async fn health() -> Json<&'static str> {
     Json("running")
 }

@@ -14,7 +14,7 @@ mod watch;
 
 use std::sync::Arc;
 
-use axum::{Router, extract::DefaultBodyLimit, middleware};
+use axum::{Router, extract::DefaultBodyLimit, http::StatusCode, middleware};
 pub(crate) use gateway::Gateway;
 pub use listener::Server;
 use utoipa::openapi::{
@@ -51,6 +51,7 @@ fn routes() -> Routes {
 /// Lets anybody in. Requests must carry a [`Client`](crate::Client) as an extension.
 pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::from(routes().with_state::<()>(gateway))
+        .fallback(async || StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
         .layer(middleware::map_response(guard::errors_in_json))
 }

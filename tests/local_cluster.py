@@ -1,0 +1,69 @@
+"""A cluster from `freewheel cluster up`, reached as any program would reach it, with its processes open to faults."""
+
+import contextlib
+import json
+import os
+import signal
+import ssl
+import urllib.error
+import urllib.request
+
+from support import freewheel
+
+
+class LocalCluster:
+    def __init__(self, home, *options):
+        self.home, self._options = home, options
+
+    def __enter__(self):
+        up = self.run("cluster", "up", *self._options).json()
+        self.apis, self.folder = up["api"], self.home / "cluster"
+        self.authority = self.folder / "credentials/authority.pem"
+        self.token = (self.folder / "credentials/token").read_text().strip()
+        return self
+
+    def __exit__(self, *_):
+        self.run("cluster", "down", "--dir", self.folder).json()
+
+    def run(self, *arguments):
+        return freewheel(*arguments, "--json", FREEWHEEL_HOME=str(self.home))
+
+    def call(self, method, path, body=None, api=None, token=None):
+        """The status and the bytes of the answer. A body that is not bytes is sent as JSON."""
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        headers = {"Authorization": f"Bearer {token or self.token}", "Content-Type": "application/json"}
+        request = urllib.request.Request((api or self.apis[0]) + path, data, headers, method=method)
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=self.authority)),
+        )
+        try:
+            with opener.open(request, timeout=120) as response:
+                return response.status, response.read()
+        except urllib.error.HTTPError as refusal:
+            return refusal.code, refusal.read()
+
+    def ask(self, method, path, body=None, **options):
+        """Repeats the call while it is unavailable, as the API tells its users to."""
+        for _ in range(20):
+            status, answer = self.call(method, path, body, **options)
+            if status != 503:
+                break
+        assert status == 200, answer
+        return json.loads(answer)
+
+    def pid(self, name):
+        return int((self.folder / name / "pid").read_text())
+
+    def kill(self, name, how=signal.SIGKILL):
+        os.kill(self.pid(name), how)
+
+    @contextlib.contextmanager
+    def paused(self, *names):
+        for name in names:
+            self.kill(name, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for name in names:
+                self.kill(name, signal.SIGCONT)

@@ -1,0 +1,105 @@
+"""The HTTP API, used with nothing but the standard library and its own description."""
+
+import json
+import re
+
+import jsonschema
+import numpy as np
+import pytest
+
+from basin import Basin
+from lab.build import ROOT
+from local_cluster import LocalCluster
+
+SIDE = 40
+DESCRIPTION = json.loads((ROOT / "docs/openapi.json").read_text())
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("home"), "--sites", 2, "--workers", 4) as cluster:
+        cluster.ask("POST", "/v1/models", {"name": "basin", "gallery": f"basin:side={SIDE}", "blocks": 4})
+        yield cluster
+
+
+def events(stream):
+    return [(name, json.loads(data)) for name, data in re.findall(r"^event: (.*)\ndata: (.*)$", stream.decode(), re.M)]
+
+
+@pytest.fixture(scope="module")
+def job(cluster):
+    key = {"model": "basin", "night": 2, "key": "second night"}
+    cluster.ask("POST", "/v1/jobs", key)
+    name, job = events(cluster.call("POST", "/v1/jobs?watch=true", key)[1])[-1]
+    assert name == "job" and job["certified"]
+    return job
+
+
+def test_any_worker_gives_the_certified_values(cluster, job):
+    for api in cluster.apis:
+        heads = np.frombuffer(cluster.call("GET", f"/v1/jobs/{job['id']}/values", api=api)[1], "<f8")
+        assert Basin(SIDE, night=2).relative_residual(heads) <= 1e-8
+    assert cluster.call("GET", f"/v1/jobs/{job['id']}/values?start=5&end=9000")[1] == heads[5:9000].tobytes()
+
+
+def test_answers_have_the_shapes_that_the_description_gives(cluster, job):
+    assert cluster.ask("GET", "/v1/openapi.json") == DESCRIPTION
+    checked = []
+    for path, operations in DESCRIPTION["paths"].items():
+        url = path.replace("{job}", str(job["id"])).replace("{model}", str(job["model"]))
+        url = url.replace("{dataset}", str(job["snapshot"])).replace("{site}", "site1")
+        method = "post" if path.endswith(("verify", "cancel")) else "get"
+        content = operations.get(method, {}).get("responses", {}).get("200", {}).get("content", {})
+        if "application/json" in content:
+            schema = content["application/json"]["schema"] | {"components": DESCRIPTION["components"]}
+            jsonschema.validate(cluster.ask(method.upper(), url), schema)
+            checked.append(path)
+    assert len(checked) >= 14, checked
+
+
+def test_every_route_but_health_needs_the_token(cluster):
+    for path, operations in DESCRIPTION["paths"].items():
+        for method in operations:
+            status, _ = cluster.call(method.upper(), re.sub(r"{\w+}", "1", path), token=cluster.token[:-1])
+            assert status == (200 if path == "/v1/health" else 401), (method, path)
+
+
+@pytest.mark.parametrize(
+    "method, path, body, status, mention",
+    [
+        ("POST", "/v1/jobs", b"{", 400, "EOF"),
+        ("POST", "/v1/jobs", {"model": "basin", "rtoll": 1e-3}, 400, "rtoll"),
+        ("POST", "/v1/jobs", {"model": "basin", "rtol": 2}, 400, "tolerance"),
+        ("POST", "/v1/jobs", {"model": "basin", "time_limit_s": -1}, 400, "time limit"),
+        ("POST", "/v1/jobs", {"model": "basin", "gallery": "basin:side=41"}, 400, "matrix"),
+        ("POST", "/v1/jobs", {"model": "valley"}, 404, "valley"),
+        ("POST", "/v1/models", {"name": "huge", "gallery": "basin:side=9999999"}, 400, "side"),
+        ("POST", "/v1/models", {"name": "12", "gallery": "basin:side=9"}, 400, "name"),
+        ("POST", "/v1/layouts", {"unknowns": 5}, 400, "nonzeros"),
+        ("POST", "/v1/checks", b"\xff" * 999, 400, ""),
+        ("GET", "/v1/jobs/first", None, 400, "first"),
+        ("GET", "/v2/jobs", None, 404, "openapi.json"),
+    ],
+)
+def test_a_bad_request_is_refused_in_json_with_the_reason(cluster, method, path, body, status, mention):
+    got, answer = cluster.call(method, path, body)
+    assert got == status and mention in json.loads(answer)["error"]["message"]
+
+
+def test_a_block_that_does_not_fit_is_not_stored(cluster, job):
+    upload = cluster.ask("POST", "/v1/uploads", {"model": "basin", "key": "hostile"})
+    rows, rows_hash = upload["rows"]["dataset"], upload["rows"]["blocks"][0]
+    home = cluster.ask("GET", f"/v1/datasets/{upload['x0']}/sites/site0")[0]["home"]
+    ids = cluster.call("GET", f"/v1/datasets/{rows}/blocks/0/ids?extent=own&hash={rows_hash}", api=home)[1]
+    put = f"/v1/datasets/{upload['x0']}/blocks/0/values?extent=own&rows={rows}&rows_hash={rows_hash}"
+    good = np.zeros(len(ids) // 8)
+    for bad in [good[1:], np.append(good, 0), np.append(good[1:], np.nan)]:
+        assert cluster.call("PUT", put, bad.tobytes(), api=home)[0] == 400
+    assert cluster.call("PUT", put, good.tobytes(), api=home)[0] == 200
+
+    layout = cluster.ask("POST", "/v1/layouts", cluster.ask("GET", f"/v1/models/{job['model']}/layout"), api=home)
+    holder = cluster.ask("GET", f"/v1/datasets/{rows}/sites/site0")[0]["copies"][0]["api"]
+    patch = cluster.call("GET", f"/v1/datasets/{rows}/blocks/0?hash={rows_hash}", api=holder)[1]
+    for block, bad in [(0, patch[:-8]), (0, patch[:64] + b"\xff" * (len(patch) - 64)), (1, patch)]:
+        put = f"/v1/datasets/{upload['rhs']}/blocks/{block}/rows?layout={layout['hash']}"
+        assert cluster.call("PUT", put, bad, api=home)[0] == 400

@@ -1,0 +1,72 @@
+"""The live page, in a real browser, on a real cluster."""
+
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from lab.build import tool
+from local_cluster import LocalCluster
+
+COLOURS = """canvas => {
+    const { data } = canvas.getContext("2d").getImageData(0, 0, canvas.width, canvas.height);
+    return new Set(new Uint32Array(data.buffer)).size;
+}"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("home"), "--sites", 2, "--workers", 6) as cluster:
+        cluster.run("load", "basin:side=96", "--name", "<b>basin</b>", "--blocks", 12).json()
+        yield cluster
+
+
+@pytest.fixture
+def page(cluster):
+    """Fails the test if a script throws, or if anything is asked of another server."""
+    assert tool("chromium"), "Chromium is missing, and cannot be installed"
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=tool("chromium"), args=["--no-proxy-server"])
+        page, errors, urls = browser.new_page(ignore_https_errors=True), [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("request", lambda request: urls.append(request.url))
+        expect.set_options(timeout=60_000)
+        yield page
+    assert not errors and all(url.startswith(tuple(cluster.apis)) for url in urls)
+
+
+def test_nothing_is_shown_without_the_token(cluster, page):
+    page.goto(cluster.apis[1])
+    expect(page.get_by_text("This cluster needs its token")).to_be_visible()
+    expect(page.locator("main")).to_be_hidden()
+    page.get_by_label("Token").fill(cluster.token)
+    page.get_by_role("button", name="Enter").click()
+    expect(page.locator("#summary")).to_contain_text("6 workers at 2 sites")
+
+
+def test_a_certified_job_shows_its_certificate_and_its_heads(cluster, page):
+    job = cluster.run("submit", "<b>basin</b>", "--wait").json()
+    page.goto(cluster.run("page").json()["url"] + f"&job={job['id']}")
+    expect(page.locator("#headline")).to_contain_text("certified<b>basin</b>")
+    expect(page.locator("#certificate")).to_contain_text(job["vector_hash"][:16])
+    assert page.locator("#heads canvas").evaluate(COLOURS) > 100
+    assert cluster.token not in page.url
+
+
+def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, page):
+    page.goto(cluster.apis[0] + f"/#token={cluster.token}")
+    job = cluster.run("submit", "<b>basin</b>", "--method", "gauss-seidel").json()
+    expect(page.locator("#headline")).to_contain_text(f"Job {job['id']}running")
+    expect(page.locator("#chart circle.report").first).to_be_visible()
+    expect(page.locator("#blocks")).to_contain_text("own estimate")
+    assert page.locator("#blocks canvas").evaluate(COLOURS) > 4
+    expect(page.locator("#heads")).to_contain_text("Only a certified result")
+    expect(page.locator("#links")).to_contain_text("site0 → site1")
+
+    rows = cluster.ask("POST", "/v1/uploads", {"model": str(job["model"]), "key": "to find the rows"})["rows"]
+    for copy in cluster.ask("GET", f"/v1/datasets/{rows['dataset']}/sites/site1")[0]["copies"][:2]:
+        cluster.kill(copy["machine"])
+    expect(page.locator("#headline")).to_contain_text("paused")
+    expect(page.locator("#message")).to_contain_text("load")
+    expect(page.locator("#blocks")).to_contain_text("No copy of the red blocks")
+    cluster.run("cluster", "up").json()
+    cluster.run("cancel", job["id"]).json()
+    expect(page.locator("#headline")).to_contain_text("cancelled")
