@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    ops::Range,
     sync::{Arc, Mutex},
 };
 
@@ -12,7 +13,7 @@ use freewheel_model::{BlockId, Hash, Layout, Slab};
 use super::{Call, Client, escaped};
 use crate::{
     Error, ErrorKind, Result, blocking, hedge,
-    json::{Extent, GetIds, Hashed, Pinned, Place},
+    json::{Extent, GetBlock, GetIds, Hashed, Pinned, Place},
 };
 
 pub(super) struct Holders {
@@ -49,6 +50,13 @@ impl Holders {
         self.ask(block, &call, move |bytes| (Hash::of(&bytes) == hash).then_some(bytes)).await
     }
 
+    /// Part of a block of a vector. It is the holder that checks the hash, of the whole.
+    pub async fn part(&self, block: BlockId, Range { start, end }: Range<usize>) -> Result<Bytes> {
+        let get = GetBlock { hash: self.pinned.blob(block).hash, start: Some(start), end: Some(end) };
+        let call = Call::get(self.path(block)).query(get).bulk(Bytes::new());
+        self.ask(block, &call, move |bytes| (bytes.len() == (end - start) * size_of::<f64>()).then_some(bytes)).await
+    }
+
     /// The values at some positions in a block of a vector. It is the holder that checks the hash.
     pub async fn pick(&self, block: BlockId, positions: Slab<u32>) -> Result<Slab<f64>> {
         let call =
@@ -79,14 +87,8 @@ impl Holders {
         let (mut patience, mut stale) = (self.client.patience(), None);
         loop {
             let places = self.places_near(block, stale).await?;
-            let holders = self.holders(block, &places);
-            let attempts = holders.iter().map(|api| self.ask_one(api, call, accept.clone()));
-            match hedge::first_success(attempts.collect()).await {
-                Ok((api, answer)) => {
-                    let outrun = holders.iter().take_while(|holder| *holder != api).cloned();
-                    self.suspects.lock().expect("no holder of the lock panics").extend(outrun);
-                    return Ok(answer);
-                }
+            match self.ask_once(&self.holders(block, &places), call, accept.clone()).await {
+                Ok(answer) => return Ok(answer),
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {
                     let site = self.layout.site_of(block);
                     patience
@@ -99,14 +101,26 @@ impl Holders {
         }
     }
 
-    async fn ask_one<'a, T: Send + 'static>(
+    /// The race is to begin an answer. A race to finish one would send every block twice when the link is the limit.
+    async fn ask_once<T: Send + 'static>(
         &self,
-        api: &'a str,
+        holders: &[String],
         call: &Call,
         accept: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
-    ) -> Result<(&'a str, T)> {
-        let (bytes, wrong) = (self.client.bytes_from(api, call).await?, format!("{api} gave the wrong bytes"));
-        Ok((api, blocking(move || accept(bytes).ok_or(Error::unavailable(wrong))).await?))
+    ) -> Result<T> {
+        let begin = |at: usize| async move { Ok((at, self.client.stream_from(&holders[at], call).await?)) };
+        let (winner, body) = hedge::first_success((0..holders.len()).map(begin).collect()).await?;
+        self.suspect(&holders[..winner]);
+        let (api, wrong) = (&holders[winner], Error::unavailable(format!("{} gave the wrong bytes", holders[winner])));
+        let answer = async {
+            let bytes = self.client.rest_from(api, call, body).await?;
+            blocking(move || accept(bytes).ok_or(wrong)).await
+        };
+        answer.await.inspect_err(|_| self.suspect(&holders[winner..=winner]))
+    }
+
+    fn suspect(&self, holders: &[String]) {
+        self.suspects.lock().expect("no holder of the lock panics").extend(holders.iter().cloned());
     }
 
     fn holders(&self, block: BlockId, places: &[Place]) -> Vec<String> {

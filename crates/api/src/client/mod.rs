@@ -31,12 +31,14 @@ pub use transport::Access;
 use transport::{Call, Transport};
 
 use crate::{
-    Error, Result,
+    Error, Result, hedge,
     json::{Checkup, Cluster, Job, Model},
     server::{Gateway, router},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
+/// How many workers are asked the same thing at once, when the first are slow to answer.
+const MOST_ASKED: usize = 3;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -177,15 +179,31 @@ impl Client {
         }
     }
 
-    /// Asks the endpoint in use, and turns to the next if this one is of no help.
+    /// Asks the endpoint in use, and turns to the next if it is of no help. A read that is slow is hedged.
     async fn ask_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
-        let endpoint = self.endpoint();
-        self.json_from(endpoint.api, call).await.inspect_err(|error| endpoint.blame(error))
+        let (first, hedged) = (self.endpoint().turn, MOST_ASKED.min(self.endpoints().len()));
+        let attempt = |turn| async move {
+            let endpoint = self.endpoint_at(turn);
+            match self.bytes_from(endpoint.api, call).await {
+                Err(error) if error.is_passing() => {
+                    endpoint.give_up();
+                    Err(error)
+                }
+                answer => Ok((turn, answer)),
+            }
+        };
+        let turns = first..first + if call.is_read() { hedged } else { 1 };
+        let (turn, answer) = hedge::first_success(turns.map(attempt).collect()).await?;
+        self.shared.failovers.fetch_max(turn, Relaxed);
+        transport::parse(&answer?)
     }
 
     fn endpoint(&self) -> Endpoint<'_> {
+        self.endpoint_at(self.shared.failovers.load(Relaxed))
+    }
+
+    fn endpoint_at(&self, turn: usize) -> Endpoint<'_> {
         let Shared { endpoints, failovers, .. } = &*self.shared;
-        let turn = failovers.load(Relaxed);
         Endpoint { api: &endpoints[turn % endpoints.len()], turn, failovers }
     }
 
@@ -199,6 +217,7 @@ impl Client {
     }
 }
 
+#[derive(Clone, Copy)]
 struct Endpoint<'a> {
     api: &'a str,
     turn: usize,
@@ -207,10 +226,8 @@ struct Endpoint<'a> {
 
 impl Endpoint<'_> {
     /// Many requests that fail together move on by one endpoint.
-    fn blame(&self, error: &Error) {
-        if error.is_passing() {
-            self.failovers.fetch_max(self.turn + 1, Relaxed);
-        }
+    fn give_up(&self) {
+        self.failovers.fetch_max(self.turn + 1, Relaxed);
     }
 }
 

@@ -115,14 +115,19 @@ impl Reader {
 
     /// Returns how many of the range's rows the block had.
     async fn read_block(&self, block: BlockId, range: Range<u64>, sink: Sink) -> Result<u64> {
-        let (bytes, ids) = tokio::try_join!(self.values.bytes(block), self.rows.ids(block, Extent::Own))?;
+        let ids = self.rows.ids(block, Extent::Own).await?;
+        // A block's own rows are in order.
+        let within = ids.partition_point(|&id| id < range.start)..ids.partition_point(|&id| id < range.end);
+        let bytes = match within.len() {
+            0 => return Ok(0),
+            all if all == ids.len() => self.values.bytes(block).await?,
+            _ => self.values.part(block, within.clone()).await?,
+        };
         blocking(move || {
-            let values = Slab::<f64>::from_bytes(bytes).filter(|values| values.len() == ids.len());
+            let values = Slab::<f64>::from_bytes(bytes).filter(|values| values.len() == within.len());
             let values = values.ok_or_else(|| Error::conflict(format!("block {block} does not fit its rows")))?;
-            // A block's own rows are in order.
-            let within = ids.partition_point(|&id| id < range.start)..ids.partition_point(|&id| id < range.end);
-            let positions: Vec<_> = ids[within.clone()].iter().map(|id| id - range.start).collect();
-            sink(&positions, &values[within]).map(|()| positions.len() as u64)
+            let positions: Vec<_> = ids[within].iter().map(|id| id - range.start).collect();
+            sink(&positions, &values).map(|()| positions.len() as u64)
         })
         .await
     }

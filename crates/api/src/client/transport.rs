@@ -133,6 +133,10 @@ impl Call {
         }
     }
 
+    pub fn is_read(&self) -> bool {
+        self.method == Method::GET
+    }
+
     /// For a request or an answer the size of a block.
     pub fn bulk(self, body: Bytes) -> Self {
         Self { body, content_type: "application/octet-stream", probe_limit: BULK_PROBE_LIMIT, ..self }
@@ -142,7 +146,7 @@ impl Call {
 impl Client {
     /// One try at one worker.
     pub(super) async fn bytes_from(&self, api: &str, call: &Call) -> Result<Bytes> {
-        self.while_alive(api, call, async { read_all(api, self.send(api, call).await?).await }).await
+        self.rest_from(api, call, self.stream_from(api, call).await?).await
     }
 
     pub(super) async fn json_from<T: DeserializeOwned>(&self, api: &str, call: &Call) -> Result<T> {
@@ -151,6 +155,10 @@ impl Client {
 
     pub(super) async fn stream_from(&self, api: &str, call: &Call) -> Result<Body> {
         self.while_alive(api, call, self.send(api, call)).await
+    }
+
+    pub(super) async fn rest_from(&self, api: &str, call: &Call, body: Body) -> Result<Bytes> {
+        self.while_alive(api, call, read_all(api, body)).await
     }
 
     /// Whether the process at this address answers at all.

@@ -1,13 +1,17 @@
-//! Following a job to its end, from one worker after another if need be.
+//! Following a job to its end. When a worker misses its heartbeats, another is asked too, and whichever speaks is heard.
 
 use std::{pin::pin, time::Duration};
 
+use async_stream::{stream, try_stream};
 use eventsource_stream::Eventsource;
-use futures::StreamExt;
+use futures::{
+    Stream, StreamExt,
+    stream::{BoxStream, SelectAll},
+};
 use tokio::time::timeout;
 
 use super::{
-    Call, Client, Patience,
+    Call, Client, Endpoint, MOST_ASKED,
     transport::{parse, silent},
 };
 use crate::{
@@ -15,8 +19,9 @@ use crate::{
     json::{Failure, Job, News},
 };
 
-/// Several of the server's heartbeats.
-const SILENCE_LIMIT: Duration = Duration::from_millis(1500);
+/// Three missed heartbeats. Less than a takeover, so a job whose watcher's worker stalls is not heard of late.
+const HEAD_START: Duration = Duration::from_millis(350);
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Tells of the job's status and of each change, and returns its last. With `live`, also of estimates.
@@ -25,66 +30,70 @@ impl Client {
     }
 
     /// `opening` is any call that is answered by a job's events.
-    pub(super) async fn follow(&self, opening: Call, live: bool, listen: impl FnMut(&News)) -> Result<Job> {
-        let mut watcher = Watcher { heard: None, patience: self.patience(), listen };
+    pub(super) async fn follow(&self, opening: Call, live: bool, mut listen: impl FnMut(&News)) -> Result<Job> {
+        let mut streams = SelectAll::<BoxStream<(Endpoint, _)>>::new();
+        let (mut patience, mut latest) = (self.patience(), None::<Box<Job>>);
+        let (mut asked, mut informed) = (self.endpoint(), None);
         loop {
-            let call = watcher.heard.map_or_else(|| opening.clone(), |(job, _)| events(job, live));
-            let endpoint = self.endpoint();
-            match watcher.follow(self, endpoint.api, &call).await {
-                Ok(job) => return Ok(job),
-                Err(error) => {
-                    endpoint.blame(&error);
-                    watcher.patience.endure(error).await?;
+            let heard = timeout(HEAD_START, streams.next()).await;
+            match heard {
+                Ok(Some((endpoint, Ok(Some(News::Job(job)))))) => {
+                    if latest.as_ref().is_none_or(|latest| job.version > latest.version) {
+                        listen(&News::Job(job.clone()));
+                        latest = Some(job.clone());
+                    }
+                    if job.state.has_ended() {
+                        return Ok(*job);
+                    }
+                    informed = Some(endpoint.turn);
+                    patience.renew();
+                }
+                Ok(Some((_, Ok(Some(estimate))))) => listen(&estimate),
+                // A job may rightly be quiet for hours. But a worker that has yet to read its status proves nothing.
+                Ok(Some((endpoint, Ok(None)))) if Some(endpoint.turn) == informed => patience.renew(),
+                Ok(Some((_, Ok(None)))) => {}
+                Ok(Some((endpoint, Err(error)))) => {
+                    patience.endure(error).await?;
+                    endpoint.give_up();
+                }
+                Err(_) if streams.len() >= MOST_ASKED.min(self.endpoints().len()) => {}
+                Ok(None) | Err(_) => {
+                    if heard.is_err() {
+                        asked.give_up();
+                    }
+                    let call = latest.as_ref().map_or_else(|| opening.clone(), |job| events(job.id, live));
+                    let endpoint = self.endpoint();
+                    streams.push(self.news(endpoint.api, call).map(move |news| (endpoint, news)).boxed());
+                    asked = endpoint;
                 }
             }
+        }
+    }
+
+    /// `None` is a heartbeat. The stream ends only with an error.
+    fn news<'a>(&'a self, api: &'a str, call: Call) -> impl Stream<Item = Result<Option<News>>> + 'a {
+        try_stream! {
+            let mut body = self.stream_from(api, &call).await?.into_data_stream();
+            let chunks = stream! {
+                while let Ok(Some(Ok(chunk))) = timeout(SILENCE_LIMIT, body.next()).await {
+                    yield Ok::<_, Error>(chunk);
+                }
+            };
+            let mut events = pin!(chunks.eventsource());
+            while let Some(Ok(event)) = events.next().await {
+                let data = event.data.as_bytes();
+                yield match event.event.as_str() {
+                    "job" => Some(News::Job(parse(data)?)),
+                    "estimate" => Some(News::Estimate(parse(data)?)),
+                    "error" => Err(parse::<Failure>(data)?.error)?,
+                    _ => None,
+                };
+            }
+            Err(silent(api))?;
         }
     }
 }
 
 fn events(job: u64, live: bool) -> Call {
     Call::get(format!("/v1/jobs/{job}/events?live={live}"))
-}
-
-struct Watcher<L> {
-    /// The job, and the latest version passed on.
-    heard: Option<(u64, u64)>,
-    patience: Patience,
-    listen: L,
-}
-
-impl<L: FnMut(&News)> Watcher<L> {
-    async fn follow(&mut self, client: &Client, api: &str, call: &Call) -> Result<Job> {
-        let mut chunks = client.stream_from(api, call).await?.into_data_stream();
-        let chunks = async_stream::stream! {
-            while let Ok(Some(Ok(chunk))) = timeout(SILENCE_LIMIT, chunks.next()).await {
-                yield Ok::<_, Error>(chunk);
-            }
-        };
-        let mut events = pin!(chunks.eventsource());
-        let mut answered = false;
-        let error = loop {
-            let Some(Ok(event)) = events.next().await else { break silent(api) };
-            match event.event.as_str() {
-                "job" => {
-                    let job: Job = parse(event.data.as_bytes())?;
-                    if self.heard.is_none_or(|(_, version)| job.version > version) {
-                        self.heard = Some((job.id, job.version));
-                        (self.listen)(&News::Job(Box::new(job.clone())));
-                    }
-                    if job.state.has_ended() {
-                        return Ok(job);
-                    }
-                    answered = true;
-                }
-                "estimate" => (self.listen)(&News::Estimate(parse(event.data.as_bytes())?)),
-                "error" => break parse::<Failure>(event.data.as_bytes())?.error,
-                _ => {}
-            }
-        };
-        // A job may rightly be quiet for hours, so patience counts only from when the stream broke.
-        if answered {
-            self.patience.renew();
-        }
-        Err(error)
-    }
 }

@@ -148,6 +148,17 @@ pub enum Extent {
 
 #[derive(Debug, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+pub struct GetBlock {
+    #[param(value_type = String)]
+    pub hash: Hash,
+    /// For a vector: the position in the block of the first value wanted.
+    pub start: Option<usize>,
+    /// One past that of the last.
+    pub end: Option<usize>,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
 pub struct GetIds {
     #[param(value_type = String)]
     pub hash: Hash,

@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Error, Result, blocking,
-    json::{Check, Checked, Extent, GetIds, Hashed, Place, PutRows, PutVector},
+    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, PutRows, PutVector},
 };
 
 /// A client that stalls in mid-block must give up its turn.
@@ -125,13 +125,16 @@ async fn put_vector(
     Ok(Json(Hashed { hash }))
 }
 
-/// One block as it is on this worker's disk.
+/// One block from this worker's disk, or part of one, if the whole has this hash.
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/blocks/{block}", tag = "transfer",
-    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    params(("dataset" = u64, Path), ("block" = u32, Path), GetBlock),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
-async fn block(State(gateway): Worker, Path(at): BlockPath, Query(Hashed { hash }): Query<Hashed>) -> Result<Bytes> {
+async fn block(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetBlock>) -> Result<Bytes> {
     let _turn = gateway.turns.acquire().await;
-    Ok(gateway.handle.load(name(at, hash)).await?)
+    let (bytes, offset) =
+        (gateway.handle.load(name(at, get.hash)).await?, |at: usize| at.saturating_mul(size_of::<f64>()));
+    let part = bytes.get(get.start.map_or(0, offset)..get.end.map_or(bytes.len(), offset));
+    part.map(|part| bytes.slice_ref(part)).ok_or(Error::invalid("that range is not within the block"))
 }
 
 /// Some values of one block of a vector. The body has their positions in the block, as little-endian uint32.

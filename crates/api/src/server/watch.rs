@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Lets a client tell a quiet job from a paused worker.
-const HEARTBEAT: Duration = Duration::from_millis(250);
+const HEARTBEAT: Duration = Duration::from_millis(100);
 const ESTIMATE_INTERVAL: Duration = Duration::from_millis(150);
 const READ_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -36,7 +36,8 @@ pub(super) fn events(
         };
         Ok::<_, Infallible>(event.expect("news has a JSON form"))
     });
-    Sse::new(events).keep_alive(KeepAlive::new().interval(HEARTBEAT)).into_response()
+    let heartbeat = Event::default().event("heartbeat").data("{}");
+    Sse::new(events).keep_alive(KeepAlive::new().interval(HEARTBEAT).event(heartbeat)).into_response()
 }
 
 fn news(
