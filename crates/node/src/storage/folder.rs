@@ -23,13 +23,15 @@ pub struct Folder {
     _lock: File,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Label {
     format: u32,
     /// The hash of the certificate of the cluster's authority.
     authority: Hash,
     /// The identity that the cluster's first worker wrote in etcd.
     store: Hash,
+    /// The hash of the three above. Without it a flipped bit would read as another cluster's label.
+    seal: Hash,
 }
 
 impl Folder {
@@ -59,7 +61,7 @@ impl Folder {
     /// Labels a new folder as belonging with this store.
     pub fn adopt(self, store: Hash) -> Result<Self> {
         if self.store.is_none() {
-            let label = Label { format: FORMAT, authority: self.authority, store };
+            let label = Label::sealed(FORMAT, self.authority, store);
             label.write(&self.path).trying_to(format_args!("write to {}", self.path.display()))?;
         }
         Ok(Self { store: Some(store), ..self })
@@ -67,17 +69,28 @@ impl Folder {
 }
 
 impl Label {
+    fn sealed(format: u32, authority: Hash, store: Hash) -> Self {
+        Self { format, authority, store, seal: Hash::of_list([&Hash::of(&format.to_le_bytes()), &authority, &store]) }
+    }
+
+    /// A damaged label counts as none: a worker must be able to return from a corrupt disk unaided.
     fn read(path: &Path) -> Result<Option<Self>> {
         let text = match fs::read(path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             text => text.trying_to(format_args!("read {}", path.display()))?,
         };
-        let flaw = match serde_json::from_slice(&text) {
-            Ok(label @ Self { format: FORMAT, .. }) => return Ok(Some(label)),
-            Ok(Self { format, .. }) => format!("has format {format}, but this build reads {FORMAT}; use a newer build"),
-            Err(_) => "is damaged; if this folder does belong to this cluster, delete that file and start again".into(),
-        };
-        Err(Error::Invalid(format!("{} {flaw}", path.display())))
+        let label = serde_json::from_slice::<Self>(&text).ok();
+        match label.filter(|label| *label == Self::sealed(label.format, label.authority, label.store)) {
+            Some(Self { format, .. }) if format != FORMAT => Err(Error::Invalid(format!(
+                "{} has format {format}, but this build reads {FORMAT}; use a newer build",
+                path.display()
+            ))),
+            Some(label) => Ok(Some(label)),
+            None => {
+                tracing::warn!("{} is damaged, and will be written anew", path.display());
+                Ok(None)
+            }
+        }
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {

@@ -99,6 +99,19 @@ fn a_folder_serves_one_worker_of_one_cluster() {
     assert_eq!(reopen(AUTHORITY).unwrap().store_identity(), Some(STORE));
 }
 
+#[test]
+fn a_damaged_label_does_not_keep_a_worker_out() {
+    let original = tempdir().unwrap();
+    let _open = open(original.path());
+    let label = std::fs::read(original.path().join("cluster.json")).unwrap();
+    for place in 0..label.len() {
+        let (folder, mut damaged) = (tempdir().unwrap(), label.clone());
+        damaged[place] ^= 2;
+        std::fs::write(folder.path().join("cluster.json"), damaged).unwrap();
+        assert_eq!(Folder::open(folder.path(), AUTHORITY).unwrap().store_identity(), None);
+    }
+}
+
 #[tokio::test]
 async fn a_full_disk_says_so_and_loses_nothing() {
     struct Mounted<'a>(&'a Path);
