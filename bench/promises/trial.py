@@ -7,7 +7,6 @@ from lab import SITES, Cluster, Fleet, Lab, Link
 from lab.client import api_url
 
 from .havoc import EPISODES, Stage, storm
-from .havoc.storm import LULL_SECONDS
 from .record import Record
 from .recorder import Crowd, Seat, fetch_everything, wait_for_jobs
 
@@ -27,7 +26,6 @@ def run(folder, seed, seconds, largest_side):
         try:
             with Crowd(seats, seed, largest_side) as crowd:
                 storm(stage, f"{seed}-before", seconds / 2)
-                stage.wait_for("report", LULL_SECONDS)
                 episode(stage, crowd, chance)
                 storm(stage, f"{seed}-after", seconds / 2)
                 record.note("healed")

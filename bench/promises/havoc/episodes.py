@@ -6,42 +6,49 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from lab import SITES, wait_until
+from lab.client import api_url
 
 from ..history import History
 from ..recorder.user import ENDED, load, submit
 from .stage import CUES
 from .storm import ROLES, storm
 
-STALL_SECONDS = 6
+CUE_SECONDS = 15
+STALL_SECONDS = 7
 PATIENCE_SECONDS = 60
 
 
 def stall_a_worker(stage, crowd, chance):
-    _stall(stage, chance, lambda: [chance.choice(stage.holders(chance.choice(["upper tier", "busy worker"])))])
+    _stall(stage, crowd, chance, lambda: [chance.choice(stage.holders(chance.choice(["upper tier", "busy worker"])))])
 
 
 def stall_a_site(stage, crowd, chance):
     """Nobody can take its blocks over, so a solver that waits would stand still."""
-    _stall(stage, chance, lambda: stage.site(chance.randrange(SITES)))
+    _stall(stage, crowd, chance, lambda: stage.site(chance.randrange(SITES)))
 
 
-def _stall(stage, chance, choose):
+def _stall(stage, crowd, chance, choose):
     stage.cluster.wait_for_workers()
-    cue = stage.wait_for(chance.choice(["set-up", "report"]))
-    names = [machine.name for machine in choose()]
+    cue = stage.wait_for(chance.choice(["set-up", "report"]), CUE_SECONDS)
+    victims = choose()
+    names = [victim.name for victim in victims]
     stage.record.note("fault", fault="stall", machine=names, cue=cue)
-    for name in names:
-        stage.cluster.machine(name).pause()
+    for victim in victims:
+        victim.pause()
     stage.record.note("stalled", machines=names)
-    time.sleep(STALL_SECONDS)
+    over, others = _after(STALL_SECONDS), [api_url(worker) for worker in stage.cluster.workers if not worker.paused]
+    while not over():
+        crowd.seats[0].run("workers", patience=1, via=others)
+        time.sleep(0.2)
     stage.record.note("resuming")
-    for name in names:
-        stage.cluster.machine(name).resume()
+    for victim in victims:
+        victim.resume()
 
 
 def restart_everything(stage, crowd, chance):
     machines = stage.cluster.workers + stage.cluster.etcd.members
-    stage.record.note("fault", fault="restart_everything", cue=stage.wait_for(chance.choice(CUES[2:])))
+    cue = stage.wait_for(chance.choice(["acknowledged", "set-up", "report", "converged"]), CUE_SECONDS)
+    stage.record.note("fault", fault="restart_everything", cue=cue)
     for machine in (machine for machine in machines if machine.alive):
         machine.pause()  # So that all stop in the same instant.
     stage.kill(*machines)

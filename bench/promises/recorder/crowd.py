@@ -7,7 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from .user import User
 
-USERS = 6
+USERS = 5
+QUEUED = 3
 LOAD_SECONDS = 120
 
 
@@ -30,8 +31,9 @@ class Crowd:
             raise RuntimeError(f"the first models could not be loaded; see {self.seats[0].record.folder}")
         for number in range(USERS):
             self._start(self.user(number, self._leaving.is_set).work, self.models)
-        for seat in self.seats:
-            self._start(self._look_on, seat, ["jobs"] * 4 + ["models"])
+        for number, seat in enumerate(self.seats, USERS):
+            self._start(self.user(number, self._leaving.is_set).keep_queue_full, self.models, QUEUED)
+            self._start(self._look_on, seat, ["jobs", "jobs", "models"])
             self._start(self._look_on, seat, ["workers"])
         return self
 

@@ -39,12 +39,13 @@ class Seat:
         self.name, self.record, self._urls, self._spawn = name, record, urls, spawn
         self._connection = os.environ | {"FREEWHEEL_CREDENTIALS": str(credentials)}
 
-    def run(self, verb, *arguments, follow_seconds=None, patience=PATIENCE_SECONDS, **about):
-        """Asks the workers in a random order, so that those that are behind are asked too.
+    def run(self, verb, *arguments, follow_seconds=None, patience=PATIENCE_SECONDS, via=None, **about):
+        """Asks the workers, or those at `via`, in a random order, so that those that are behind are asked too.
 
         `about` tells the checker what the command concerns. A stream is left after `follow_seconds`.
         """
-        call, urls = uuid.uuid4().hex[:10], random.sample(self._urls, len(self._urls))
+        call, urls = uuid.uuid4().hex[:10], list(via or self._urls)
+        random.shuffle(urls)
         arguments = [str(argument) for argument in arguments]
         self.record.note("call", call=call, seat=self.name, verb=verb, arguments=arguments, via=urls[0], about=about)
         process = self._spawn(

@@ -40,6 +40,15 @@ class User:
             else:
                 self._see_through(self.request(self._random.choice(models)))
 
+    def keep_queue_full(self, models, length):
+        """Submits without waiting for the outcome, so that a fault never finds the cluster idle."""
+        while not self._leaving():
+            jobs = self.seat.run("jobs", patience=1)
+            if jobs.succeeded and sum(job["state"] not in ENDED for job in jobs.value) < length:
+                submit(self.seat, self.request(self._random.choice(models)), self._leaving)
+            else:
+                time.sleep(0.3)
+
     def new_model(self, from_files):
         """Invents and loads one. None if it was never acknowledged."""
         name, seed = f"model-{uuid.uuid4().hex[:8]}", self._random.randrange(1, 10**6)
