@@ -131,7 +131,10 @@ impl Options {
             let mut blocks: Vec<_> = rehearsal.members.values().filter(|member| member.role.unit.tier == 0).collect();
             blocks.sort_by(|a, b| b.hint.total_cmp(&a.hint));
             let worst = blocks.iter().take(4).map(|block| format!("{} {:.0e}", block.role.unit, block.hint.sqrt()));
-            println!("  {seconds:.3} s {sweeps:6.1} sweeps {residual:.1e}, most in {}", Vec::from_iter(worst).join(", "));
+            println!(
+                "  {seconds:.3} s {sweeps:6.1} sweeps {residual:.1e}, most in {}",
+                Vec::from_iter(worst).join(", ")
+            );
             if residual <= self.tolerance || seconds >= self.limit {
                 break;
             }

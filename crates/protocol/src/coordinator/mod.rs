@@ -26,7 +26,7 @@ use run::Run;
 use sites::Sites;
 
 use crate::{
-    Catalog, Config, Incarnation, Outcome, RequestId, Term, Time, TransactionId, WorkerId,
+    Catalog, Config, Incarnation, Outcome, RequestId, SetupId, Term, Time, TransactionId, WorkerId,
     notice::RunOrder,
     post::{Errand, Post},
     worker::{Directory, Outputs},
@@ -45,6 +45,8 @@ pub(crate) struct Coordinator {
     run: Option<Run>,
     /// The highest-ranking run that anyone has ordered, whether or not it is still going.
     latest_run: Option<RunOrder>,
+    /// How far off the live residual was in the latest snapshot, as it will be in the next job on the same set-up.
+    learnt_bias: Option<(SetupId, f64)>,
 }
 
 impl Coordinator {
@@ -61,6 +63,7 @@ impl Coordinator {
             waiting: BTreeMap::new(),
             run: None,
             latest_run: None,
+            learnt_bias: None,
         }
     }
 

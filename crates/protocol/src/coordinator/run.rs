@@ -150,7 +150,8 @@ impl Coordinator {
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
         let supervisor = Supervisor::new(Patience::with_methods_left(self.methods_after(order, &layout).len()));
-        let (progress, timing, vigil) = (Progress::of(order.run), Timing::new(now), Vigil::new(now));
+        let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map_or(1.0, |(_, bias)| bias);
+        let (progress, timing, vigil) = (Progress::of(order.run), Timing::new(now, bias), Vigil::new(now));
         self.latest_run = Some(order);
         self.run = Some(Run { order, layout, progress, snapshot: None, timing, supervisor, vigil, job });
     }

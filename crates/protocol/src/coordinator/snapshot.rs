@@ -103,6 +103,7 @@ impl Coordinator {
 
         let snapshot = run.snapshot.take()?;
         run.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &run.progress);
+        self.learnt_bias = Some((run.order.setup, run.timing.bias));
         let verdict = run.supervisor.judge(&residual, options.tolerance, run.progress.rounds, fallback_norm);
         let report = run.report(now, &snapshot, vector)?;
         tracing::info!(snapshot = %number, purpose = ?snapshot.purpose, relative = residual.relative(), "tallied");

@@ -13,8 +13,9 @@ const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 1.5;
-/// How far the estimate may be corrected by what snapshots showed.
-const MOST_BIAS: f64 = 20.0;
+/// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
+/// the seams between them can make its residual a hundred times what any block sees.
+const BIAS: std::ops::Range<f64> = 0.05..300.0;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
 
@@ -31,7 +32,7 @@ pub(super) struct Timing {
     estimates: VecDeque<(Time, f64)>,
     least_estimate: f64,
     /// The true residual of the latest snapshot, over what was predicted for it.
-    bias: f64,
+    pub bias: f64,
     predicted: f64,
     began: Time,
     last_ended: Time,
@@ -41,8 +42,8 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time) -> Self {
-        let (estimates, least_estimate, bias, predicted) = (VecDeque::new(), f64::INFINITY, 1.0, f64::NAN);
+    pub fn new(now: Time, bias: f64) -> Self {
+        let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {
             estimates,
@@ -128,7 +129,7 @@ impl Timing {
         self.failed_finishes += u32::from(purpose == Purpose::Finish);
         self.least_estimate = self.estimates.back().map_or(f64::INFINITY, |&(_, estimate)| estimate);
         if (norm / self.predicted).is_finite() {
-            self.bias = (norm / self.predicted).clamp(1.0 / MOST_BIAS, MOST_BIAS);
+            self.bias = (norm / self.predicted).clamp(BIAS.start, BIAS.end);
         }
     }
 }

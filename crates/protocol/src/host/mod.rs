@@ -6,6 +6,7 @@ mod cut;
 mod resident;
 mod schedule;
 mod shelf;
+mod speed;
 mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -15,6 +16,7 @@ use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use resident::Resident;
 use shelf::Shelf;
+use speed::Speed;
 pub use task::{Computed, Task};
 use task::{Done, Work};
 
@@ -25,15 +27,13 @@ use crate::{
     worker::{Holder, Outputs},
 };
 
-/// The lead plans anew for every change of profile, so a speed must change by this factor to be mentioned.
-const NOTABLE_SPEED_CHANGE: f64 = 1.2;
 /// How long upper tiers may run ahead of the blocks that share their worker.
 const MOST_CREDIT_S: f64 = 0.05;
 
 pub(crate) struct Host {
     machine: String,
     api: String,
-    speed: f64,
+    speed: Speed,
     drain: Drain,
     briefing: Arc<Briefing>,
     residents: BTreeMap<UnitId, Resident>,
@@ -72,7 +72,7 @@ impl Host {
         Self {
             machine: config.machine.clone(),
             api: config.api.clone(),
-            speed: config.speed,
+            speed: Speed::new(config.speed),
             drain: Drain::No,
             briefing: Arc::default(),
             residents: BTreeMap::new(),
@@ -109,9 +109,7 @@ impl Host {
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.shelf.handle_lost(name),
-            Input::Speed(speed) if (speed / self.speed).max(self.speed / speed) > NOTABLE_SPEED_CHANGE => {
-                self.speed = speed
-            }
+            Input::Speed(speed) => self.speed.handle_measurement(now, speed),
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
             _ => return,
         }
@@ -135,6 +133,7 @@ impl Host {
             }
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);
+                self.speed.handle_new_run();
             }
         }
         let snapshot = briefing.work.snapshot.map(|order| order.number);
@@ -213,6 +212,9 @@ impl Host {
             self.shelf.save(name, bytes, mirror, out);
         }
         if std::mem::take(&mut self.changed) | beat | (lead != self.reported_to) {
+            let mut blocks = self.residents.values().filter(|resident| resident.id.block().is_some()).peekable();
+            let has_swept = blocks.peek().is_some() && blocks.all(|resident| resident.progress.blocks > 0);
+            self.speed.review(now, has_swept.then(|| self.sweep()));
             self.tend_storage(now, out);
             self.reported_to = lead;
             lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
@@ -265,7 +267,7 @@ impl Host {
             term: lead.term,
             machine: self.machine.clone(),
             api: self.api.clone(),
-            speed: self.speed,
+            speed: self.speed.reported,
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
             run: self.briefing.work.run,

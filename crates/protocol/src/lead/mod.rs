@@ -216,6 +216,7 @@ impl Lead {
         if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
             self.direct(&orders, run, &post.library, &mut plan);
         }
+        self.lately_lost = None;
         self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
         self.reduce(post);
