@@ -73,6 +73,8 @@ pub(super) struct Field<T> {
     stride: usize,
     run: usize,
     plane: usize,
+    /// Applied to row numbers. All ones unless the field is [rolling](Self::rolling).
+    row_mask: isize,
     memory: BytesMut,
     numbers: PhantomData<T>,
 }
@@ -82,7 +84,14 @@ impl<T: Pod> Field<T> {
         let (stride, run) = (extent.stride(), extent.run());
         let plane = (extent.rows + GUARD_ROWS) * 2 * run;
         let memory = pages.take((planes * plane + GUARD_ROWS * 2 * run) * size_of::<T>());
-        Self { extent, stride, run, plane, memory, numbers: PhantomData }
+        Self { extent, stride, run, plane, row_mask: -1, memory, numbers: PhantomData }
+    }
+
+    /// A field that holds only the last few `rows` that were written. Other rows alias those.
+    pub fn rolling(extent: Extent, planes: usize, rows: usize) -> Self {
+        let rows = rows.next_power_of_two();
+        let window = Self::zeros(Extent { rows, ..extent }, planes, &mut Pages::expecting(0));
+        Self { extent, row_mask: rows as isize - 1, ..window }
     }
 
     /// Everything, padding included.
@@ -103,7 +112,7 @@ impl<T: Pod> Field<T> {
     /// Where the run starts that holds the cell `at`, and every second cell to its east.
     #[inline]
     fn start(&self, plane: usize, [row, column, layer]: Offset) -> usize {
-        let runs = 2 * (row + GUARD_ROWS as isize) + (column & 1);
+        let runs = 2 * ((row & self.row_mask) + GUARD_ROWS as isize) + (column & 1);
         (plane * self.plane)
             .wrapping_add_signed(runs * self.run as isize + layer * self.stride as isize + (column >> 1))
     }
@@ -131,6 +140,13 @@ impl<T: Pod> Field<T> {
     pub fn row_mut(&mut self, plane: usize, row: usize) -> &mut [T] {
         let (start, length) = (self.start(plane, [row as isize, 0, 0]), 2 * self.run);
         &mut self.all_mut()[start..][..length]
+    }
+
+    /// A row of each of the first planes.
+    pub fn rows_mut<const PLANES: usize>(&mut self, row: usize) -> [&mut [T]; PLANES] {
+        let starts: [usize; PLANES] = std::array::from_fn(|plane| self.start(plane, [row as isize, 0, 0]));
+        let rows = starts.map(|start| start..start + 2 * self.run);
+        self.all_mut().get_disjoint_mut(rows).expect("planes lie apart")
     }
 
     /// Where a cell of the first plane lies in [`all`](Self::all).

@@ -83,6 +83,7 @@ fn with_products<T: Number>(out: &mut [T], terms: &[Term<T>], from: Option<&[T]>
     }
     let mut start = 0;
     chunks::<T, { 8 * LANES }>(out, terms, from, &mut start);
+    chunks::<T, { 4 * LANES }>(out, terms, from, &mut start);
     chunks::<T, LANES>(out, terms, from, &mut start);
 }
 
@@ -96,6 +97,44 @@ fn lanes_mut<T>(run: &mut [T]) -> &mut [[T; LANES]] {
     run.as_chunks_mut().0
 }
 
+/// [`solve_lines`] for the lines at some places in each layer, `N` at a time.
+#[inline(always)]
+fn solve_lines_in<T: Number, const WHOLE: bool, const N: usize>(
+    x: &mut [T],
+    r: &mut [T],
+    below: &[T],
+    inverse_pivots: &[f32],
+    omega: T,
+    stride: usize,
+    places: std::ops::Range<usize>,
+) {
+    let n = r.len();
+    let (x, below, inverse_pivots) = (&mut x[..n], &below[..n], &inverse_pivots[..n]);
+    fn read<T: Copy, const N: usize>(run: &[T], start: usize) -> [T; N] {
+        *run[start..].first_chunk().expect("a layer holds whole vectors")
+    }
+    for top in places.step_by(N) {
+        let (mut start, mut carried) = (top, [T::default(); N]);
+        while start < n {
+            let (here, coupling, inverse) =
+                (read::<T, N>(r, start), read::<T, N>(below, start), read::<f32, N>(inverse_pivots, start));
+            let y: [T; N] = array::from_fn(|k| (here[k] - carried[k]) * inverse[k].into());
+            r[start..start + N].copy_from_slice(&y);
+            (carried, start) = (array::from_fn(|k| coupling[k] * y[k]), start + stride);
+        }
+        let mut y = [T::default(); N];
+        while start > top {
+            start -= stride;
+            let (here, coupling, inverse) =
+                (read::<T, N>(r, start), read::<T, N>(below, start), read::<f32, N>(inverse_pivots, start));
+            y = array::from_fn(|k| here[k] - coupling[k] * inverse[k].into() * y[k]);
+            let old = read::<T, N>(x, start);
+            let replaced = |k: usize| if WHOLE && inverse[k] != 0.0 { old[k] } else { T::default() };
+            x[start..start + N].copy_from_slice(&array::from_fn::<_, N, _>(|k| old[k] + omega * (y[k] - replaced(k))));
+        }
+    }
+}
+
 vectorised! {
     /// `out = Σ a b`.
     pub(super) fn sum_products<T: Number>(out: &mut [T], terms: &[Term<T>]) {
@@ -107,25 +146,13 @@ vectorised! {
         with_products(out, terms, Some(from));
     }
 
-    /// `x += ω T⁻¹ r` for the symmetric tridiagonal `T` of each vertical line in a run. Spoils `r`.
-    pub(super) fn solve_lines<T: Number>(x: &mut [T], r: &mut [T], below: &[T], inverse_pivots: &[f32], omega: T, stride: usize) {
-        let (r, step) = (lanes_mut(r), stride / LANES);
-        let (x, below, inverse) = (&mut lanes_mut(x)[..r.len()], &lanes(below)[..r.len()], &lanes(inverse_pivots)[..r.len()]);
-        for i in 0..step {
-            r[i] = array::from_fn(|k| r[i][k] * inverse[i][k].into());
-        }
-        for i in step..r.len() {
-            let (here, above, coupling, inverse) = (r[i], r[i - step], below[i - step], inverse[i]);
-            r[i] = array::from_fn(|k| (here[k] - coupling[k] * above[k]) * inverse[k].into());
-        }
-        for i in r.len() - step..r.len() {
-            let (here, old) = (r[i], x[i]);
-            x[i] = array::from_fn(|k| old[k] + omega * here[k]);
-        }
-        for i in (0..r.len() - step).rev() {
-            let (here, next, coupling, inverse, old) = (r[i], r[i + step], below[i], inverse[i], x[i]);
-            let z: [T; LANES] = array::from_fn(|k| here[k] - coupling[k] * inverse[k].into() * next[k]);
-            (r[i], x[i]) = (z, array::from_fn(|k| old[k] + omega * z[k]));
+    /// Solves `T y = r` for the symmetric tridiagonal `T` of each vertical line in a run, and spoils `r`. Then
+    /// `x += ω (y − x)` if `y` is a `WHOLE` new value, and `x += ω y` if it is a correction.
+    pub(super) fn solve_lines<T: Number, const WHOLE: bool>(x: &mut [T], r: &mut [T], below: &[T], inverse_pivots: &[f32], omega: T, stride: usize) {
+        let wide = stride - stride % (2 * LANES);
+        solve_lines_in::<T, WHOLE, { 2 * LANES }>(x, r, below, inverse_pivots, omega, stride, 0..wide);
+        if wide < stride {
+            solve_lines_in::<T, WHOLE, LANES>(x, r, below, inverse_pivots, omega, stride, wide..stride);
         }
     }
 

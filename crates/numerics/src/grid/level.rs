@@ -9,13 +9,12 @@ use super::{
     interpolation::Interpolation,
     kernels::{self, Number},
     pages::Pages,
-    stencil::{BELOW, DIAGONAL, FACES, Stencil, runs},
+    stencil::{BELOW, DIAGONAL, Stencil, runs},
     weights::{Straight, factor_lines},
 };
 
 pub(super) struct Level<T> {
     pub a: Stencil<T>,
-    /// Zero for cells that keep their values: inactive ones, the padding, and the ring.
     inverse_pivots: Field<f32>,
     pub x: Field<T>,
     pub b: Field<T>,
@@ -28,10 +27,6 @@ pub(super) struct Smoothing {
     pub omega: f64,
 }
 
-impl Smoothing {
-    pub const NONE: Self = Self { sweeps: 0, omega: 1.0 };
-}
-
 /// Takes each row of the residual that a pass leaves.
 pub(super) type Residuals<'a, T> = Option<&'a mut dyn FnMut(usize, &[T])>;
 
@@ -39,17 +34,7 @@ impl<T: Number> Level<T> {
     /// The cells on the `ring` hold boundary values.
     pub fn new(a: Stencil<T>, ring: &Straight, pages: &mut Pages) -> Self {
         let extent = a.extent();
-        let mut inverse_pivots = Field::zeros(extent, 1, pages);
-        let [mut diagonal, mut below, mut inverse] = [(); 3].map(|()| vec![0.0; extent.run()]);
-        for at in runs(extent).filter(|at| !ring.rows.contains(&(at[0] as usize))) {
-            kernels::convert(&mut diagonal, a.entries.run(DIAGONAL, at));
-            kernels::convert(&mut below, a.entries.run(BELOW, at));
-            factor_lines(&mut inverse, &diagonal, &below, extent.stride());
-            kernels::convert(inverse_pivots.run_mut(0, at), &inverse);
-        }
-        for (row, layer) in (0..extent.rows).flat_map(|row| (0..extent.layers).map(move |layer| (row, layer))) {
-            ring.columns.iter().for_each(|&column| *inverse_pivots.get_mut(0, row, column, layer) = 0.0);
-        }
+        let inverse_pivots = inverse_pivots(&a, ring, pages);
         Self { a, inverse_pivots, x: Field::zeros(extent, 1, pages), b: Field::zeros(extent, 1, pages) }
     }
 
@@ -74,8 +59,8 @@ impl<T: Number> Level<T> {
                 p.prolong(self.x.row_mut(0, row), row, coarse, &mut merged);
             }
             for stage in 0..stages {
-                if let Some(row) = behind(stage + 1) {
-                    self.relax_half(row, stage % 2, T::rounded(smoothing.omega), &mut r[..run]);
+                if let Some(row) = behind(stage + 1).filter(|row| row % 2 == stage % 2) {
+                    self.relax(row, T::rounded(smoothing.omega), &mut r[..run]);
                 }
             }
             if let (Some(row), Some(take)) = (behind(stages + 1), &mut residuals) {
@@ -87,19 +72,30 @@ impl<T: Number> Level<T> {
         }
     }
 
-    /// A row's part of one half of a smoothing: red or black where only faces are coupled, else two of four colours.
-    fn relax_half(&mut self, row: usize, half: usize, omega: T, r: &mut [T]) {
-        let parities: &[isize] = match (self.a.planes == FACES, (row + half) % 2) {
-            (true, 0) => &[0],
-            (true, _) => &[1],
-            (false, 0) => &[half as isize, 1 - half as isize],
-            (false, _) => &[],
-        };
-        for &parity in parities {
+    /// Even rows hold two of the smoother's four colours, and odd rows the other two.
+    fn relax(&mut self, row: usize, omega: T, r: &mut [T]) {
+        for parity in [row as isize % 2, 1 - row as isize % 2] {
             let (at, stride) = ([row as isize, parity, 0], self.extent().stride());
             self.a.residual(r, &self.b, &self.x, at);
             let (below, inverse_pivots) = (self.a.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
-            kernels::solve_lines(self.x.run_mut(0, at), r, below, inverse_pivots, omega, stride);
+            kernels::solve_lines::<_, false>(self.x.run_mut(0, at), r, below, inverse_pivots, omega, stride);
         }
     }
+}
+
+/// Those of each vertical line. Zero for cells that keep their values: inactive ones, the padding, and the `ring`.
+pub(super) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &Straight, pages: &mut Pages) -> Field<f32> {
+    let extent = a.extent();
+    let mut inverse_pivots = Field::zeros(extent, 1, pages);
+    let [mut diagonal, mut below, mut inverse] = [(); 3].map(|()| vec![0.0; extent.run()]);
+    for at in runs(extent).filter(|at| !ring.rows.contains(&(at[0] as usize))) {
+        kernels::convert(&mut diagonal, a.entries.run(DIAGONAL, at));
+        kernels::convert(&mut below, a.entries.run(BELOW, at));
+        factor_lines(&mut inverse, &diagonal, &below, extent.stride());
+        kernels::convert(inverse_pivots.run_mut(0, at), &inverse);
+    }
+    for (row, layer) in (0..extent.rows).flat_map(|row| (0..extent.layers).map(move |layer| (row, layer))) {
+        ring.columns.iter().for_each(|&column| *inverse_pivots.get_mut(0, row, column, layer) = 0.0);
+    }
+    inverse_pivots
 }

@@ -25,6 +25,6 @@ mod weights;
 
 pub use coarse_matrix::CoarseMatrix;
 pub use field::Extent;
-pub use frame::{Cell, Frame, Shape, Span};
+pub use frame::{Cell, Frame, ReadCells, ReadValues, Shape, Span};
 pub use krylov::STEPS;
 pub use solver::Solver;

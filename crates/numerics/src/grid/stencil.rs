@@ -51,26 +51,26 @@ impl<T: Number> Stencil<T> {
 
     /// `A x` on one run, as products.
     #[inline]
-    fn terms<'a>(&'a self, x: &'a Field<T>, at: Offset) -> ArrayVec<kernels::Term<'a, T>, 11> {
+    pub fn terms<'a>(&'a self, at: Offset, x: impl Fn(Offset) -> &'a [T]) -> ArrayVec<kernels::Term<'a, T>, 11> {
         let mut terms = ArrayVec::new();
-        terms.push((self.entries.run(DIAGONAL, at), x.run(0, at)));
+        terms.push((self.entries.run(DIAGONAL, at), x(at)));
         for (plane, &forward) in FORWARD[..self.planes].iter().enumerate().skip(1) {
             let behind = plus(at, forward.map(|step| -step));
-            terms.push((self.entries.run(plane, at), x.run(0, plus(at, forward))));
-            terms.push((self.entries.run(plane, behind), x.run(0, behind)));
+            terms.push((self.entries.run(plane, at), x(plus(at, forward))));
+            terms.push((self.entries.run(plane, behind), x(behind)));
         }
         terms
     }
 
     /// `r = b − A x` on one run.
     pub fn residual(&self, r: &mut [T], b: &Field<T>, x: &Field<T>, at: Offset) {
-        kernels::subtract_products(r, b.run(0, at), &self.terms(x, at));
+        kernels::subtract_products(r, b.run(0, at), &self.terms(at, |at| x.run(0, at)));
     }
 
     /// `y = A x`.
     pub fn multiply(&self, y: &mut Field<T>, x: &Field<T>) {
         for at in runs(self.extent()) {
-            kernels::sum_products(y.run_mut(0, at), &self.terms(x, at));
+            kernels::sum_products(y.run_mut(0, at), &self.terms(at, |at| x.run(0, at)));
         }
     }
 
@@ -84,9 +84,13 @@ impl<T: Number> Stencil<T> {
 }
 
 impl Stencil<f64> {
-    pub fn rounded<T: Number>(&self, pages: &mut Pages) -> Stencil<T> {
+    /// In single precision, with diagonals so much larger that rounding cannot make the matrix indefinite.
+    pub fn rounded(&self, pages: &mut Pages) -> Stencil<f32> {
         let mut rounded = Stencil::zeros(self.extent(), self.planes, pages);
         kernels::convert(rounded.entries.all_mut(), self.entries.all());
+        for row in 0..self.extent().rows {
+            kernels::scale(rounded.entries.row_mut(DIAGONAL, row), 1.0 + f64::from(f32::EPSILON) * 2.0);
+        }
         rounded
     }
 }

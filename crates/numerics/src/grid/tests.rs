@@ -82,12 +82,10 @@ impl Aquifer {
         let shapes = cuts(extent.rows).flat_map(|rows| {
             cuts(extent.columns).map(move |columns| Shape::new(extent, rows.clone(), columns, spacing))
         });
-        let frame =
-            |shape| Frame::new(shape, |row, column, line| line.copy_from_slice(self.line(&self.cells, row, column)));
-        let mut frames: Vec<Frame> = shapes.map(frame).collect();
-        frames
-            .iter_mut()
-            .for_each(|frame| frame.begin(|row, column, line| line.copy_from_slice(self.line(&b, row, column))));
+        let read_a = |row, column, line: &mut [Cell]| line.copy_from_slice(self.line(&self.cells, row, column));
+        let read_b = |row, column, line: &mut [f64]| line.copy_from_slice(self.line(&b, row, column));
+        let mut frames: Vec<Frame> = shapes.map(|shape| Frame::new(shape, read_a)).collect();
+        frames.iter_mut().for_each(|frame| frame.begin(read_b));
 
         let coarse = (0..spacing.ilog2()).fold(extent, |extent, _| extent.coarser());
         let corner = |shape: &Shape| (shape.rows.own_coarse().start, shape.columns.own_coarse().start);
@@ -110,7 +108,7 @@ impl Aquifer {
             for frame in &mut frames {
                 let Shape { rows, columns, .. } = frame.shape().clone();
                 let u = Vec::from_iter(window(coarse, rows.coarse(), columns.coarse()).into_iter().map(|cell| u[cell]));
-                frame.sweep(&u);
+                frame.sweep(&u, read_a, read_b);
                 window(extent, rows.own, columns.own)
                     .into_iter()
                     .zip(frame.values(&u))
@@ -217,10 +215,9 @@ fn the_coarse_stencil_is_the_galerkin_product_trimmed_to_a_network() {
 
 #[test]
 fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
-    for_each_level(|a, _, _| {
+    for_each_level(|_, _, a| {
         let (extent, matrix, b) = (a.extent(), sparse(a), randoms(a.extent().cells()));
-        let colours =
-            if a.planes == FACES { [(0, 0), (1, 1), (0, 1), (1, 0)] } else { [(0, 0), (0, 1), (1, 1), (1, 0)] };
+        let colours = [(0, 0), (0, 1), (1, 1), (1, 0)];
         let mut x = vec![0.0; b.len()];
         for colour in colours.repeat(2) {
             for (row, column) in extent.places().filter(|(row, column)| (row % 2, column % 2) == colour) {
@@ -231,7 +228,9 @@ fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
                 }
             }
         }
-        let mut level = Level::new(a.rounded::<f64>(&mut pages()), &Straight::default(), &mut pages());
+        let mut copy = Stencil::coarse(extent, &mut pages());
+        copy.entries.all_mut().copy_from_slice(a.entries.all());
+        let mut level = Level::new(copy, &Straight::default(), &mut pages());
         let mut residual = field(extent, &[]);
         level.b.load(b.iter().copied());
         level.pass::<f64>(

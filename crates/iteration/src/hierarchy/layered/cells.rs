@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use freewheel_model::{Layout, Patch, Tile};
-use freewheel_numerics::grid::Cell;
+use freewheel_numerics::grid::{Cell, ReadCells, ReadValues};
 
 pub(super) struct Cells {
     patch: Arc<Patch>,
@@ -40,30 +40,43 @@ impl Cells {
         top..top + self.layers
     }
 
-    #[inline]
-    pub fn read_matrix(&mut self, row: usize, column: usize, line: &mut [Cell]) {
-        let points = self.points(row, column);
-        let entries = self.patch.starts[points.start] as usize..self.patch.starts[points.end] as usize;
-        if entries.len() == 7 * self.layers - 2 {
-            read_full_line(&self.patch.values[entries], line);
-        } else {
-            points.zip(&mut *line).for_each(|(point, cell)| *cell = self.read_cell(point));
-        }
-        for cell in line {
-            if cell.diagonal < 0.0 {
-                *cell = Cell { diagonal: -cell.diagonal, below: -cell.below, east: -cell.east, south: -cell.south };
-                self.signs[1] = true;
-            } else if cell.diagonal > 0.0 {
-                self.signs[0] = true;
+    /// Reads the matrix, and notes its signs and its inactive cells on the way. This must come first.
+    pub fn survey(&mut self) -> impl ReadCells {
+        |row, column, line: &mut [Cell]| {
+            let points = self.points(row, column);
+            self.read_line(points.clone(), line);
+            for (point, cell) in points.zip(line) {
+                if cell.diagonal == 0.0 {
+                    self.inactive.resize(self.patch.stored_rows().div_ceil(64), 0);
+                    self.inactive[point / 64] |= 1 << (point % 64);
+                } else {
+                    self.signs[usize::from(cell.diagonal < 0.0)] = true;
+                    make_positive(cell);
+                }
             }
         }
     }
 
-    fn read_cell(&mut self, point: usize) -> Cell {
+    pub fn matrix(&self) -> impl ReadCells {
+        |row, column, line: &mut [Cell]| {
+            self.read_line(self.points(row, column), line);
+            line.iter_mut().for_each(make_positive);
+        }
+    }
+
+    #[inline]
+    fn read_line(&self, points: Range<usize>, line: &mut [Cell]) {
+        let entries = self.patch.starts[points.start] as usize..self.patch.starts[points.end] as usize;
+        if entries.len() == 7 * self.layers - 2 {
+            read_full_line(&self.patch.values[entries], line);
+        } else {
+            points.zip(line).for_each(|(point, cell)| *cell = self.read_cell(point));
+        }
+    }
+
+    fn read_cell(&self, point: usize) -> Cell {
         let (columns, values) = self.patch.row(point);
         if values.iter().filter(|&&value| value != 0.0).count() == 1 {
-            self.inactive.resize(self.patch.stored_rows().div_ceil(64), 0);
-            self.inactive[point / 64] |= 1 << (point % 64);
             return Cell::default();
         }
         let (mut cell, id, layers) = (Cell::default(), self.patch.ids[point], self.layers as u64);
@@ -83,11 +96,12 @@ impl Cells {
         self.signs != [true; 2]
     }
 
-    #[inline]
-    pub fn read_rhs(&self, rhs: &[f64], row: usize, column: usize, line: &mut [f64]) {
+    pub fn rhs(&self, rhs: &[f64]) -> impl ReadValues {
         let sign = if self.signs[1] { -1.0 } else { 1.0 };
-        for (point, b) in self.points(row, column).zip(line) {
-            *b = if self.is_inactive(point) { 0.0 } else { sign * rhs[point] };
+        move |row, column, line: &mut [f64]| {
+            for (point, b) in self.points(row, column).zip(line) {
+                *b = if self.is_inactive(point) { 0.0 } else { sign * rhs[point] };
+            }
         }
     }
 
@@ -100,6 +114,13 @@ impl Cells {
 
     fn is_inactive(&self, point: usize) -> bool {
         self.inactive.get(point / 64).is_some_and(|bits| bits >> (point % 64) & 1 == 1)
+    }
+}
+
+#[inline]
+fn make_positive(cell: &mut Cell) {
+    if cell.diagonal < 0.0 {
+        *cell = Cell { diagonal: -cell.diagonal, below: -cell.below, east: -cell.east, south: -cell.south };
     }
 }
 

@@ -66,19 +66,20 @@ impl Layered {
             exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
         }
         let mut cells = Cells::new(geometry.layout, patch);
-        let frame = Frame::new(shape, |row, column, line| cells.read_matrix(row, column, line));
+        let frame = Frame::new(shape, cells.survey());
         cells.have_one_sign().then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
     }
 }
 
 impl Hierarchy for Layered {
     fn begin(&mut self, rhs: Slab<f64>) {
-        self.frame.begin(|row, column, line| self.cells.read_rhs(&rhs, row, column, line));
+        self.frame.begin(self.cells.rhs(&rhs));
         self.rhs = rhs;
     }
 
     fn start_from(&mut self, x: &[f64], u: &[f64]) {
-        self.frame.start_from(|row, column, line| line.copy_from_slice(&x[self.cells.points(row, column)]), u);
+        let read_x = |row, column, line: &mut [f64]| line.copy_from_slice(&x[self.cells.points(row, column)]);
+        self.frame.start_from(read_x, u, self.cells.matrix(), self.cells.rhs(&self.rhs));
     }
 
     fn import(&mut self, neighbour: usize, detail: &[f64]) {
@@ -91,7 +92,7 @@ impl Hierarchy for Layered {
     }
 
     fn relax(&mut self, u: &[f64]) -> f64 {
-        self.frame.sweep(u)
+        self.frame.sweep(u, self.cells.matrix(), self.cells.rhs(&self.rhs))
     }
 
     fn export(&self, neighbour: usize) -> Vec<f64> {

@@ -6,16 +6,19 @@
 //!
 //! The share is `Pᵀ(b − A x) + C û`, with the tile's parts of `A`, `b` and the coarse matrix `C`. It would be
 //! `Pᵀ(b − A d)` if `C` were exactly `PᵀA P`. Written this way, the iteration stops only at a residual of zero whatever
-//! `C` is, and whatever `P` is away from the tile's border. So all but the finest level can be in single precision.
+//! `C` is, and whatever `P` is away from the tile's border. So all but `x` can be in single precision.
 
 mod border;
+mod drift;
+mod finest;
 mod set_up;
 mod shape;
+mod source;
 
-pub use set_up::Cell;
 pub use shape::{Shape, Span};
+pub use source::{Cell, ReadCells, ReadValues};
 
-use self::border::Border;
+use self::{border::Border, drift::Drift, finest::Finest, source::Reader};
 use super::{
     CoarseMatrix,
     field::Field,
@@ -27,7 +30,8 @@ use super::{
 
 pub struct Frame {
     shape: Shape,
-    fine: Level<f64>,
+    finest: Finest,
+    drift: Drift,
     p: Interpolation,
     /// Between sweeps, the first level's `b` is the restricted residual of `x`.
     coarser: Multigrid<f32>,
@@ -53,20 +57,30 @@ impl Frame {
         &self.matrix
     }
 
-    /// Starts from `x = 0`. `read` is asked for `b` under each (row, column) within the ring.
-    pub fn begin(&mut self, read: impl FnMut(usize, usize, &mut [f64])) {
-        fill_within_ring(&self.shape, &mut self.fine.b, read);
-        self.fine.x.clear();
+    /// Starts from `x = 0`.
+    pub fn begin(&mut self, read_b: impl ReadValues) {
+        self.finest.begin(&self.shape, read_b);
         self.coarse.fill(0.0);
         self.ring_detail.fill(0.0);
-        self.pass(false, Smoothing::NONE);
+        self.drift = Drift::default();
+        self.pass(None);
     }
 
-    /// Moves to the `x` that `read` gives within the ring, as standing for the coarse values `u`.
-    pub fn start_from(&mut self, read: impl FnMut(usize, usize, &mut [f64]), u: &[f64]) {
-        fill_within_ring(&self.shape, &mut self.fine.x, read);
+    /// Moves to an `x`, as standing for the coarse values `u`.
+    pub fn start_from(
+        &mut self,
+        mut read_x: impl ReadValues,
+        u: &[f64],
+        read_a: impl ReadCells,
+        read_b: impl ReadValues,
+    ) {
+        let mut reader = Reader::new(&self.shape);
+        (0..self.shape.rows.all.len()).for_each(|row| reader.values_row(&mut self.finest.x, row, &mut read_x));
         self.coarse.copy_from_slice(u);
-        self.pass(false, Smoothing::NONE);
+        self.finest.refresh(&self.shape, read_a, read_b);
+        // The ring has yet to leap from zero to its values.
+        self.drift = Drift::unknown();
+        self.pass(None);
     }
 
     /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail) gave.
@@ -77,19 +91,23 @@ impl Frame {
     /// How far `x` is from the straight line between the coarse values, under a place on a coarse line.
     pub fn detail(&self, place: (usize, usize)) -> impl Iterator<Item = f64> {
         let (row, column) = self.shape.local(place);
-        self.fine.x.line(row, column).zip(straight(&self.shape, &self.coarse, row, column)).map(|(x, line)| x - line)
+        self.finest.x.line(row, column).zip(straight(&self.shape, &self.coarse, row, column)).map(|(x, line)| x - line)
     }
 
     /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
-    pub fn sweep(&mut self, u: &[f64]) -> f64 {
+    pub fn sweep(&mut self, u: &[f64], read_a: impl ReadCells, read_b: impl ReadValues) -> f64 {
         self.move_ring();
+        if self.drift.is_too_large() {
+            self.finest.refresh(&self.shape, read_a, read_b);
+            self.p.restrict_all(&mut self.coarser.first().b, &self.finest.r);
+            self.drift = Drift::default();
+        }
         kernels::scale(self.coarser.first().b.all_mut(), knob("O0", 100) as f64 / 100.0);
         self.load_news(u);
-        self.coarser.solve(&mut |level| {
-            level.pass::<f32>(None, Smoothing { sweeps: knob("S4", 2), omega: knob("R4", 100) as f64 / 100.0 }, None)
-        });
+        self.coarser.solve(&mut |level| level.pass::<f32>(None, Smoothing { sweeps: 2, omega: 1.0 }, None));
         let residual_squared =
-            self.pass(true, Smoothing { sweeps: knob("S0", 3), omega: knob("R0", 150) as f64 / 100.0 });
+            self.pass(Some(Smoothing { sweeps: knob("S0", 3), omega: knob("R0", 150) as f64 / 100.0 }));
+        self.drift.note_sweep(residual_squared);
         self.coarse.copy_from_slice(u);
         self.read_coarse_values();
         residual_squared
@@ -99,15 +117,11 @@ impl Frame {
     /// frames' details could drift apart by a smooth function, which no share would show.
     fn read_coarse_values(&mut self) {
         let Shape { spacing, layers, .. } = self.shape;
-        let (fine, ring) = (self.shape.extent(), self.shape.ring_lines(0));
+        let fine = self.shape.extent();
         for ((row, column), line) in self.shape.coarse_extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
             let (row, column) = ((row * spacing).min(fine.rows - 1), (column * spacing).min(fine.columns - 1));
-            if !ring.rows.contains(&row) && !ring.columns.contains(&column) {
-                let cells = self.fine.x.line(row, column).zip(self.fine.a.entries.line(row, column));
-                line.iter_mut()
-                    .zip(cells)
-                    .filter(|(_, (_, diagonal))| *diagonal > 0.0)
-                    .for_each(|(coarse, (x, _))| *coarse = x);
+            for layer in (0..layers).filter(|&layer| self.finest.is_free(row, column, layer)) {
+                line[layer] = self.finest.x.get(0, row, column, layer);
             }
         }
     }
@@ -125,7 +139,7 @@ impl Frame {
             share.extend(restricted.line(top + row, left + column).map(f64::from));
             coarse.extend_from_slice(&self.coarse[all.index(top + row, left + column, 0)..][..own.layers]);
         }
-        self.border.add_outflow(&mut share, &self.fine.x);
+        self.border.add_outflow(&mut share, &self.finest.x);
         self.matrix.add_product(&mut share, &coarse);
         share
     }
@@ -138,7 +152,7 @@ impl Frame {
         let mut values = Vec::with_capacity(rows.len() * columns.len() * extent.layers);
         let (mut x, mut merged, stride) = (vec![0.0; 2 * extent.run()], self.p.scratch(), extent.stride());
         for row in rows {
-            x.copy_from_slice(self.fine.x.row(0, row));
+            x.copy_from_slice(self.finest.x.row(0, row));
             self.p.prolong(&mut x, row, news, &mut merged);
             for top in columns.clone().map(|column| extent.in_row(column, 0)) {
                 values.extend((0..extent.layers).map(|layer| x[top + layer * stride]));
@@ -152,22 +166,17 @@ impl Frame {
         self.coarser.bottom.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32));
     }
 
-    /// Gives the ring its latest detail, and the restricted residual the effect of that on the cells next to it.
+    /// Gives the ring its latest detail, and the residuals the effect of that on the cells next to it.
     fn move_ring(&mut self) {
-        use super::stencil::{EAST, SOUTH};
-        let (Level { a, x, .. }, extent) = (&mut self.fine, self.shape.extent());
-        let (restricted, lines) = (&mut self.coarser.first().b, self.shape.ring_lines(0));
-        for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(extent.layers)) {
+        let (finest, restricted, lines) = (&mut self.finest, &mut self.coarser.first().b, self.shape.ring_lines(0));
+        for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(self.shape.layers)) {
             let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
-            let (plane, next) = if lines.rows.contains(&row) {
-                (SOUTH, (inwards(row), column))
-            } else {
-                (EAST, (row, inwards(column)))
-            };
+            let next = if lines.rows.contains(&row) { (inwards(row), column) } else { (row, inwards(column)) };
             for (layer, line) in straight(&self.shape, &self.coarse, row, column).enumerate() {
                 let new = line + detail[layer];
-                let change = new - std::mem::replace(x.get_mut(0, row, column, layer), new);
-                let inflow = (-a.entries.get(plane, row.min(next.0), column.min(next.1), layer) * change) as f32;
+                let change = new - std::mem::replace(finest.x.get_mut(0, row, column, layer), new);
+                let inflow = finest.conductance((row, column), next, layer) * change as f32;
+                *finest.r.get_mut(0, next.0, next.1, layer) += inflow;
                 self.p.for_each_parent([next.0, next.1, layer], |row, column, weight| {
                     *restricted.get_mut(0, row, column, layer) += weight * inflow;
                 });
@@ -175,23 +184,24 @@ impl Frame {
         }
     }
 
-    /// The pass over the finest level. Returns the squared norm of the residual on the tile.
-    fn pass(&mut self, corrects: bool, smoothing: Smoothing) -> f64 {
+    /// Corrects the finest level, if it is to be smoothed, and restricts its residual. Returns the squared norm of that on the tile.
+    fn pass(&mut self, smoothing: Option<Smoothing>) -> f64 {
         let (Level { x: correction, b: restricted, .. }, p) = (self.coarser.first(), &self.p);
         let (own, own_rows, own_columns) = (&mut self.own_residuals[0], self.shape.rows.inner(), &self.own_columns);
         restricted.clear();
         own.clear();
-        let (mut rounded, mut masked) = (vec![0.0; own_columns.len()], vec![0.0; own_columns.len()]);
-        let (mut merged, mut residual_squared) = (p.scratch(), 0.0);
-        let mut restrict = |row: usize, r: &[f64]| {
-            kernels::convert(&mut rounded, r);
-            p.restrict(restricted, row, &rounded, &mut merged);
+        let (mut masked, mut merged, mut residual_squared) = (vec![0.0; own_columns.len()], p.scratch(), 0.0);
+        let mut restrict = |row: usize, r: &[f32]| {
+            p.restrict(restricted, row, r, &mut merged);
             if own_rows.contains(&row) {
-                residual_squared += kernels::mask(&mut masked, &rounded, own_columns);
+                residual_squared += kernels::mask(&mut masked, r, own_columns);
                 p.restrict(own, row, &masked, &mut merged);
             }
         };
-        self.fine.pass(corrects.then_some((p, &*correction)), smoothing, Some(&mut restrict));
+        match smoothing {
+            Some(smoothing) => self.finest.correct(p, correction, smoothing, restrict),
+            None => (0..self.shape.rows.all.len()).for_each(|row| restrict(row, self.finest.r.row(0, row))),
+        }
         residual_squared
     }
 }
@@ -207,17 +217,4 @@ fn straight(shape: &Shape, coarse: &[f64], row: usize, column: usize) -> impl It
     };
     let along = part(row, shape.rows.all.len()) + part(column, shape.columns.all.len());
     first.iter().zip(second).map(move |(first, second)| first + along * (second - first))
-}
-
-fn fill_within_ring(shape: &Shape, field: &mut Field<f64>, mut read: impl FnMut(usize, usize, &mut [f64])) {
-    let (extent, ring) = (shape.extent(), shape.ring_lines(0));
-    let (mut line, stride) = (vec![0.0; extent.layers], extent.stride());
-    for row in (0..extent.rows).filter(|row| !ring.rows.contains(row)) {
-        let out = field.row_mut(0, row);
-        for column in (0..extent.columns).filter(|column| !ring.columns.contains(column)) {
-            read(shape.rows.all.start + row, shape.columns.all.start + column, &mut line);
-            let top = extent.in_row(column, 0);
-            line.iter().enumerate().for_each(|(layer, &value)| out[top + layer * stride] = value);
-        }
-    }
 }
