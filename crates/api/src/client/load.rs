@@ -42,7 +42,20 @@ impl Source {
 impl Client {
     /// Stores a model. Loading it again under the same name cuts it as before, and so restores lost blocks.
     pub async fn load(&self, name: &str, source: Source, cut: Cut, progress: &Progress) -> Result<Model> {
-        let cutting = self.cutting(name, cut, source.unknowns()).await?;
+        let mut restarts = None;
+        loop {
+            let (cutting, is_new) = self.cutting(name, cut, source.unknowns()).await?;
+            match self.load_as_cut(name, source.clone(), cutting, progress).await {
+                // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
+                Err(error) if is_new && error.kind == ErrorKind::Conflict => {
+                    self.begin_again(&mut restarts, error).await?
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn load_as_cut(&self, name: &str, source: Source, cutting: Cutting, progress: &Progress) -> Result<Model> {
         let (layout, gallery, input) = blocking(move || match source {
             Source::Gallery(gallery) => Ok((gallery_layout(&gallery, &cutting)?, Some(gallery.to_string()), None)),
             Source::System(system) => {
@@ -61,18 +74,20 @@ impl Client {
         }
     }
 
-    async fn cutting(&self, name: &str, Cut { blocks, overlap }: Cut, unknowns: u64) -> Result<Cutting> {
+    /// How to cut, and whether that was chosen afresh because the cluster had no model of this name.
+    async fn cutting(&self, name: &str, Cut { blocks, overlap }: Cut, unknowns: u64) -> Result<(Cutting, bool)> {
         let (sites, workers) = match &self.shared.transport {
             Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
             Transport::Tls { .. } => match self.model(name).await {
-                Ok(model) => return Ok(as_before(&*self.layout(model.id).await?)),
+                Ok(model) => return Ok((as_before(&*self.layout(model.id).await?), false)),
                 Err(error) if error.kind == ErrorKind::NotFound => self.shares().await?,
                 Err(error) => return Err(error),
             },
         };
         let too_many = default_blocks(unknowns, workers) as usize > MAX_BLOCKS;
         let blocks = blocks.or(too_many.then_some(MAX_BLOCKS as u32));
-        Ok(Cutting { sites, blocks, overlap, workers, ..Cutting::default() })
+        let is_new = matches!(self.shared.transport, Transport::Tls { .. });
+        Ok((Cutting { sites, blocks, overlap, workers, ..Cutting::default() }, is_new))
     }
 
     /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
