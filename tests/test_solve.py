@@ -12,8 +12,8 @@ def solve(source, out, *options):
     return freewheel("solve", source, "--out", out, "--json", "--workers", 2, *options)
 
 
-@pytest.mark.parametrize("name", ["circle_island", "freyberg", "norne", "vilhelmsen_coarse"])
-def test_real_symmetric_systems_certify_in_several_blocks(shared, tmp_path, name):
+@pytest.mark.parametrize("name", ["circle_island", "freyberg", "keating", "norne", "vilhelmsen_coarse"])
+def test_real_systems_certify_in_several_blocks(shared, tmp_path, name):
     folder = shared / "real" / "systems" / name
     assert solve(folder, tmp_path / "x.npy", "--blocks", 6).json()["certified"]
     a, b = sparse.load_npz(folder / "A.npz"), np.load(folder / "b.npy")
