@@ -26,7 +26,7 @@ use run::Run;
 use sites::Sites;
 
 use crate::{
-    Catalog, Config, Incarnation, Outcome, RequestId, SetupId, Term, Time, TransactionId, WorkerId,
+    Catalog, Config, Incarnation, Outcome, Refusal, Reply, RequestId, SetupId, Term, Time, TransactionId, WorkerId,
     notice::RunOrder,
     post::{Errand, Post},
     worker::{Directory, Outputs},
@@ -42,6 +42,7 @@ pub(crate) struct Coordinator {
     ledger: Ledger,
     drafts: Drafts,
     waiting: BTreeMap<(WorkerId, Incarnation, RequestId), Waiting>,
+    replies: BTreeMap<(WorkerId, Incarnation, RequestId), (Time, Result<Reply, Refusal>)>,
     run: Option<Run>,
     /// The highest-ranking run that anyone has ordered, whether or not it is still going.
     latest_run: Option<RunOrder>,
@@ -61,6 +62,7 @@ impl Coordinator {
             ledger,
             drafts: Drafts::default(),
             waiting: BTreeMap::new(),
+            replies: BTreeMap::new(),
             run: None,
             latest_run: None,
             learnt_bias: None,

@@ -7,6 +7,8 @@ use crate::{ClusterView, Refusal, Reply, Request, Time, post::Errand};
 
 /// A worker repeats a request for as long as its client waits, so one that is not repeated is given up.
 const FORGET_AFTER: Duration = Duration::from_secs(4);
+/// A copy of a request may come long after its answer. Were it carried out again, it could bring back a deleted job.
+const REMEMBER_FOR: Duration = Duration::from_secs(60);
 const MOST_WAITING: usize = 10_000;
 
 /// `Ok(None)` means not yet.
@@ -24,15 +26,15 @@ impl Coordinator {
     pub fn receive(&mut self, now: Time, errand: Errand) {
         let (key, writes_before) = ((errand.asker, errand.incarnation, errand.id), self.ledger.writes_begun);
         if self.waiting.len() < MOST_WAITING {
-            self.waiting
-                .entry(key)
-                .or_insert(Waiting { errand, repeated_at: now, writes_before, reply: None })
-                .repeated_at = now;
+            let reply = self.replies.get(&key).map(|(_, reply)| reply.clone());
+            self.waiting.entry(key).or_insert(Waiting { errand, repeated_at: now, writes_before, reply }).repeated_at =
+                now;
         }
     }
 
     pub(super) fn answer_requests(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
         let mut answered = Vec::new();
+        self.replies.retain(|_, (when, _)| now < *when + REMEMBER_FOR);
         // A refusal may end a draft. It is for all who wait for that draft, and not just one whose client has gone.
         let mut refused: Vec<(Request, Refusal)> = Vec::new();
         for (key, mut waiting) in std::mem::take(&mut self.waiting) {
@@ -51,6 +53,9 @@ impl Coordinator {
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
+                    if !is_timeless && self.replies.len() < MOST_WAITING {
+                        self.replies.insert(key, (now, reply.clone()));
+                    }
                     answered.push(waiting.errand.answered(reply.map(|reply| self.up_to_date(reply))))
                 }
                 reply if now < waiting.repeated_at + FORGET_AFTER => {

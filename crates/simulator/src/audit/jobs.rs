@@ -47,6 +47,9 @@ impl Auditor {
     fn judge_acknowledgement(&mut self, job: &JobRecord, asked_at: Duration, world: &World) -> Result<(), Breach> {
         let twin = self.catalog.jobs.values().find(|other| other.key == job.key);
         require!(EndsOnce, twin.is_none(), "the key {} was given two jobs", job.key);
+        if self.history.values().any(|history| history[0].1.key == job.key) {
+            self.count("jobs submitted again after they were deleted");
+        }
         let model = self.catalog.models.get(&job.model);
         let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
         [model.rows, job.rhs].iter().try_for_each(|&dataset| self.judge_stored(dataset, asked_at, world))

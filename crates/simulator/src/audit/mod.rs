@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, ModelId, keys};
+use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
 
 use crate::{
     Order, Problem,
@@ -171,6 +171,11 @@ impl Auditor {
             needed.extend(job.guess.filter(|_| !job.state.has_ended()));
         }
         needed.iter().map(|dataset| dataset.id).collect()
+    }
+
+    pub fn paused_order(&self) -> Option<Rc<Order>> {
+        let job = self.catalog.jobs.values().find(|job| job.state == JobState::Paused)?;
+        Some(self.orders[&job.key].0.clone())
     }
 
     pub fn unfinished(&self) -> String {

@@ -157,8 +157,8 @@ impl Client {
         }
     }
 
-    /// Watches a job to its end. While it is paused, does what its message advises.
-    pub async fn see_through(&self, mut job: JobRecord, order: &Rc<Order>) -> Result<JobRecord, Breach> {
+    /// Watches a job to its end. While it or a job ahead of it is paused, does what that job's message advises.
+    pub async fn see_through(&self, mut job: JobRecord, order: &Order) -> Result<JobRecord, Breach> {
         let mut began = self.simulation.now();
         while !job.state.has_ended() {
             if job.state == JobState::Queued {
@@ -167,9 +167,9 @@ impl Client {
                 self.simulation.auditor().note_setback(&job, "it ran for a minute after the last fault");
                 self.cancel(job.id).await?;
             }
-            if job.state == JobState::Paused {
-                self.load(&order.problem).await?;
-                self.submit(job.model, order).await?;
+            let paused = self.simulation.auditor().paused_order();
+            if let Some(order) = paused.filter(|_| job.state != JobState::Running) {
+                self.submit(self.load(&order.problem).await?, &order).await?;
             }
             // It has had a setback, which is judged apart. The last method would now take hours.
             if job.method == Method::GaussSeidel && !order.problem.is_easy {

@@ -3,9 +3,14 @@
 use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use freewheel_protocol::{JobOptions, JobRecord, JobState, Reply, Request};
+use futures::future::try_join3;
 
 use super::users::draw_order;
-use crate::{Breach, Client, Dice, Node, Order, Problem, Simulation, audit::require, world::Death};
+use crate::{
+    Breach, Client, Dice, Node, Order, Problem, Simulation,
+    audit::require,
+    world::{Cue, Death},
+};
 
 /// A worker with nothing new to work on rests for 25 ms. Any timeout that it might wait for is longer than this.
 const LONGEST_REST: Duration = Duration::from_millis(200);
@@ -23,13 +28,20 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
     tracing::info!("FAULT Pause of {victim}");
     hosts.iter().for_each(|&host| _ = simulation.world().take_longest_rest(host));
     let life = simulation.world().pause(victim);
-    simulation.sleep(dice.seconds(1.0, 5.0)).await;
-    let kept = hosts_of_blocks(client, &order).await?;
-    simulation.world().resume(victim, life);
-
-    let job = client.see_through(job, &order).await?;
-    for &host in hosts.intersection(&kept).filter(|&&host| host != victim) {
-        let rest = simulation.world().take_longest_rest(host);
+    let pause = async {
+        simulation.sleep(dice.seconds(1.0, 5.0)).await;
+        let kept = hosts_of_blocks(client, &order).await;
+        simulation.world().resume(victim, life);
+        kept
+    };
+    let rests = async {
+        while !simulation.auditor().catalog.jobs[&job.id].state.has_ended() {
+            simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
+        }
+        Ok(Vec::from_iter(hosts.iter().map(|&host| (host, simulation.world().take_longest_rest(host)))))
+    };
+    let (kept, rests, _) = try_join3(pause, rests, client.see_through(job.clone(), &order)).await?;
+    for (host, rest) in rests.into_iter().filter(|(host, _)| *host != victim && kept.contains(host)) {
         require!(NeverWaits, rest <= LONGEST_REST, "{host} stood still for {rest:?} in job {}", job.id);
         simulation.auditor().count("workers watched while another was paused");
     }
