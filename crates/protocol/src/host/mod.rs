@@ -22,7 +22,7 @@ use task::{Done, Work};
 
 use crate::{
     BlobName, Config, DatasetId, Input, Output, SnapshotNumber, Time,
-    notice::{Briefing, Notice, Profile, Progress, Pulse, Tallied},
+    notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
 };
@@ -273,7 +273,7 @@ impl Host {
             run: self.briefing.work.run,
             units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
         };
-        post.tell(lead.worker, Notice::Holdings(self.shelf.on_disk().clone()));
+        post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, blobs: self.shelf.on_disk().clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(profile)));
         if let Some(tallied) = self.tallied() {
             post.tell(lead.worker, Notice::Tallied(tallied));

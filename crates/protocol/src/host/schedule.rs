@@ -18,6 +18,8 @@ use crate::{
 
 /// A unit with nothing new to work on still steps this often, so that nothing can make the iteration stand still.
 pub(super) const STALE_PAUSE: Duration = Duration::from_millis(25);
+/// A top always has news from other sites, and must not keep from the processor a block that its neighbours wait for.
+const STARVATION: Duration = Duration::from_millis(200);
 
 impl Host {
     /// The work, and the unit that it is for.
@@ -106,6 +108,7 @@ impl Host {
             let rank = match resident.readiness() {
                 Readiness::Urgent if self.credit_s >= 0.0 => 0,
                 Readiness::Fresh => 1,
+                Readiness::Stale if self.credit_s < 0.0 && now >= resident.stepped_at + STARVATION => 1,
                 Readiness::Urgent => 2,
                 Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => 3,
                 Readiness::Stale | Readiness::Blocked => continue,

@@ -16,7 +16,7 @@ pub(super) struct Census {
 
 impl Census {
     pub fn take(members: &Members, post: &Post) -> Self {
-        let holdings = |&id| Some(post.heard(id)?.holdings.as_ref()?.iter().map(move |&name| (name, id)));
+        let holdings = |&id| Some(post.heard(id)?.holdings.as_ref()?.blobs.iter().map(move |&name| (name, id)));
         let mut copies: Vec<_> = members.alive.keys().filter_map(holdings).flatten().collect();
         copies.sort_unstable();
         Self { copies }

@@ -39,6 +39,7 @@ impl Members {
         let sane = |profile: &Arc<Profile>| profile.term == term && profile.speed.is_normal() && profile.speed > 0.0;
         let followers = post.all_heard().filter_map(|(id, heard)| {
             let profile = heard.profile.clone().filter(sane)?;
+            heard.holdings.as_ref().filter(|holdings| holdings.term == term)?;
             Some((id, Member { incarnation: post.incarnation_of(id)?, profile }))
         });
         let mut alive: BTreeMap<_, _> = followers.collect();

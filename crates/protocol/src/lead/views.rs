@@ -18,7 +18,7 @@ impl Lead {
                 speed: profile.speed,
                 units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
-                blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.len() as u32),
+                blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 trouble: profile.trouble.clone(),
                 progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
             })

@@ -12,14 +12,14 @@
 mod downward;
 mod upward;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 pub(crate) use downward::*;
 use freewheel_model::Layout;
 use serde::{Deserialize, Serialize};
 pub(crate) use upward::*;
 
-use crate::{BlobName, DatasetId, Manifest, ModelId, worker::Directory};
+use crate::{DatasetId, Manifest, ModelId, worker::Directory};
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -71,7 +71,7 @@ notices! {
     Routes routes: Arc<Routes>,
     Briefing briefing: Arc<Briefing>,
     Profile profile: Arc<Profile>,
-    Holdings holdings: Arc<BTreeSet<BlobName>>,
+    Holdings holdings: Holdings,
     Pulse pulse: Pulse,
     Tallied tallied: Tallied,
     SiteState site_state: Arc<SiteState>,

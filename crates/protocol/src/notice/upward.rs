@@ -1,6 +1,9 @@
 //! Notices from a worker to its lead, and from the leads to the coordinator.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
@@ -8,7 +11,7 @@ use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Tenure};
-use crate::{BlockView, DatasetId, RunId, SnapshotNumber, Term};
+use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term};
 
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +26,14 @@ pub(crate) struct Profile {
     pub trouble: Option<String>,
     pub run: Option<RunOrder>,
     pub units: Vec<(UnitId, Tenure)>,
+}
+
+/// What is synced on a worker's disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Holdings {
+    /// As in its profile. A lead that had the one without the other would take the disk for empty, or for what it was.
+    pub term: Term,
+    pub blobs: Arc<BTreeSet<BlobName>>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -1,0 +1,37 @@
+# Bugs found by the simulator
+
+A seed stands for a fleet, a workload and a storm, but the exact interleaving shifts with every change to the protocol.
+So each seed below failed on the code just before its fix, and may now take another path. All of them are still run by
+`crates/simulator/tests/seeds.rs`. None of the bugs gave a wrong certificate.
+
+| Seed | Promise | What happened | Fix |
+| --- | --- | --- | --- |
+| 173, 1392, 1487 | 2 | A model or job was acknowledged with a block on **one** machine. The other copy had been destroyed just *before* the request, and its worker was not yet suspected. | A receipt counts a holder only if it has answered something sent after the lead saw the request. The briefing's own acknowledgement serves, so no message is added. |
+| 15639 | 2 | A draining worker was released with one of two copies. A new lead had heard its profile and not yet its holdings, and took its disk for empty. | Holdings name the lead's term, and a worker is a member only once both have come. |
+| 41, 1196 | 3 | Two tops waited for each other until the 30 s watchdog set everything up anew. A block had been taken from a live host and given back. What it had said once, "I am under way", stayed outranked by its stand-in's "I am waiting". | A unit that gets a new tenure says again what it said once. |
+| 9505 | 3 | A successor never settled. It shared a slow worker with a top that always had news, and a block without news came last for ever. | A block that has been passed over for 200 ms, while upper tiers ran on credit, takes a turn. |
+| 4493 | 3 | All workers stood still for 1.8 s. The coordinator had told them that the job was over, and was paused before it could commit that. | Workers iterate until the end is committed. |
+| 4757 | 3 | A load never finished. A lead got a new coordinator's orders before the news of its election, and never looked at them again. | The lead plans whenever the orders that stand are not those that it planned by. |
+| 123, 387, 444 | 3 | After its own clock jumped, the coordinator took the run for stuck and threw the set-up away. | A gap in its own observations excuses the run. |
+| 139, 1358 | 4 | A repeated `submit` returned an older record than a client could already have read. The reply was decided while a write was in flight, and released after it. | A reply about a job is brought up to date when it is released. |
+| 3029 | | A `submit` that could never succeed went unanswered for 80 s, not 8. Each refusal went to an earlier try whose client had given up, and the current try began a new draft. | A refusal goes to every waiting copy of the request. |
+| 5656 | | A deleted job came back and blocked the queue. A late copy of its `submit` was carried out again. | The coordinator remembers its replies for a minute. A client's *own* earlier try, or one that outlives the coordinator, can still do this. |
+
+## In the methods
+
+- **The tiers blew up on small nonsymmetric M-matrices**, at worst in 8% of all jobs. The job stepped down correctly. The
+  Petrov-Galerkin coarse matrix has since removed nearly all of it.
+- **Overlap has a floor on ill-conditioned systems** (seed 420: a cube of side 8 whose every patch is the whole cube).
+  Each block solves its patch to rounding, but two blocks' copies then differ by the condition number times that. Live
+  residuals were 1e-12 while snapshots stayed near 1e-5. The certificate refuses, rightly. Not fixed.
+
+## In the simulator's own checks
+
+Each of these flagged a run in which no promise was broken.
+
+- The recomputed residual's rounding bound forgot underflow: 8.4e-323 "differed" from 9e-323 (seed 9440).
+- "Every copy is gone" overlooked a copy that was on its way (10418).
+- A worker's rest was measured past the end of the job (1920).
+- "A job that steps down under faults must also do so in peace" first retried it from another guess than its own (699).
+  It then missed that a good guess, or one lucky snapshot, can end a job before a bad method shows (4035, 5254). Half of
+  the retrials now start from zero and go one digit further.
