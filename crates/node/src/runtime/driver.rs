@@ -103,6 +103,7 @@ impl Driver {
                 self.carry_out(output);
             }
             if let Some(speed) = self.speedometer.as_mut().and_then(|meter| meter.poll(&self.compute)) {
+                tracing::debug!(speed, "measured a new speed");
                 self.handle(Input::Speed(speed));
                 continue;
             }
