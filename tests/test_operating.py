@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import shutil
 import signal
 import socket
 import subprocess
@@ -65,6 +66,17 @@ def test_status_is_refused_without_a_majority_of_etcd_and_the_doctor_says_why(cl
     cluster.run("cluster", "up").json()
     assert cluster.run("status", job["id"]).json()["vector_hash"] == job["vector_hash"]
     wait_until(lambda: "etcd" not in problems(cluster), "the doctor to find etcd well")
+
+
+def test_a_member_of_etcd_that_lost_its_disk_is_replaced_and_then_votes(cluster):
+    job = cluster.run("submit", "basin", "--wait").json()
+    cluster.kill("etcd0")
+    shutil.rmtree(cluster.folder / "etcd0/data")
+    cluster.run("cluster", "up").json()
+    wait_until(lambda: "etcd" not in problems(cluster), "the new member to catch up")
+
+    cluster.kill("etcd1")
+    assert cluster.run("status", job["id"]).json()["vector_hash"] == job["vector_hash"]
 
 
 @pytest.mark.parametrize("how", ["command", "SIGTERM"])

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_node::Credentials;
+use freewheel_node::{Credentials, etcd};
 use plan::Plan;
 use process::Process;
 use serde_json::json;
@@ -46,6 +46,7 @@ Examples:
   freewheel cluster up --sites 3 --workers 12 --dir /scratch/freewheel
 
 On a folder that has been used before, it starts whatever is not running, with its models and jobs.
+A member of etcd that has lost its data is replaced.
 Every worker is told that it has a machine to itself, so two copies here are no safer than this machine's disk.")]
 pub struct Up {
     /// Where to keep data, credentials and logs [default: ~/.freewheel/cluster]
@@ -74,12 +75,9 @@ impl Up {
         };
 
         let steps = Steps::new("starting");
-        let (etcd, freewheel) = (find_etcd()?, env::current_exe().trying_to("find this program")?);
+        let freewheel = env::current_exe().trying_to("find this program")?;
         let mut newcomers = Newcomers(Vec::new());
-        for member in &plan.members {
-            let process = Process::new(&folder, &member.name);
-            newcomers.start(&process, &etcd, member.arguments(&plan.members, &process.data(), &credentials, false))?;
-        }
+        start_etcd(&folder, &plan.members, &credentials, &mut newcomers).await?;
         for worker in &plan.workers {
             let process = Process::new(&folder, &worker.machine);
             newcomers.start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))?;
@@ -96,6 +94,30 @@ impl Up {
         });
         Ok(Exit::Done)
     }
+}
+
+async fn start_etcd(
+    folder: &Path,
+    members: &[etcd::Member],
+    credentials: &Credentials,
+    newcomers: &mut Newcomers,
+) -> Result<()> {
+    let (program, process) = (find_etcd()?, |member: &etcd::Member| Process::new(folder, &member.name));
+    let (intact, empty): (Vec<_>, Vec<_>) =
+        members.iter().partition(|member| process(member).data().join("member").exists());
+    // An empty member beside a majority that is not has lost its disk, and with it the memory of its votes.
+    let replacing = intact.len() > empty.len();
+    for (member, joining) in
+        intact.iter().map(|member| (member, false)).chain(empty.iter().map(|member| (member, replacing)))
+    {
+        let process = process(member);
+        if joining {
+            process.kill();
+            etcd::replace_member(credentials, members, member).await?;
+        }
+        newcomers.start(&process, &program, member.arguments(members, &process.data(), credentials, joining))?;
+    }
+    Ok(())
 }
 
 /// The processes that this command started. They are killed if it fails or is interrupted.
