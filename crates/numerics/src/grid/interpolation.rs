@@ -7,6 +7,7 @@ use super::{
     field::{Extent, Field, LANES, Offset},
     kernels::{self, Number, vectorised},
     pages::Pages,
+    prefetch::Prefetch,
 };
 
 /// Weights are whole multiples of one over this. They take half the room of single precision, and yet those of a cell can
@@ -85,6 +86,13 @@ impl Interpolation {
         let mut merged = self.scratch();
         fine.clear();
         (0..fine.extent.rows).for_each(|row| self.prolong(fine.row_mut(0, row), row, coarse, &mut merged));
+    }
+
+    pub fn prefetch(&self, ahead: &mut Prefetch, row: usize) {
+        for south in 0..=row % 2 {
+            ahead.add(self.weights.row(corner(south, 0), row));
+            ahead.add(self.eastern(south, row));
+        }
     }
 
     fn eastern(&self, south: usize, row: usize) -> &[i16] {

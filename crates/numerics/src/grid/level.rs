@@ -9,9 +9,13 @@ use super::{
     interpolation::Interpolation,
     kernels::{self, Number},
     pages::Pages,
+    prefetch::Prefetch,
     stencil::{BELOW, DIAGONAL, Stencil, runs},
     weights::{Straight, factor_lines},
 };
+
+/// Levels with shorter runs tend to stay in the cache.
+const PREFETCHED_RUN: usize = 320;
 
 pub(super) struct Level<T> {
     pub a: Stencil<T>,
@@ -55,10 +59,19 @@ impl<T: Number> Level<T> {
         let stages = 2 * smoothing.sweeps;
         for front in 0..=rows + stages {
             let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < rows);
+            let mut ahead = Prefetch::default();
+            if front + 2 < rows && run >= PREFETCHED_RUN && crate::grid::multigrid::knob("PF", 3) & 2 == 2 {
+                (0..self.a.planes).for_each(|plane| ahead.add(self.a.entries.row(plane, front + 1)));
+                ahead.add(self.inverse_pivots.row(0, front + 1));
+                ahead.add(self.b.row(0, front + 1));
+                ahead.add(self.x.row(0, front + 2));
+                correction.into_iter().for_each(|(p, _)| p.prefetch(&mut ahead, front + 2));
+            }
             if let (Some(row), Some((p, coarse))) = (behind(0), correction) {
                 p.prolong(self.x.row_mut(0, row), row, coarse, &mut merged);
             }
             for stage in 0..stages {
+                ahead.part(stages);
                 if let Some(row) = behind(stage + 1).filter(|row| row % 2 == stage % 2) {
                     self.relax(row, T::rounded(smoothing.omega), &mut r[..run]);
                 }

@@ -17,6 +17,7 @@ mod krylov;
 mod level;
 mod multigrid;
 mod pages;
+mod prefetch;
 mod solver;
 mod stencil;
 #[cfg(test)]

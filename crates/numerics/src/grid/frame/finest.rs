@@ -16,6 +16,7 @@ use crate::grid::{
     kernels::{self, vectorised},
     level::{Smoothing, inverse_pivots},
     pages::Pages,
+    prefetch::Prefetch,
     stencil::{BELOW, DIAGONAL, EAST, FACES, FORWARD, SOUTH, Stencil, runs},
 };
 
@@ -92,14 +93,24 @@ impl Finest {
         let (mut merged, mut line) = (p.scratch(), vec![0.0; extent.run()]);
         for front in 0..=extent.rows + stages {
             let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < extent.rows);
+            let mut ahead = Prefetch::default();
+            if front + 1 < extent.rows && crate::grid::multigrid::knob("PF", 3) & 1 == 1 {
+                behind(stages).into_iter().for_each(|row| ahead.add(self.x.row(0, row)));
+                (0..FACES).for_each(|plane| ahead.add(self.network.entries.row(plane, front)));
+                ahead.add(self.inverse_pivots.row(0, front));
+                ahead.add(self.r.row(0, front));
+                p.prefetch(&mut ahead, front + 1);
+            }
             if let Some(row) = behind(0) {
                 z.row_mut(0, row).fill(0.0);
                 p.prolong(z.row_mut(0, row), row, coarse, &mut merged);
             }
             for (stage, row) in (0..stages).filter_map(|stage| Some((stage, behind(stage + 1)?))) {
                 let at = [row as isize, ((row + stage) % 2) as isize, 0];
+                ahead.part(2 * stages + 2);
                 kernels::subtract_products(&mut line, self.r.run(0, at), &faces::<4>(&self.network, &z, at));
                 let (below, inverse_pivots) = (self.network.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
+                ahead.part(2 * stages + 2);
                 let omega = smoothing.omega as f32;
                 kernels::solve_lines::<_, true>(
                     z.run_mut(0, at),
@@ -113,6 +124,7 @@ impl Finest {
             if let Some(row) = behind(stages + 1) {
                 for at in [[row as isize, 0, 0], [row as isize, 1, 0]] {
                     let (ground, faces) = (self.network.entries.run(DIAGONAL, at), faces(&self.network, &z, at));
+                    ahead.part(2 * stages + 2);
                     apply(self.x.run_mut(0, at), self.r.run_mut(0, at), z.run(0, at), ground, &faces);
                 }
                 take(row, self.r.row(0, row));

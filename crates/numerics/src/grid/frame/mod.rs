@@ -11,6 +11,7 @@
 mod border;
 mod drift;
 mod finest;
+mod ring;
 mod set_up;
 mod shape;
 mod source;
@@ -18,7 +19,13 @@ mod source;
 pub use shape::{Shape, Span};
 pub use source::{Cell, ReadCells, ReadValues};
 
-use self::{border::Border, drift::Drift, finest::Finest, source::Reader};
+use self::{
+    border::Border,
+    drift::Drift,
+    finest::Finest,
+    ring::{Between, Ring},
+    source::Reader,
+};
 use super::{
     CoarseMatrix,
     field::Field,
@@ -37,8 +44,7 @@ pub struct Frame {
     coarser: Multigrid<f32>,
     /// `û`, in the natural order.
     coarse: Vec<f64>,
-    ring: Vec<(usize, usize)>,
-    ring_detail: Vec<f64>,
+    ring: Ring,
     /// A row with 1 in the tile's columns.
     own_columns: Vec<f32>,
     /// The residual on the tile alone, restricted to each coarser level.
@@ -61,7 +67,7 @@ impl Frame {
     pub fn begin(&mut self, read_b: impl ReadValues) {
         self.finest.begin(&self.shape, read_b);
         self.coarse.fill(0.0);
-        self.ring_detail.fill(0.0);
+        self.ring.detail.fill(0.0);
         self.drift = Drift::default();
         self.pass(None);
     }
@@ -85,18 +91,19 @@ impl Frame {
 
     /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail) gave.
     pub fn ring_detail(&mut self, index: usize) -> &mut [f64] {
-        &mut self.ring_detail[index * self.shape.layers..][..self.shape.layers]
+        &mut self.ring.detail[index * self.shape.layers..][..self.shape.layers]
     }
 
     /// How far `x` is from the straight line between the coarse values, under a place on a coarse line.
     pub fn detail(&self, place: (usize, usize)) -> impl Iterator<Item = f64> {
         let (row, column) = self.shape.local(place);
-        self.finest.x.line(row, column).zip(straight(&self.shape, &self.coarse, row, column)).map(|(x, line)| x - line)
+        let between = Between::new(&self.shape, (row, column), 0);
+        self.finest.x.line(row, column).enumerate().map(move |(layer, x)| x - between.straight(&self.coarse, layer))
     }
 
     /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
     pub fn sweep(&mut self, u: &[f64], read_a: impl ReadCells, read_b: impl ReadValues) -> f64 {
-        self.move_ring();
+        self.ring.set(&self.coarse, &mut self.finest, &mut self.coarser.first().b);
         if self.drift.is_too_large() {
             self.finest.refresh(&self.shape, read_a, read_b);
             self.p.restrict_all(&mut self.coarser.first().b, &self.finest.r);
@@ -106,7 +113,7 @@ impl Frame {
         self.load_news(u);
         self.coarser.solve(&mut |level| level.pass::<f32>(None, Smoothing { sweeps: 2, omega: 1.0 }, None));
         let residual_squared =
-            self.pass(Some(Smoothing { sweeps: knob("S0", 3), omega: knob("R0", 150) as f64 / 100.0 }));
+            self.pass(Some(Smoothing { sweeps: knob("S0", 2), omega: knob("R0", 140) as f64 / 100.0 }));
         self.drift.note_sweep(residual_squared);
         self.coarse.copy_from_slice(u);
         self.read_coarse_values();
@@ -166,24 +173,6 @@ impl Frame {
         self.coarser.bottom.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32));
     }
 
-    /// Gives the ring its latest detail, and the residuals the effect of that on the cells next to it.
-    fn move_ring(&mut self) {
-        let (finest, restricted, lines) = (&mut self.finest, &mut self.coarser.first().b, self.shape.ring_lines(0));
-        for (&(row, column), detail) in self.ring.iter().zip(self.ring_detail.chunks_exact(self.shape.layers)) {
-            let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
-            let next = if lines.rows.contains(&row) { (inwards(row), column) } else { (row, inwards(column)) };
-            for (layer, line) in straight(&self.shape, &self.coarse, row, column).enumerate() {
-                let new = line + detail[layer];
-                let change = new - std::mem::replace(finest.x.get_mut(0, row, column, layer), new);
-                let inflow = finest.conductance((row, column), next, layer) * change as f32;
-                *finest.r.get_mut(0, next.0, next.1, layer) += inflow;
-                self.p.for_each_parent([next.0, next.1, layer], |row, column, weight| {
-                    *restricted.get_mut(0, row, column, layer) += weight * inflow;
-                });
-            }
-        }
-    }
-
     /// Corrects the finest level, if it is to be smoothed, and restricts its residual. Returns the squared norm of that on the tile.
     fn pass(&mut self, smoothing: Option<Smoothing>) -> f64 {
         let (Level { x: correction, b: restricted, .. }, p) = (self.coarser.first(), &self.p);
@@ -204,17 +193,4 @@ impl Frame {
         }
         residual_squared
     }
-}
-
-/// The coarse values interpolated linearly, under a place on a coarse line.
-fn straight(shape: &Shape, coarse: &[f64], row: usize, column: usize) -> impl Iterator<Item = f64> {
-    let (extent, spacing) = (shape.coarse_extent(), shape.spacing);
-    let first = &coarse[extent.index(row / spacing, column / spacing, 0)..][..extent.layers];
-    let second = &coarse[extent.index(row.div_ceil(spacing), column.div_ceil(spacing), 0)..];
-    let part = |at: usize, length: usize| match at % spacing {
-        0 => 0.0,
-        past => past as f64 / spacing.min(length - 1 - (at - past)) as f64,
-    };
-    let along = part(row, shape.rows.all.len()) + part(column, shape.columns.all.len());
-    first.iter().zip(second).map(move |(first, second)| first + along * (second - first))
 }

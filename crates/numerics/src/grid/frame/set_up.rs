@@ -5,6 +5,7 @@ use super::{
     border::Border,
     drift::Drift,
     finest::Finest,
+    ring::Ring,
     source::{ReadCells, Reader},
 };
 use crate::grid::{
@@ -39,18 +40,20 @@ impl Frame {
         for column in shape.columns.inner() {
             (0..extent.layers).for_each(|layer| own_columns[extent.in_row(column, layer)] = 1.0);
         }
-        let ring: Vec<_> = shape.ring().into_iter().map(|place| shape.local(place)).collect();
+        let (finest, border) =
+            (Finest::new(&shape, &matrices[0], &mut pages), Border::new(&shape, &matrices[0], &interpolations));
+        let p = interpolations.remove(0);
+        let mut coarser = coarser_levels(&shape, &matrices[1..], interpolations, &mut pages);
         Self {
-            finest: Finest::new(&shape, &matrices[0], &mut pages),
-            border: Border::new(&shape, &matrices[0], &interpolations),
+            ring: Ring::new(&shape, &finest, &p, &coarser.first().b),
             matrix: CoarseMatrix::cut_from(&matrices[shape.depth()], &shape),
-            p: interpolations.remove(0),
-            coarser: coarser_levels(&shape, &matrices[1..], interpolations, &mut pages),
             own_residuals: matrices[1..].iter().map(|a| Field::zeros(a.extent(), 1, &mut pages)).collect(),
             coarse: vec![0.0; shape.coarse_extent().cells()],
-            ring_detail: vec![0.0; ring.len() * extent.layers],
             drift: Drift::default(),
-            ring,
+            finest,
+            p,
+            coarser,
+            border,
             own_columns,
             shape,
         }
@@ -71,12 +74,12 @@ fn coarser_levels(
         level: level(depth, pages),
         p,
         smoothing: Smoothing {
-            sweeps: if depth == 1 { knob("S1", 2) } else { knob("S2", 2) },
+            sweeps: if depth == 1 { knob("S1", 1) } else { knob("S2", 1) },
             omega: if depth < 3 { 1.3 } else { 1.0 },
         },
         asks_twice: depth == 1 && knob("W1", 1) == 1,
         krylov: (depth == 2).then(|| {
-            Krylov::new(matrices[1].extent(), Patience { reduction: knob("RED2", 25) as f64 / 100.0, steps: 10 }, pages)
+            Krylov::new(matrices[1].extent(), Patience { reduction: knob("RED2", 35) as f64 / 100.0, steps: 10 }, pages)
         }),
     };
     Multigrid { stages: interpolations.into_iter().zip(1..).map(stage).collect(), bottom: level(shape.depth(), pages) }
