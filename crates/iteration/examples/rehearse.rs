@@ -30,6 +30,9 @@ struct Options {
     /// Of every fourth worker.
     #[arg(long, default_value_t = 5.0)]
     slowdown: f64,
+    /// How long one step in a hundred is held up.
+    #[arg(long, default_value_t = 0.0)]
+    stall_ms: f64,
     /// One way, between sites.
     #[arg(long, default_value_t = 40.0)]
     delay_ms: f64,
@@ -66,6 +69,8 @@ enum Twist {
     LoseWorker,
     LoseTopsWorker,
     LoseAll,
+    /// Ten workers, one after another.
+    LoseTen,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -75,6 +80,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let fleet = Fleet {
         workers_a_site: options.workers.div_ceil(options.sites),
         slowdown: options.slowdown,
+        stall_s: options.stall_ms / 1e3,
         delay_s: options.delay_ms / 1e3,
         mbit_s: options.mbit,
         row_s: options.row_ns.map(|ns| ns / 1e9),
@@ -102,6 +108,12 @@ fn main() -> Result<(), Box<dyn Error>> {
             Twist::PauseTop => rehearsal.pause(top, options.fault_s),
             Twist::LoseWorker => rehearsal.lose(&rehearsal.hosted_with(block), options.fault_s),
             Twist::LoseTopsWorker => rehearsal.lose(&rehearsal.hosted_with(top), options.fault_s),
+            Twist::LoseTen => {
+                for k in 1..=10 {
+                    rehearsal.lose(&rehearsal.hosted_with(all[all.len() - 1 - k * k * k % all.len()]), options.fault_s);
+                    rehearsal.run_for(options.fault_s);
+                }
+            }
             Twist::LoseAll => rehearsal.lose(&all, options.fault_s),
         }
         options.solve(&format!("{twist:?}"), &mut rehearsal);

@@ -27,6 +27,8 @@ pub struct Fleet {
     pub workers_a_site: usize,
     /// Every fourth worker is this many times slower, and is given less to do.
     pub slowdown: f64,
+    /// One step in a hundred is held up for this long, as on an overloaded machine.
+    pub stall_s: f64,
     /// One way, between sites.
     pub delay_s: f64,
     pub mbit_s: f64,
@@ -36,7 +38,7 @@ pub struct Fleet {
 
 impl Default for Fleet {
     fn default() -> Self {
-        Self { workers_a_site: 8, slowdown: 5.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(200e-9) }
+        Self { workers_a_site: 8, slowdown: 5.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(200e-9) }
     }
 }
 
@@ -385,7 +387,8 @@ impl Rehearsal {
         };
         member.busy_s += seconds;
         worker.credit_s = (worker.credit_s + if id.tier == 0 { seconds } else { -seconds }).clamp(-0.05, 0.05);
-        let end = now + 20e-6 + seconds * worker.slowdown;
+        let is_stalled = (self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).is_multiple_of(100);
+        let end = now + 20e-6 + seconds * worker.slowdown + if is_stalled { self.fleet.stall_s } else { 0.0 };
         (worker.is_busy, worker.rests_until) = (true, end + REST_S);
         self.at(end, Event::Finished(id));
         self.at(end + REST_S, Event::Wake(index));
