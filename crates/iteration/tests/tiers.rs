@@ -8,10 +8,11 @@ use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
 /// A sweep of a worker takes about a quarter of the delay between sites, as it does in the nightly solve.
-const FLEET: Fleet = Fleet { workers_a_site: 2, slowdown: 1.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(500e-9) };
+const FLEET: Fleet =
+    Fleet { workers_a_site: 2, slowdown: 1.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(2e-6) };
 
 fn parts() -> Parts {
-    basin(128, 12)
+    basin(80, 12)
 }
 
 /// A run that is stopped when its residual is under 1e-5.
@@ -32,7 +33,7 @@ fn another_night_needs_no_set_up() {
         let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
         let first = rehearsal.solve(1e-8, 3.0);
         assert!(first.residual <= 1e-8 && first.set_up_bytes > 0, "{method}: {first:?}");
-        rehearsal.begin(Gallery::basin(128, 3).on_night(1).parts(&parts.layout).rhs, |_| None);
+        rehearsal.begin(Gallery::basin(80, 3).on_night(1).parts(&parts.layout).rhs, |_| None);
         let second = rehearsal.solve(1e-8, 3.0);
         assert!(second.residual <= 1e-8 && second.set_up_bytes == 0, "{method}: {second:?}");
     }
@@ -89,7 +90,7 @@ fn successors_do_not_throw_the_others_back() {
 
 #[test]
 fn any_units_may_be_lost_together_at_any_time() {
-    let parts = basin(64, 6);
+    let parts = basin(48, 6);
     for method in TIERED {
         let all: Vec<UnitId> = method.roles(&parts.layout).iter().map(|role| role.unit).collect();
         for trial in 0..16_u32 {
@@ -134,8 +135,8 @@ fn blocks_relax_plainly_while_set_up_is_held_back() {
 
 #[test]
 fn middle_blocks_solve_and_survive() {
-    let parts = basin(180, 225);
-    let fleet = Fleet { workers_a_site: 8, row_s: Some(1e-6), ..FLEET };
+    let parts = basin(120, 225);
+    let fleet = Fleet { workers_a_site: 8, ..FLEET };
     for method in TIERED {
         let mut rehearsal = Rehearsal::new(&parts, method, fleet);
         assert!(rehearsal.members.keys().any(|unit| unit.tier == 2));
@@ -149,7 +150,7 @@ fn middle_blocks_solve_and_survive() {
 #[test]
 fn a_few_rows_with_drift_are_solved() {
     for (rows, blocks) in [(1, 1), (7, 7), (60, 6), (5000, 9)] {
-        let fleet = Fleet { row_s: Some(5e-3 * f64::from(blocks) / f64::from(rows)), ..FLEET };
+        let fleet = Fleet { row_s: Some(2e-2 * f64::from(blocks) / f64::from(rows)), ..FLEET };
         let outcome = Rehearsal::new(&line(rows, blocks), Method::Tiers, fleet).solve(1e-8, 10.0);
         assert!(outcome.residual <= 1e-8, "{rows} rows: {outcome:?}");
     }
@@ -170,5 +171,23 @@ fn malformed_payloads_are_ignored() {
             }
         }
         assert!(rehearsal.solve(1e-8, 3.0).residual <= 1e-8, "{method}");
+    }
+}
+
+#[test]
+fn long_stalls_at_random_cost_only_time() {
+    for method in TIERED {
+        let outcome = Rehearsal::new(&parts(), method, Fleet { stall_s: 0.5, ..FLEET }).solve(1e-8, 20.0);
+        assert!(outcome.residual <= 1e-8, "{method}: {outcome:?}");
+    }
+}
+
+#[test]
+fn lockstep_takes_fewer_sweeps_and_more_time() {
+    for (parts, workers_a_site) in [(parts(), 2), (basin(60, 225), 2)] {
+        let solve = |method| Rehearsal::new(&parts, method, Fleet { workers_a_site, ..FLEET }).solve(1e-8, 10.0);
+        let (lockstep, tiers) = (solve(Method::Lockstep), solve(Method::ladder(&parts.layout)[0]));
+        assert!(lockstep.residual <= 1e-8 && tiers.residual <= 1e-8, "{lockstep:?} {tiers:?}");
+        assert!(lockstep.sweeps < tiers.sweeps && lockstep.seconds > tiers.seconds, "{lockstep:?} {tiers:?}");
     }
 }

@@ -28,7 +28,3 @@ use crate::Channel;
 const PART: Channel = Channel::Setup(u16::MAX);
 /// Going up or across: the points of others that a unit uses. Going down: the points of the child that others use.
 const CLAIMS: Channel = Channel::Setup(u16::MAX - 1);
-
-pub(crate) fn knob(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}

@@ -6,8 +6,12 @@ use crate::{Role, UnitId};
 
 /// The most blocks under one parent, which then holds some tens of thousands of coarse points.
 const BLOCKS_A_PARENT: usize = 64;
-/// The most middle blocks under one parent. Each passes up about a sixth of its points.
+/// The most middle blocks under one parent. Each passes up about a fifth of its points.
 const MIDDLES_A_PARENT: usize = 8;
+/// What a parent costs, as a part of what its children do. A cycle over 32 blocks of a grid takes 3 ms where they take
+/// 4 ms each, and a parent makes two or three cycles a sweep.
+const COST_OVER_BLOCKS: f64 = 0.06;
+const COST_OVER_MIDDLES: f64 = 0.3;
 
 pub(crate) struct Tree {
     /// For each tier above the blocks, its units. The last tier holds the tops.
@@ -93,13 +97,13 @@ impl Tree {
             return layout.block(block).rows.into();
         }
         let below: f64 = self.children(unit).iter().map(|&child| self.weight(layout, child)).sum();
-        below * if unit.tier == 1 { super::knob("WEIGHT", 0.06) } else { 0.2 }
+        below * if unit.tier == 1 { COST_OVER_BLOCKS } else { COST_OVER_MIDDLES }
     }
 }
 
 /// The most blocks under a unit of a tier.
 fn capacity(tier: usize) -> usize {
-    (super::knob("FAN", BLOCKS_A_PARENT as f64) as usize) * MIDDLES_A_PARENT.pow(tier as u32 - 1)
+    BLOCKS_A_PARENT * MIDDLES_A_PARENT.pow(tier as u32 - 1)
 }
 
 /// Cuts blocks into groups of even size with short borders: by recursive bisection of their tiles if they have any, and
@@ -120,4 +124,33 @@ fn compact_groups<'a>(layout: &Layout, blocks: &'a mut [BlockId], count: usize) 
     let mut groups = compact_groups(layout, first, count / 2);
     groups.extend(compact_groups(layout, second, count - count / 2));
     groups
+}
+
+#[cfg(test)]
+mod tests {
+    use freewheel_model::{Gallery, SiteShare};
+
+    use super::*;
+
+    #[test]
+    fn at_full_size_no_unit_hears_from_many_and_no_parent_is_at_another_site() {
+        let layout = Gallery::basin(15_812, 1).layout(&SiteShare::equal(["a", "b", "c"]), Some(8000)).unwrap();
+        let (tree, mut blocks) = (Tree::new(&layout), 0);
+        let roles = tree.roles(&layout);
+        let site_of = |unit: UnitId| match unit.block() {
+            Some(block) => layout.block(block).site,
+            None => roles.iter().find(|role| role.unit == unit).unwrap().site,
+        };
+        for role in &roles {
+            let children = tree.children(role.unit);
+            assert!(children.len() + tree.above(role.unit).len() <= BLOCKS_A_PARENT + 1);
+            assert!(children.iter().all(|&child| tree.parent(child) == Some(role.unit) && site_of(child) == role.site));
+            // A compact group has a short border, and so passes few points up.
+            let tiles: Vec<_> = children.iter().filter_map(|child| layout.block(child.block()?).tile.clone()).collect();
+            let widths = tiles.iter().flat_map(|a| tiles.iter().map(|b| a.columns.end.abs_diff(b.columns.start)));
+            assert!(widths.max().unwrap_or(0) < 15_812 / 4);
+            blocks += tiles.len();
+        }
+        assert_eq!(blocks, layout.blocks.len());
+    }
 }

@@ -6,19 +6,21 @@
 #![allow(dead_code, unused_imports, reason = "the tests and the example each use a part")]
 
 mod links;
+mod member;
 mod systems;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_iteration::{Channel, Method, Payload, Readiness, Role, Start, Step, Unit, UnitId, Update};
+use freewheel_iteration::{Channel, Method, Payload, Readiness, Start, Unit, UnitId, Update};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
+pub use member::Member;
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 pub use systems::{basin, block, line};
 
-/// How long a worker with nothing but stale units rests between their steps.
-const REST_S: f64 = 0.02;
+/// How long a stale unit rests between its steps, as under the protocol.
+const REST_S: f64 = 0.025;
 /// How often the true residual is looked at, once the blocks' hints say that it is worth it.
 const CHECK_S: f64 = 0.005;
 
@@ -56,63 +58,12 @@ pub struct Outcome {
     pub set_up_bytes: usize,
 }
 
-pub struct Member {
-    pub role: Role,
-    pub sweeps: u32,
-    pub steps: u32,
-    pub busy_s: f64,
-    pub is_unsuited: bool,
-    pub unit: Box<dyn Unit>,
-    worker: usize,
-    paused_until: f64,
-    pub hint: f64,
-    first_sweep_s: Option<f64>,
-    /// When its step began, until that is really made. Steps of a known cost are put off and made side by side.
-    owed_since: Option<f64>,
-    /// What has arrived since.
-    unread: Vec<Update>,
-    /// What the step in progress will publish when it ends.
-    pending: Vec<Update>,
-}
-
-impl Member {
-    fn new(role: Role, unit: Box<dyn Unit>, worker: usize) -> Self {
-        Self {
-            role,
-            sweeps: 0,
-            steps: 0,
-            busy_s: 0.0,
-            is_unsuited: false,
-            unit,
-            worker,
-            paused_until: 0.0,
-            hint: f64::INFINITY,
-            first_sweep_s: None,
-            owed_since: None,
-            unread: Vec::new(),
-            pending: Vec::new(),
-        }
-    }
-
-    fn make_step(&mut self) {
-        let Some(began) = self.owed_since.take() else { return };
-        let step = self.unit.step(&mut self.pending);
-        self.unread.drain(..).for_each(|update| self.unit.receive(update));
-        (self.steps, self.is_unsuited) = (self.steps + 1, step == Step::Unsuited);
-        if let Step::Swept { residual_squared } = step {
-            (self.sweeps, self.hint) = (self.sweeps + 1, residual_squared);
-            self.first_sweep_s.get_or_insert(began);
-        }
-    }
-}
-
 #[derive(Default)]
 struct Worker {
     slowdown: f64,
     /// In the order of their turns.
     units: Vec<UnitId>,
     is_busy: bool,
-    rests_until: f64,
     /// Time spent on blocks less time spent on upper units, which go first only while this is not negative.
     credit_s: f64,
 }
@@ -193,7 +144,7 @@ impl Rehearsal {
             self.members.insert(id, Member::new(role, unit, worker));
         }
         for worker in 0..self.workers.len() {
-            (self.workers[worker].is_busy, self.workers[worker].rests_until) = (false, 0.0);
+            self.workers[worker].is_busy = false;
             self.at(0.0, Event::Wake(worker));
         }
     }
@@ -365,14 +316,11 @@ impl Rehearsal {
         let awake = worker.units.iter().enumerate().filter(|(_, id)| self.members[id].paused_until <= now);
         let readiness = |id: &UnitId| match self.members[id].unit.readiness() {
             Readiness::Urgent if worker.credit_s < 0.0 => Readiness::Fresh,
+            Readiness::Stale if now < self.members[id].rests_until => Readiness::Blocked,
             readiness => readiness,
         };
         let best = awake.map(|(turn, id)| (readiness(id), turn)).rev().max_by_key(|best| best.0);
-        let turn = match best {
-            None | Some((Readiness::Blocked, _)) => return,
-            Some((Readiness::Stale, _)) if now < worker.rests_until => return,
-            Some((_, turn)) => turn,
-        };
+        let Some((_, turn)) = best.filter(|best| best.0 != Readiness::Blocked) else { return };
         let id = worker.units.remove(turn);
         worker.units.push(id);
         let member = self.members.get_mut(&id).unwrap();
@@ -389,7 +337,7 @@ impl Rehearsal {
         worker.credit_s = (worker.credit_s + if id.tier == 0 { seconds } else { -seconds }).clamp(-0.05, 0.05);
         let is_stalled = (self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).is_multiple_of(100);
         let end = now + 20e-6 + seconds * worker.slowdown + if is_stalled { self.fleet.stall_s } else { 0.0 };
-        (worker.is_busy, worker.rests_until) = (true, end + REST_S);
+        (worker.is_busy, member.rests_until) = (true, end + REST_S);
         self.at(end, Event::Finished(id));
         self.at(end + REST_S, Event::Wake(index));
     }

@@ -185,8 +185,7 @@ impl TieredBlock {
             return if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
         }
         let is_news = self.circle.contacts.iter().any(|contact| contact.run.is_fresh);
-        let is_useful = self.parent().run.is_fresh
-            || is_news && self.run.sweeps_on_this_u < super::knob("ONE_U", SWEEPS_ON_ONE_U.into()) as u32;
+        let is_useful = self.parent().run.is_fresh || is_news && self.run.sweeps_on_this_u < SWEEPS_ON_ONE_U;
         if is_useful { Readiness::Fresh } else { Readiness::Stale }
     }
 }

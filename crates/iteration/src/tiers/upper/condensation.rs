@@ -13,8 +13,6 @@ use freewheel_numerics::{
     algebraic::{Interpolation, Level, Strength, Transfer, coarsen},
 };
 
-use crate::tiers::knob;
-
 /// Coarsening stops at this many free points, or at...
 const FEWEST_FREE: usize = 100;
 /// ...this many for each pinned one, since fewer would hardly shrink the picture.
@@ -39,7 +37,7 @@ impl Condensation {
             let matrix: &Csr = coarse.as_ref().unwrap_or(&a);
             let is_pinned = |i: usize| is_pinned[kept[i] as usize];
             let here: Vec<u32> = (0..kept.len() as u32).filter(|&i| is_pinned(i as usize)).collect();
-            let (free, enough) = (kept.len() - here.len(), knob("FREE", FREE_FOR_EACH_PINNED) * here.len() as f64);
+            let (free, enough) = (kept.len() - here.len(), FREE_FOR_EACH_PINNED * here.len() as f64);
             pinned.push(here);
             if free <= FEWEST_FREE.max(enough as usize) {
                 break;
@@ -55,20 +53,9 @@ impl Condensation {
             let transfer = Transfer::new(held.view(), &strength, &is_coarse);
             coarse = Some(transfer.galerkin(matrix.view()));
             kept = transfer.interpolation.points().iter().map(|&i| kept[i as usize]).collect();
-            levels.push(Level::new(held.view(), transfer, knob("USWEEPS", SWEEPS.into()) as u32));
+            levels.push(Level::new(held.view(), transfer, SWEEPS));
         }
         let coarse = coarse.unwrap_or_else(|| a.clone());
-        if knob("SHOW", 0.0) > 0.0 {
-            eprintln!(
-                "{} points {} entries, levels {:?}, {} pinned, {} kept {} entries",
-                a.height(),
-                a.values.len(),
-                levels.iter().map(Level::height).collect::<Vec<_>>(),
-                pinned[0].len(),
-                kept.len(),
-                coarse.values.len()
-            );
-        }
         (Self { a, levels, pinned, kept }, coarse)
     }
 

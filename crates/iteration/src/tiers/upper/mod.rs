@@ -17,7 +17,6 @@ use solver::{Solver, Summit};
 use super::{
     Tree,
     circle::{Circle, Contact, Standing},
-    knob,
 };
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::GUESS};
 
@@ -189,9 +188,9 @@ impl UpperUnit {
             Readiness::Urgent
         } else if self.circle.is_settling() && self.can_ascend() {
             if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
-        } else if news as f64 >= knob("NEWS", URGENT_NEWS) * children.len() as f64 || is_answered && !self.is_top {
+        } else if news as f64 >= URGENT_NEWS * children.len() as f64 || is_answered && !self.is_top {
             Readiness::Urgent
-        } else if (news > 0 || is_answered) && knob("TOPFRESH", 1.0) > 0.0 {
+        } else if news > 0 || is_answered {
             Readiness::Fresh
         } else if self.is_top && self.can_ascend() {
             Readiness::Stale

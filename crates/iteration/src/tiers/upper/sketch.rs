@@ -75,3 +75,22 @@ impl Sketch {
 fn power_of_two(exponent: i16) -> f64 {
     f64::from_bits(((i64::from(exponent) + 1023) as u64) << 52)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sketch_keeps_a_leak_that_rounding_would_swamp_at_any_scale() {
+        for (scale, is_symmetric) in [(1.0, true), (1e-60, true), (1e60, false)] {
+            let (link, leak) = (scale * std::f64::consts::PI, scale * 1e-11);
+            let a = Csr::from_triplets(2, 2, [(0, 0, link + leak), (0, 1, -link), (1, 0, -link), (1, 1, link)]);
+            let points = [5, 1 << 40].map(|id| CoarsePoint { id, owner: BlockId(1) });
+            let part = Sketch::new(&points, &a, is_symmetric).expand();
+            let sketched = Csr::from_triplets(2, 2, part.entries);
+            assert_eq!(part.points, points);
+            assert!((sketched.view().dot(0, &[1.0, 1.0]) / leak - 1.0).abs() < 1e-3);
+            assert!((sketched.view().dot(1, &[1.0, 0.0]) / link + 1.0).abs() < 1e-6);
+        }
+    }
+}

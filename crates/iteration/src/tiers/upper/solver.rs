@@ -9,7 +9,7 @@ use freewheel_model::Slab;
 use freewheel_numerics::{Csr, algebraic::Multigrid};
 
 use super::{condensation::Condensation, union::Union};
-use crate::{hierarchy::CoarsePart, tiers::knob};
+use crate::hierarchy::CoarsePart;
 
 pub(super) struct Solver {
     pub children: Union,
@@ -57,12 +57,9 @@ impl Summit {
 
     /// Improves the solution. Returns it at this top's points, and the squared residual that it started from.
     pub fn solve(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Vec<f64>, f64) {
-        let (b, mut residual, mut first) = (self.tops.sum(shares), vec![0.0; self.u.len()], None);
-        for _ in 0..knob("SUMMIT", 1.0) as u32 {
-            self.a.view().residual(&b, &self.u, &mut residual);
-            first.get_or_insert_with(|| residual.iter().map(|r| r * r).sum());
-            self.multigrid.correct(&residual, &mut self.u);
-        }
-        (self.tops.select(0, &self.u), first.unwrap_or(0.0))
+        let mut residual = vec![0.0; self.u.len()];
+        self.a.view().residual(&self.tops.sum(shares), &self.u, &mut residual);
+        self.multigrid.correct(&residual, &mut self.u);
+        (self.tops.select(0, &self.u), residual.iter().map(|r| r * r).sum())
     }
 }
