@@ -10,6 +10,7 @@ use crate::{Time, notice::Progress};
 const DETECTION_SHARE: f64 = 0.0125;
 /// What a snapshot costs until one has been timed.
 const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
+const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 1.5;
@@ -85,6 +86,8 @@ impl Timing {
     ) -> Option<Purpose> {
         let &(_, estimate) = self.estimates.back()?;
         let cost_s = self.snapshot_s.unwrap_or(SWEEPS_PER_SNAPSHOT * progress.sweep_s);
+        // A worker that was paused in mid-snapshot would otherwise put off the next by eighty times its pause.
+        let cost_s = cost_s.min(MOST_SWEEPS_PER_SNAPSHOT * progress.sweep_s);
         let age_s = (now - self.began).as_secs_f64();
         let interval_s = (cost_s / DETECTION_SHARE).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
         let idle_s = (now - self.last_ended).as_secs_f64();

@@ -18,8 +18,6 @@ use crate::{
 
 /// A unit with nothing new to work on still steps this often, so that nothing can make the iteration stand still.
 pub(super) const STALE_PAUSE: Duration = Duration::from_millis(25);
-/// A top always has news from other sites, and must not keep from the processor a block that its neighbours wait for.
-const STARVATION: Duration = Duration::from_millis(200);
 
 impl Host {
     /// The work, and the unit that it is for.
@@ -106,9 +104,9 @@ impl Host {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let rank = match resident.readiness() {
-                Readiness::Urgent if self.credit_s >= 0.0 => 0,
+                // Only a block's steps earn credit, so one that waited for credit could wait for ever.
+                Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => 0,
                 Readiness::Fresh => 1,
-                Readiness::Stale if self.credit_s < 0.0 && now >= resident.stepped_at + STARVATION => 1,
                 Readiness::Urgent => 2,
                 Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => 3,
                 Readiness::Stale | Readiness::Blocked => continue,

@@ -21,6 +21,9 @@ use crate::{
     world::{Sighting, World},
 };
 
+/// A job that is under way reports more often than this, even on the slowest fleet here.
+const LONGEST_SILENCE: Duration = Duration::from_secs(45);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// Promise 1: whoever recomputes a converged result's residual finds it under the tolerance.
@@ -125,7 +128,15 @@ impl Auditor {
 
     fn judge_commit(&mut self, writes: Vec<(String, Option<Bytes>)>, world: &World) -> Result<(), Breach> {
         let since = std::mem::replace(&mut self.committed_at, world.now).max(world.calm_from);
-        self.longest_stall = self.longest_stall.max(world.now.saturating_sub(since));
+        let stall = world.now.saturating_sub(since);
+        self.longest_stall = self.longest_stall.max(stall);
+        let is_idle = self.catalog.jobs.values().all(|job| job.state.has_ended());
+        require!(
+            Progress,
+            is_idle || stall < LONGEST_SILENCE,
+            "with no fault and no news for {stall:.0?}, {}",
+            self.unfinished()
+        );
         let mut entries = Vec::new();
         for (key, value) in writes {
             match value {

@@ -2,7 +2,11 @@
 
 mod problem;
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    rc::Rc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use freewheel_iteration::Method;
@@ -23,6 +27,8 @@ const LONGEST_JOB: Duration = Duration::from_secs(60);
 pub struct Client {
     simulation: Simulation,
     dice: RefCell<Dice>,
+    /// The worker that has just failed to answer.
+    silent: Cell<Option<Node>>,
 }
 
 /// A job as its user thinks of it.
@@ -48,7 +54,7 @@ pub enum Source {
 
 impl Client {
     pub fn new(simulation: &Simulation, dice: Dice) -> Self {
-        Self { simulation: simulation.clone(), dice: dice.into() }
+        Self { simulation: simulation.clone(), dice: dice.into(), silent: Cell::default() }
     }
 
     /// Waits until every site has reported for duty.
@@ -212,7 +218,8 @@ impl Client {
     }
 
     pub async fn ask_once(&self, request: Request) -> Result<Result<Reply, Refusal>, Breach> {
-        let (asked_at, nodes) = (self.simulation.now(), Vec::from_iter(self.simulation.world().nodes()));
+        let (asked_at, silent) = (self.simulation.now(), self.silent.take());
+        let nodes = Vec::from_iter(self.simulation.world().nodes().filter(|&node| Some(node) != silent));
         let node = self.dice.borrow_mut().pick(&nodes);
         let reply = self.simulation.world().call(node, request.clone(), PATIENCE);
         let answer = match select(reply, std::pin::pin!(self.simulation.sleep(PATIENCE + BACKOFF))).await {
@@ -222,7 +229,10 @@ impl Client {
         tracing::debug!("client: {:.70} at {node}: {:.90}", format!("{request:?}"), format!("{answer:?}"));
         match &answer {
             Ok(Reply::Job(job)) => self.simulation.auditor().judge_reply(&request, asked_at, job)?,
-            Err(Refusal::Unavailable) => self.simulation.sleep(BACKOFF).await,
+            Err(Refusal::Unavailable) => {
+                self.silent.set(Some(node));
+                self.simulation.sleep(BACKOFF).await;
+            }
             _ => {}
         }
         Ok(answer)
