@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -16,7 +17,7 @@ from basin import Basin
 from lab import wait_until
 from lab.build import ROOT, program, tool
 from local_cluster import LocalCluster
-from support import freewheel
+from support import aquifer, freewheel, relative_residual, save_system
 
 SIDE = 40
 
@@ -45,6 +46,27 @@ def test_a_client_goes_on_when_its_first_worker_and_a_holder_at_each_site_are_pa
         assert_fetches(cluster, job)
         assert cluster.run("verify", job["id"]).json()["verified"]
         assert_fetches(cluster, cluster.run("submit", "basin", "--night", 1, "--wait").json(), night=1)
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.parametrize("victim", ["coordinator", "first to store a block"])
+def test_an_upload_outlives_a_worker_that_fails_in_the_middle_of_it(cluster, victim, how):
+    a, b = aquifer(side=300)
+    coordinator = cluster.run("workers").json()["coordinator_machine"]
+    newest = max(int(blob.name.split("-")[0]) for blob in cluster.folder.glob("*/data/blobs/[0-9]*-*-*"))
+
+    def uploaded():
+        return [it for it in cluster.folder.glob("*/data/blobs/[0-9]*-*-*") if int(it.name.split("-")[0]) > newest]
+
+    with ThreadPoolExecutor() as background:
+        load = background.submit(cluster.run, "load", save_system(cluster.home / "aquifer", a, b), "--blocks", 90)
+        first = wait_until(uploaded, "a block to be stored", pause=0.001)[0]
+        cluster.kill(coordinator if victim == "coordinator" else first.parents[2].name, how)
+        assert not load.done()
+        load.result().json()
+    job = cluster.run("submit", "aquifer", "--wait").json()
+    cluster.run("fetch", job["id"], "--out", cluster.home / "x.npy").json()
+    assert relative_residual(a, b, np.load(cluster.home / "x.npy")) <= 1e-8
 
 
 def test_a_copy_that_has_rotted_on_disk_is_never_returned(cluster):

@@ -75,7 +75,8 @@ export class BlockMap {
     const low = from ?? Math.min(lowest, highest - least);
     const high = Math.max(highest, low + least);
     this.frame.setScale(HEAT, label(low), label(high));
-    this.frame.setCaption(this.job?.state === "running" ? caption : `As last seen. ${caption}`);
+    const notes = [this.job?.state !== "running" && "As last seen.", caption, figures.includes(NaN) && "Grey blocks have yet to sweep."];
+    this.frame.setCaption(notes.filter(Boolean).join(" "));
     return (id) => (Number.isNaN(figures[id]) ? UNKNOWN : `rgb(${colour(HEAT, (figures[id] - low) / (high - low))})`);
   }
 

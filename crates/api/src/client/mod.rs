@@ -271,7 +271,7 @@ fn escaped(segment: &str) -> impl std::fmt::Display {
     percent_encoding::utf8_percent_encode(segment, percent_encoding::NON_ALPHANUMERIC)
 }
 
-/// How many blocks a client works on at once, and so holds in memory.
+/// How many blocks a client works on at once, and so holds in memory. Fewer than 12 leave a long link idle.
 fn blocks_at_once() -> usize {
-    std::thread::available_parallelism().map_or(4, usize::from).clamp(4, 32)
+    std::thread::available_parallelism().map_or(1, usize::from).clamp(12, 32)
 }
