@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
 };
 
 use axum::http::Method;
@@ -38,6 +38,9 @@ pub(super) struct Parcel<'a> {
     /// The blocks that some worker has taken.
     sent: BTreeMap<BlockId, Hash>,
 }
+
+/// The hash by which each knows the layout, or its failure. One that fails is sent nothing more in that round.
+type Homes = BTreeMap<String, Result<Hashed>>;
 
 pub(super) enum Contents {
     Rows,
@@ -88,13 +91,13 @@ impl Parcel<'_> {
             let sent = self.sent.get(&BlockId(place.block));
             !place.copies.iter().any(|copy| Some(&copy.hash) == sent)
         });
-        let layouts = self.offer_layout(&places).await;
+        let homes = Mutex::new(self.greet_homes(&places).await);
         // Neighbouring blocks share a home and a site, so taking them in order would keep only a few workers busy.
         places.sort_by_key(|place| place.block.reverse_bits());
 
         let (mut sent, mut outcome) = (Vec::new(), Ok(()));
         let (blocks, to_send) = (layout.blocks.len(), places.len());
-        let sends: Vec<_> = places.iter().map(|place| self.send(place, &layouts)).collect();
+        let sends: Vec<_> = places.iter().map(|place| self.send(place, &homes)).collect();
         let mut sends = stream::iter(sends).buffer_unordered(blocks_at_once());
         while let Some(result) = sends.next().await {
             match result {
@@ -109,8 +112,8 @@ impl Parcel<'_> {
         outcome
     }
 
-    /// The hash by which each home knows the layout, if rows are to be checked against it.
-    async fn offer_layout(&self, places: &[Place]) -> BTreeMap<String, Result<Hashed>> {
+    /// Rows are checked against the layout, so each of their homes is sent it first.
+    async fn greet_homes(&self, places: &[Place]) -> Homes {
         let homes = places.iter().filter(|_| matches!(self.contents, Contents::Rows));
         let homes: BTreeSet<_> = homes.filter_map(|place| place.home.clone()).collect();
         let (client, call) = (&self.reservation.client, Call::post("/v1/layouts", &self.reservation.layout));
@@ -118,19 +121,21 @@ impl Parcel<'_> {
         homes.into_iter().zip(offers).collect()
     }
 
-    async fn send(&self, place: &Place, layouts: &BTreeMap<String, Result<Hashed>>) -> Result<(BlockId, Hash)> {
+    async fn send(&self, place: &Place, homes: &Mutex<Homes>) -> Result<(BlockId, Hash)> {
         let (Reservation { client, layout, .. }, block, mirror) =
             (self.reservation, BlockId(place.block), place.mirror);
         let homeless = || Error::unavailable(format!("no worker at {} can take block {block}", layout.site_of(block)));
-        let home = place.home.as_ref().ok_or_else(homeless)?;
+        let (home, homes) = (place.home.as_ref().ok_or_else(homeless)?, || homes.lock().expect("no holder panics"));
+        let offered = homes().get(home).cloned().transpose()?;
         let put = |kind| Call::new(Method::PUT, format!("/v1/datasets/{}/blocks/{block}/{kind}", self.dataset));
         let call = match self.contents {
-            Contents::Rows => put("rows").query(PutRows { layout: layouts[home].clone()?.hash, mirror }),
+            Contents::Rows => put("rows").query(PutRows { layout: offered.expect("it was greeted").hash, mirror }),
             Contents::Vector { ref rows, extent } => {
                 put("values").query(PutVector { extent, rows: rows.dataset, rows_hash: rows.blob(block).hash, mirror })
             }
         };
-        let Hashed { hash } = client.json_from(home, &call.bulk((self.make)(block).await?)).await?;
+        let receipt = client.json_from(home, &call.bulk((self.make)(block).await?)).await;
+        let Hashed { hash } = receipt.inspect_err(|error| drop(homes().insert(home.clone(), Err(error.clone()))))?;
         Ok((block, hash))
     }
 }
