@@ -159,3 +159,25 @@ fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
     let layout = gallery.layout(&cutting.sites, Some(blocks))?;
     Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recorded_layout_is_enough_to_make_the_same_cut_again() {
+        let sites = [("north", 1.37), ("east", 0.41), ("south", 2.9)];
+        let sites = sites.map(|(name, share)| SiteShare { name: name.into(), share }).to_vec();
+        for name in Gallery::NAMES {
+            let gallery: Gallery = format!("{name}:side=32").parse().unwrap();
+            let system = gallery.system(1).unwrap();
+            for blocks in [None, Some(2), Some(7), Some(23)] {
+                let cutting = Cutting { sites: sites.clone(), blocks, workers: 5, ..Cutting::default() };
+                let layout = gallery_layout(&gallery, &cutting).unwrap();
+                assert_eq!(gallery_layout(&gallery, &as_before(&layout)).unwrap(), layout, "{name}");
+                let input = system.cut(&cutting).unwrap();
+                assert_eq!(system.cut(&as_before(input.layout())).unwrap().layout(), input.layout(), "{name}");
+            }
+        }
+    }
+}

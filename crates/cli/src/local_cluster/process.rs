@@ -36,7 +36,7 @@ impl Process {
             let mut command = Command::new(program);
             // In a group of its own, it does not hear the terminal's Ctrl-C.
             command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            fs::write(self.folder.join("pid"), command.spawn()?.id().to_string())
+            fs::write(self.folder.join("pid"), format!("{}\n", command.spawn()?.id()))
         };
         start().trying_to(format_args!("start {} in {}", program.display(), self.folder.display()))
     }
@@ -77,6 +77,6 @@ impl Process {
     }
 
     fn recorded_id(&self) -> Option<i32> {
-        fs::read_to_string(self.folder.join("pid")).ok()?.parse().ok().filter(|&id| id > 0)
+        fs::read_to_string(self.folder.join("pid")).ok()?.trim().parse().ok().filter(|&id| id > 0)
     }
 }
