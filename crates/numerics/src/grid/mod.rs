@@ -6,26 +6,13 @@
 //!
 //! Nothing is indexed: every level is a stencil on a rectangle, and every kernel a loop over contiguous numbers.
 
-mod banded;
-mod coarse_matrix;
-mod field;
+mod coarsening;
+mod cycle;
 mod frame;
-mod galerkin;
-mod interpolation;
 mod kernels;
-mod krylov;
-mod level;
-mod multigrid;
-mod pages;
-mod prefetch;
-mod solver;
-mod stencil;
+mod storage;
 #[cfg(test)]
 mod tests;
-mod weights;
 
-pub use coarse_matrix::CoarseMatrix;
-pub use field::Extent;
-pub use frame::{Cell, Frame, ReadCells, ReadValues, Shape, Span};
-pub use krylov::STEPS;
-pub use solver::Solver;
+pub use frame::{Cell, CoarseMatrix, Frame, ReadCells, ReadValues, Shape, Span};
+pub use storage::Extent;

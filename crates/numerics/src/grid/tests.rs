@@ -1,16 +1,13 @@
 //! The fast kernels against plain sparse matrices, and the whole method in lockstep.
 
 use super::{
-    field::Field,
-    galerkin,
-    interpolation::Interpolation,
-    level::{Level, Smoothing},
-    pages::Pages,
-    stencil::{BELOW, DIAGONAL, EAST, FACES, SOUTH, Stencil},
-    weights::{self, Straight},
+    coarsening::{Interpolation, RingLines, galerkin, weights},
+    cycle::{Level, Smoothing},
+    kernels::Number,
+    storage::{BELOW, DIAGONAL, EAST, FACES, Field, Pages, SOUTH, Stencil},
     *,
 };
-use crate::Csr;
+use crate::{Csr, algebraic};
 
 fn random(seed: usize) -> f64 {
     let z = (seed as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
@@ -88,16 +85,24 @@ impl Aquifer {
         frames.iter_mut().for_each(|frame| frame.begin(read_b));
 
         let coarse = (0..spacing.ilog2()).fold(extent, |extent, _| extent.coarser());
-        let corner = |shape: &Shape| (shape.rows.own_coarse().start, shape.columns.own_coarse().start);
-        let mut top = Solver::new(coarse, frames.iter().map(|frame| (corner(frame.shape()), frame.matrix())));
+        let own_cells = |shape: &Shape| window(coarse, shape.rows.own_coarse(), shape.columns.own_coarse());
+        let entries = frames.iter().flat_map(|frame| {
+            let cells = own_cells(frame.shape());
+            let entries = frame.matrix().entries().into_iter();
+            entries.map(move |(i, j, value)| (cells[i as usize] as u32, cells[j as usize] as u32, value))
+        });
+        let c = Csr::from_triplets(coarse.cells(), coarse.cells(), entries);
+        let mut top = algebraic::Multigrid::new(c.view());
         let (mut u, mut x) = (vec![0.0; coarse.cells()], vec![0.0; b.len()]);
         for sweeps in 1..100 {
             let mut load = vec![0.0; u.len()];
             for frame in &mut frames {
-                let cells = window(coarse, frame.shape().rows.own_coarse(), frame.shape().columns.own_coarse());
-                cells.into_iter().zip(frame.share()).for_each(|(cell, share)| load[cell] += share);
+                own_cells(frame.shape()).into_iter().zip(frame.share()).for_each(|(cell, share)| load[cell] += share);
             }
-            top.improve(&mut u, &load);
+            for _ in 0..5 {
+                let residual = Vec::from_iter(load.iter().zip(product(&c, &u)).map(|(load, image)| load - image));
+                top.correct(&residual, &mut u);
+            }
             for i in 0..frames.len() {
                 for (index, place) in frames[i].shape().ring().into_iter().enumerate() {
                     let owner = frames.iter().find(|frame| frame.shape().owns(place)).unwrap();
@@ -130,9 +135,13 @@ fn pages() -> Pages {
     Pages::expecting(0)
 }
 
-fn field(extent: Extent, natural: &[f64]) -> Field<f64> {
+fn natural<T: Number>(field: &Field<T>) -> Vec<f64> {
+    field.extent.places().flat_map(|(row, column)| field.line(row, column)).map(T::into).collect()
+}
+
+fn field<T: Number>(extent: Extent, natural: &[f64]) -> Field<T> {
     let mut field = Field::zeros(extent, 1, &mut pages());
-    field.load(natural.iter().copied());
+    field.load(natural.iter().copied().map(T::rounded));
     field
 }
 
@@ -168,7 +177,7 @@ fn for_each_level(mut check: impl FnMut(&Stencil<f64>, &Interpolation, &Stencil<
     for (rows, columns, layers) in [(9, 13, 4), (12, 14, 3), (1, 30, 2), (7, 1, 5), (10, 141, 1), (5, 29, 8)] {
         let mut a = Aquifer::layered(rows, columns, layers).stencil();
         for _ in 0..3 {
-            let p = weights::interpolation(&a, &Straight::default(), &mut pages());
+            let p = weights::interpolation(&a, &RingLines::default(), &mut pages());
             let coarse = galerkin::coarser(&a, &p, &mut pages());
             check(&a, &p, &coarse);
             a = coarse;
@@ -180,13 +189,14 @@ fn for_each_level(mut check: impl FnMut(&Stencil<f64>, &Interpolation, &Stencil<
 fn stencils_and_transfers_act_as_their_sparse_matrices() {
     for_each_level(|a, p, coarse| {
         let (x, u, matrix) = (randoms(a.extent().cells()), randoms(coarse.extent().cells()), sparse_interpolation(p));
-        let (mut out, mut coarse_out) = (field(a.extent(), &[]), field(coarse.extent(), &[]));
-        a.multiply(&mut out, &field(a.extent(), &x));
-        assert!(distance(&out.to_natural(), &product(&sparse(a), &x)) < 1e-13);
+        let (mut image, mut out) = (field(a.extent(), &[]), field(a.extent(), &[]));
+        a.multiply(&mut image, &field(a.extent(), &x));
+        assert!(distance(&natural(&image), &product(&sparse(a), &x)) < 1e-13);
         p.prolong_all(&mut out, &field(coarse.extent(), &u));
-        assert!(distance(&out.to_natural(), &product(&matrix, &u)) < 1e-13);
-        p.restrict_all(&mut coarse_out, &field(a.extent(), &x));
-        assert!(distance(&coarse_out.to_natural(), &product(&matrix.view().transpose(), &x)) < 1e-13);
+        assert!(distance(&natural(&out), &product(&matrix, &u)) < 1e-6);
+        let mut out = field(coarse.extent(), &[]);
+        p.restrict_all(&mut out, &field(a.extent(), &x));
+        assert!(distance(&natural(&out), &product(&matrix.view().transpose(), &x)) < 1e-6);
     });
 }
 
@@ -228,27 +238,21 @@ fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
                 }
             }
         }
-        let mut copy = Stencil::coarse(extent, &mut pages());
-        copy.entries.all_mut().copy_from_slice(a.entries.all());
-        let mut level = Level::new(copy, &Straight::default(), &mut pages());
-        let mut residual = field(extent, &[]);
-        level.b.load(b.iter().copied());
-        level.pass::<f64>(
-            None,
-            Smoothing { sweeps: 2, omega: 1.0 },
-            Some(&mut |row, r| residual.row_mut(0, row).copy_from_slice(r)),
-        );
-        assert!(distance(&level.x.to_natural(), &x) < 1e-5);
-        let image = product(&matrix, &level.x.to_natural());
-        let sum = Vec::from_iter(residual.to_natural().iter().zip(image).map(|(r, image)| r + image));
-        assert!(distance(&sum, &b) < 1e-12);
+        let mut level = Level::new(a.rounded(&mut pages()), &RingLines::default(), &mut pages());
+        let mut residual = field::<f32>(extent, &[]);
+        level.b = field(extent, &b);
+        let smoothing = Smoothing { sweeps: 2, omega: 1.0 };
+        level.pass(None, smoothing, Some(&mut |row, r| residual.row_mut(0, row).copy_from_slice(r)));
+        assert!(distance(&natural(&level.x), &x) < 1e-3);
+        let image = product(&matrix, &natural(&level.x));
+        assert!(distance(&Vec::from_iter(natural(&residual).iter().zip(image).map(|(r, image)| r + image)), &b) < 1e-3);
     });
 }
 
 #[test]
 fn weights_sum_to_exactly_one_away_from_any_leak() {
     let a = Aquifer::layered(21, 40, 5).stencil();
-    let p = sparse_interpolation(&weights::interpolation(&a, &Straight::default(), &mut pages()));
+    let p = sparse_interpolation(&weights::interpolation(&a, &RingLines::default(), &mut pages()));
     let sums = product(&p, &vec![1.0; p.width]);
     assert!(window(a.extent(), 0..21, 2..40).into_iter().all(|cell| sums[cell] == 1.0));
 }

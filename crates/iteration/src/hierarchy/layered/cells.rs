@@ -1,12 +1,15 @@
 //! Reading a patch's sparse rows as the cells of a grid.
 //!
-//! A frame wants positive diagonals, and no row at all for an inactive cell: an identity row at a coarse place would pin
-//! the active cells that interpolate from it. So signs are turned here, and inactive cells are solved here.
+//! A frame wants positive diagonals, and no row at all for an inactive cell: an identity row at a coarse place would
+//! pin the active cells that interpolate from it. So signs are turned here, and inactive cells are solved here.
 
 use std::{ops::Range, sync::Arc};
 
 use freewheel_model::{Layout, Patch, Tile};
 use freewheel_numerics::grid::{Cell, ReadCells, ReadValues};
+
+/// A cell is at a sharp edge if its couplings to the east and to the south differ by this factor.
+const SHARP: f64 = 30.0;
 
 pub(super) struct Cells {
     patch: Arc<Patch>,
@@ -18,6 +21,8 @@ pub(super) struct Cells {
     signs: [bool; 2],
     /// A bit for each point, once any is inactive.
     inactive: Vec<u64>,
+    /// How many cells are at a sharp edge, or are coupled as no groundwater model is.
+    odd: usize,
 }
 
 impl Cells {
@@ -31,7 +36,7 @@ impl Cells {
             std::mem::replace(next, *next + grid.layers)
         };
         let tops = stored.places().map(top).collect();
-        Self { patch, stored, layers, tops, signs: [false; 2], inactive: Vec::new() }
+        Self { patch, stored, layers, tops, signs: [false; 2], inactive: Vec::new(), odd: 0 }
     }
 
     #[inline]
@@ -40,7 +45,7 @@ impl Cells {
         top..top + self.layers
     }
 
-    /// Reads the matrix, and notes its signs and its inactive cells on the way. This must come first.
+    /// Reads the matrix, and notes its signs, edges and inactive cells on the way. This must come first.
     pub fn survey(&mut self) -> impl ReadCells {
         |row, column, line: &mut [Cell]| {
             let points = self.points(row, column);
@@ -52,6 +57,8 @@ impl Cells {
                 } else {
                     self.signs[usize::from(cell.diagonal < 0.0)] = true;
                     make_positive(cell);
+                    let (stronger, weaker) = (cell.east.min(cell.south), cell.east.max(cell.south));
+                    self.odd += usize::from(weaker != 0.0 && stronger < SHARP * weaker);
                 }
             }
         }
@@ -92,6 +99,11 @@ impl Cells {
         cell
     }
 
+    /// Whether all are active, and edges are as rare as faults and channels make them.
+    pub fn are_plain(&self) -> bool {
+        self.inactive.is_empty() && self.odd * 32 < self.patch.stored_rows()
+    }
+
     pub fn have_one_sign(&self) -> bool {
         self.signs != [true; 2]
     }
@@ -112,7 +124,7 @@ impl Cells {
         }
     }
 
-    fn is_inactive(&self, point: usize) -> bool {
+    pub fn is_inactive(&self, point: usize) -> bool {
         self.inactive.get(point / 64).is_some_and(|bits| bits >> (point % 64) & 1 == 1)
     }
 }

@@ -3,6 +3,7 @@
 
 mod cells;
 mod geometry;
+mod trial;
 
 use std::sync::Arc;
 
@@ -57,7 +58,7 @@ struct Layered {
 }
 
 impl Layered {
-    /// `None` if the rows' signs show that the matrix is not definite.
+    /// `None` if the rows' signs show that the matrix is not definite, or the frame fails its trial.
     fn new(geometry: &Geometry, patch: Arc<Patch>) -> Option<Self> {
         let shape = geometry.shape(patch.block);
         let (ring, mut imports, mut exports) = (shape.ring(), Vec::new(), Vec::new());
@@ -66,8 +67,9 @@ impl Layered {
             exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
         }
         let mut cells = Cells::new(geometry.layout, patch);
-        let frame = Frame::new(shape, cells.survey());
-        cells.have_one_sign().then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
+        let mut frame = Frame::new(shape, cells.survey());
+        let suits = cells.have_one_sign() && (cells.are_plain() || trial::converges(&mut frame, &cells));
+        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
     }
 }
 

@@ -6,9 +6,8 @@
 
 use super::Shape;
 use crate::grid::{
-    field::Field,
-    interpolation::Interpolation,
-    stencil::{EAST, SOUTH, Stencil},
+    coarsening::Interpolation,
+    storage::{EAST, Field, SOUTH, Stencil},
 };
 
 /// Two neighbouring places, one of them in the tile. The later one lies on a coarse line.

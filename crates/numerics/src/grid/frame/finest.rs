@@ -11,14 +11,15 @@ use super::{
     source::{ReadCells, ReadValues, Reader},
 };
 use crate::grid::{
-    field::{Field, LANES, Offset, plus},
-    interpolation::Interpolation,
-    kernels::{self, vectorised},
-    level::{Smoothing, inverse_pivots},
-    pages::Pages,
-    prefetch::Prefetch,
-    stencil::{BELOW, DIAGONAL, EAST, FACES, FORWARD, SOUTH, Stencil, runs},
+    coarsening::Interpolation,
+    cycle::{Smoothing, inverse_pivots},
+    kernels::{self, lines::solve_lines, vectorised},
+    storage::{
+        BELOW, DIAGONAL, EAST, FACES, FORWARD, Field, LANES, Offset, Pages, Prefetch, SOUTH, Stencil, plus, runs,
+    },
 };
+
+const SMOOTHING: Smoothing = Smoothing { sweeps: 2, omega: 1.4 };
 
 pub(super) struct Finest {
     /// `A`, with each row's sum in place of its diagonal.
@@ -80,21 +81,15 @@ impl Finest {
     }
 
     /// Smooths a correction from the next level, adds it to `x`, and hands over each row of the new residual. It is one
-    /// pass, like [`Level::pass`](crate::grid::level::Level::pass), and `z` never leaves the cache.
-    pub fn correct(
-        &mut self,
-        p: &Interpolation,
-        coarse: &Field<f32>,
-        smoothing: Smoothing,
-        mut take: impl FnMut(usize, &[f32]),
-    ) {
-        let (extent, stages) = (self.x.extent, 2 * smoothing.sweeps);
+    /// pass, like [`Level::pass`](crate::grid::cycle::Level::pass), and `z` never leaves the cache.
+    pub fn correct(&mut self, p: &Interpolation, coarse: &Field<f32>, mut take: impl FnMut(usize, &[f32])) {
+        let (extent, stages) = (self.x.extent, 2 * SMOOTHING.sweeps);
         let mut z = Field::<f32>::rolling(extent, 1, stages + 3);
         let (mut merged, mut line) = (p.scratch(), vec![0.0; extent.run()]);
         for front in 0..=extent.rows + stages {
             let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < extent.rows);
             let mut ahead = Prefetch::default();
-            if front + 1 < extent.rows && crate::grid::multigrid::knob("PF", 3) & 1 == 1 {
+            if front + 1 < extent.rows {
                 behind(stages).into_iter().for_each(|row| ahead.add(self.x.row(0, row)));
                 (0..FACES).for_each(|plane| ahead.add(self.network.entries.row(plane, front)));
                 ahead.add(self.inverse_pivots.row(0, front));
@@ -111,15 +106,8 @@ impl Finest {
                 kernels::subtract_products(&mut line, self.r.run(0, at), &faces::<4>(&self.network, &z, at));
                 let (below, inverse_pivots) = (self.network.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
                 ahead.part(2 * stages + 2);
-                let omega = smoothing.omega as f32;
-                kernels::solve_lines::<_, true>(
-                    z.run_mut(0, at),
-                    &mut line,
-                    below,
-                    inverse_pivots,
-                    omega,
-                    extent.stride(),
-                );
+                let omega = SMOOTHING.omega;
+                solve_lines::<true>(z.run_mut(0, at), &mut line, below, inverse_pivots, omega, extent.stride());
             }
             if let Some(row) = behind(stages + 1) {
                 for at in [[row as isize, 0, 0], [row as isize, 1, 0]] {

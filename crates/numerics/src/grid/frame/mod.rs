@@ -1,14 +1,15 @@
 //! One block of a two-level iteration on a grid: a tile with its overlap, and a *ring* of boundary values around that.
 //!
-//! The frame holds `x`, and the coarse values `û` that it stands for. The *detail* `x − P û` is never formed. Given newer
-//! coarse values `u`, a sweep starts its coarsest level from `u − û`, so that moving to `u` and improving the detail are
-//! one cycle. The ring lies on coarse lines, so one hierarchy serves as both `P` and the cycle.
+//! The frame holds `x`, and the coarse values `û` that it stands for. The *detail* `x − P û` is never formed. Given
+//! newer coarse values `u`, a sweep starts its coarsest level from `u − û`, so that moving to `u` and improving the
+//! detail are one cycle. The ring lies on coarse lines, so one hierarchy serves as both `P` and the cycle.
 //!
 //! The share is `Pᵀ(b − A x) + C û`, with the tile's parts of `A`, `b` and the coarse matrix `C`. It would be
 //! `Pᵀ(b − A d)` if `C` were exactly `PᵀA P`. Written this way, the iteration stops only at a residual of zero whatever
 //! `C` is, and whatever `P` is away from the tile's border. So all but `x` can be in single precision.
 
 mod border;
+mod coarse_matrix;
 mod drift;
 mod finest;
 mod ring;
@@ -16,6 +17,7 @@ mod set_up;
 mod shape;
 mod source;
 
+pub use coarse_matrix::CoarseMatrix;
 pub use shape::{Shape, Span};
 pub use source::{Cell, ReadCells, ReadValues};
 
@@ -27,13 +29,14 @@ use self::{
     source::Reader,
 };
 use super::{
-    CoarseMatrix,
-    field::Field,
-    interpolation::Interpolation,
+    coarsening::Interpolation,
+    cycle::{Level, Multigrid},
     kernels,
-    level::{Level, Smoothing},
-    multigrid::{Multigrid, knob},
+    storage::Field,
 };
+
+/// The first coarser level is too stiff for a channel between its lines, so its correction is stretched.
+const OVERCORRECTION: f64 = 1.25;
 
 pub struct Frame {
     shape: Shape,
@@ -41,7 +44,7 @@ pub struct Frame {
     drift: Drift,
     p: Interpolation,
     /// Between sweeps, the first level's `b` is the restricted residual of `x`.
-    coarser: Multigrid<f32>,
+    coarser: Multigrid,
     /// `û`, in the natural order.
     coarse: Vec<f64>,
     ring: Ring,
@@ -69,7 +72,7 @@ impl Frame {
         self.coarse.fill(0.0);
         self.ring.detail.fill(0.0);
         self.drift = Drift::default();
-        self.pass(None);
+        self.pass(false);
     }
 
     /// Moves to an `x`, as standing for the coarse values `u`.
@@ -86,10 +89,11 @@ impl Frame {
         self.finest.refresh(&self.shape, read_a, read_b);
         // The ring has yet to leap from zero to its values.
         self.drift = Drift::unknown();
-        self.pass(None);
+        self.pass(false);
     }
 
-    /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail) gave.
+    /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail)
+    /// gave.
     pub fn ring_detail(&mut self, index: usize) -> &mut [f64] {
         &mut self.ring.detail[index * self.shape.layers..][..self.shape.layers]
     }
@@ -109,11 +113,10 @@ impl Frame {
             self.p.restrict_all(&mut self.coarser.first().b, &self.finest.r);
             self.drift = Drift::default();
         }
-        kernels::scale(self.coarser.first().b.all_mut(), knob("O0", 100) as f64 / 100.0);
+        kernels::scale(self.coarser.first().b.all_mut(), OVERCORRECTION);
         self.load_news(u);
-        self.coarser.solve(&mut |level| level.pass::<f32>(None, Smoothing { sweeps: 2, omega: 1.0 }, None));
-        let residual_squared =
-            self.pass(Some(Smoothing { sweeps: knob("S0", 2), omega: knob("R0", 140) as f64 / 100.0 }));
+        self.coarser.solve();
+        let residual_squared = self.pass(true);
         self.drift.note_sweep(residual_squared);
         self.coarse.copy_from_slice(u);
         self.read_coarse_values();
@@ -173,8 +176,9 @@ impl Frame {
         self.coarser.bottom.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32));
     }
 
-    /// Corrects the finest level, if it is to be smoothed, and restricts its residual. Returns the squared norm of that on the tile.
-    fn pass(&mut self, smoothing: Option<Smoothing>) -> f64 {
+    /// Corrects the finest level, if asked to, and restricts its residual. Returns the squared norm of that on the
+    /// tile.
+    fn pass(&mut self, corrects: bool) -> f64 {
         let (Level { x: correction, b: restricted, .. }, p) = (self.coarser.first(), &self.p);
         let (own, own_rows, own_columns) = (&mut self.own_residuals[0], self.shape.rows.inner(), &self.own_columns);
         restricted.clear();
@@ -187,9 +191,10 @@ impl Frame {
                 p.restrict(own, row, &masked, &mut merged);
             }
         };
-        match smoothing {
-            Some(smoothing) => self.finest.correct(p, correction, smoothing, restrict),
-            None => (0..self.shape.rows.all.len()).for_each(|row| restrict(row, self.finest.r.row(0, row))),
+        if corrects {
+            self.finest.correct(p, correction, restrict);
+        } else {
+            (0..self.shape.rows.all.len()).for_each(|row| restrict(row, self.finest.r.row(0, row)));
         }
         residual_squared
     }

@@ -4,7 +4,7 @@
 //! *detail*, which their owners send. So a frame can move its ring to newer coarse values than the owners had.
 
 use super::{Shape, finest::Finest};
-use crate::grid::{field::Field, interpolation::Interpolation};
+use crate::grid::{coarsening::Interpolation, storage::Field};
 
 /// A cell on a coarse line, between two of a frame's coarse cells.
 #[derive(Clone, Copy)]

@@ -1,7 +1,7 @@
 //! From a frame's cells to its levels, and to its tile's part of the coarse matrix.
 
 use super::{
-    Frame, Shape,
+    CoarseMatrix, Frame, Shape,
     border::Border,
     drift::Drift,
     finest::Finest,
@@ -9,16 +9,9 @@ use super::{
     source::{ReadCells, Reader},
 };
 use crate::grid::{
-    CoarseMatrix,
-    field::Field,
-    galerkin,
-    interpolation::Interpolation,
-    krylov::{Krylov, Patience},
-    level::{Level, Smoothing},
-    multigrid::{Multigrid, Stage, knob},
-    pages::Pages,
-    stencil::Stencil,
-    weights,
+    coarsening::{Interpolation, galerkin, weights},
+    cycle::{Krylov, Level, Multigrid, Smoothing, Stage},
+    storage::{Field, Pages, Stencil},
 };
 
 /// What a frame keeps, and what its set-up needs besides, for each number in a plane of its finest level.
@@ -67,20 +60,15 @@ fn coarser_levels(
     matrices: &[Stencil<f64>],
     interpolations: Vec<Interpolation>,
     pages: &mut Pages,
-) -> Multigrid<f32> {
+) -> Multigrid {
     let level =
         |depth: usize, pages: &mut _| Level::new(matrices[depth - 1].rounded(pages), &shape.ring_lines(depth), pages);
     let stage = |(p, depth)| Stage {
         level: level(depth, pages),
         p,
-        smoothing: Smoothing {
-            sweeps: if depth == 1 { knob("S1", 1) } else { knob("S2", 1) },
-            omega: if depth < 3 { 1.3 } else { 1.0 },
-        },
-        asks_twice: depth == 1 && knob("W1", 1) == 1,
-        krylov: (depth == 2).then(|| {
-            Krylov::new(matrices[1].extent(), Patience { reduction: knob("RED2", 35) as f64 / 100.0, steps: 10 }, pages)
-        }),
+        smoothing: Smoothing { sweeps: 1, omega: if depth < 3 { 1.3 } else { 1.0 } },
+        asks_twice: depth == 1,
+        krylov: (depth == 2).then(|| Krylov::new(matrices[1].extent(), pages)),
     };
     Multigrid { stages: interpolations.into_iter().zip(1..).map(stage).collect(), bottom: level(shape.depth(), pages) }
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::grid::{Extent, weights::Straight};
+use crate::grid::{Extent, coarsening::RingLines};
 
 /// A frame's rows, or its columns, as numbered in the whole grid.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,7 +38,7 @@ impl Span {
     }
 
     /// Whether another tile has the `index`-th of the [own coarse lines](Self::own_coarse) too.
-    pub(in crate::grid) fn is_shared(&self, index: usize) -> bool {
+    pub(super) fn is_shared(&self, index: usize) -> bool {
         index == 0 && self.own.start > 0 || index + 1 == self.own_coarse().len() && self.own.end < self.all.end
     }
 
@@ -109,8 +109,8 @@ impl Shape {
     }
 
     /// The ring's lines on a level.
-    pub(super) fn ring_lines(&self, level: usize) -> Straight {
+    pub(super) fn ring_lines(&self, level: usize) -> RingLines {
         let lines = |span: &Span| span.ring().map(|line| (line - span.all.start) >> level).collect();
-        Straight { rows: lines(&self.rows), columns: lines(&self.columns) }
+        RingLines { rows: lines(&self.rows), columns: lines(&self.columns) }
     }
 }

@@ -2,13 +2,12 @@
 
 use super::Shape;
 use crate::grid::{
-    field::Field,
-    pages::Pages,
-    stencil::{BELOW, DIAGONAL, EAST, FACES, SOUTH, Stencil},
-    weights::Straight,
+    coarsening::RingLines,
+    storage::{BELOW, DIAGONAL, EAST, FACES, Field, Pages, SOUTH, Stencil},
 };
 
-/// A cell's diagonal entry, which is positive, and its couplings to the three cells after it. All zero if it is inactive.
+/// A cell's diagonal entry, which is positive, and its couplings to the three cells after it. All zero if it is
+/// inactive.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cell {
     pub diagonal: f64,
@@ -17,7 +16,8 @@ pub struct Cell {
     pub south: f64,
 }
 
-/// Gives the cells under a (row, column) of the whole grid. It is asked about a frame, but for the ring's last row and column.
+/// Gives the cells under a (row, column) of the whole grid. It is asked about a frame, but for the ring's last row and
+/// column.
 pub trait ReadCells: FnMut(usize, usize, &mut [Cell]) {}
 impl<F: FnMut(usize, usize, &mut [Cell])> ReadCells for F {}
 
@@ -27,7 +27,7 @@ impl<F: FnMut(usize, usize, &mut [f64])> ReadValues for F {}
 
 pub(super) struct Reader<'a> {
     shape: &'a Shape,
-    ring: Straight,
+    ring: RingLines,
     cells: Vec<Cell>,
     line: Vec<f64>,
 }

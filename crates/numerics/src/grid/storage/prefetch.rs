@@ -10,7 +10,7 @@ const CACHE_LINE_BYTES: usize = 64;
 
 /// Memory that is yet to be asked for. It holds addresses and no borrows, since a prefetch reads nothing.
 #[derive(Default)]
-pub(super) struct Prefetch {
+pub(crate) struct Prefetch {
     ranges: ArrayVec<std::ops::Range<*const u8>, 16>,
     bytes: usize,
 }

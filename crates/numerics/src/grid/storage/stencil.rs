@@ -3,28 +3,27 @@
 
 use arrayvec::ArrayVec;
 
-use super::{
-    field::{Extent, Field, Offset, plus},
+use crate::grid::{
     kernels::{self, Number},
-    pages::Pages,
+    storage::{Extent, Field, Offset, Pages, plus},
 };
 
 /// The forward offsets, each with a plane of its own. The finest level has only the first [`FACES`].
-pub(super) const FORWARD: [Offset; 6] = [[0, 0, 0], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, -1, 0], [1, 1, 0]];
-pub(super) const FACES: usize = 4;
-pub(super) const DIAGONAL: usize = 0;
-pub(super) const BELOW: usize = 1;
-pub(super) const EAST: usize = 2;
-pub(super) const SOUTH: usize = 3;
+pub(crate) const FORWARD: [Offset; 6] = [[0, 0, 0], [0, 0, 1], [0, 1, 0], [1, 0, 0], [1, -1, 0], [1, 1, 0]];
+pub(crate) const FACES: usize = 4;
+pub(crate) const DIAGONAL: usize = 0;
+pub(crate) const BELOW: usize = 1;
+pub(crate) const EAST: usize = 2;
+pub(crate) const SOUTH: usize = 3;
 
 /// The plane that holds an offset, and whether the offset is the forward one and not its opposite.
 #[inline]
-pub(super) fn plane_of(offset: Offset) -> Option<(usize, bool)> {
+pub(crate) fn plane_of(offset: Offset) -> Option<(usize, bool)> {
     let find = |offset| FORWARD.iter().position(|&forward| forward == offset);
     find(offset).map(|plane| (plane, true)).or_else(|| find(offset.map(|step| -step)).map(|plane| (plane, false)))
 }
 
-pub(super) struct Stencil<T> {
+pub(crate) struct Stencil<T> {
     pub entries: Field<T>,
     pub planes: usize,
 }
@@ -96,12 +95,12 @@ impl Stencil<f64> {
 }
 
 /// The first cell of every run.
-pub(super) fn runs(extent: Extent) -> impl Iterator<Item = Offset> {
+pub(crate) fn runs(extent: Extent) -> impl Iterator<Item = Offset> {
     (0..extent.rows as isize).flat_map(|row| [[row, 0, 0], [row, 1, 0]])
 }
 
 /// Every plane and cell whose forward offset stays in the grid, with the natural index of the cell that it leads to.
-pub(super) fn forward_pairs(extent: Extent, planes: usize) -> impl Iterator<Item = (usize, [usize; 3], usize)> {
+pub(crate) fn forward_pairs(extent: Extent, planes: usize) -> impl Iterator<Item = (usize, [usize; 3], usize)> {
     let inside = |step: isize, length: usize| usize::from(step < 0)..length - usize::from(step > 0);
     FORWARD[..planes].iter().enumerate().flat_map(move |(plane, &[down, across, below])| {
         let step = (down * extent.columns as isize + across) * extent.layers as isize + below;

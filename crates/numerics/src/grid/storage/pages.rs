@@ -7,7 +7,7 @@ const CACHE_LINE_BYTES: usize = 64;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Hands out parts of one allocation, which lives as long as any of them.
-pub(super) struct Pages(BytesMut);
+pub(crate) struct Pages(BytesMut);
 
 impl Pages {
     /// What is never taken is never touched, so a generous guess costs nothing.

@@ -7,20 +7,19 @@
 //! - The cells of a vertical line find their weights together, by a tridiagonal solve (as in Schaffer, 1998). Layers
 //!   that are tied to each other then get the same weights, and a clay follows the aquifers around it.
 //! - A diagonal neighbour stands in for the coarse place beside it only as far as it is connected to that place, as
-//!   two conductances in series would be. Plain collapsing interpolates straight across a thin oblique barrier.
+//!   two conductances in series would be. Plain collapsing interpolates ring across a thin oblique barrier.
 
 use arrayvec::ArrayVec;
 
-use super::{
-    field::{Offset, plus},
-    interpolation::{Interpolation, ONE, corner},
-    kernels::{self, Term, at_least_zero, vectorised},
-    pages::Pages,
-    stencil::{BELOW, DIAGONAL, Stencil},
+use crate::grid::{
+    coarsening::{Interpolation, ONE, corner},
+    kernels::{
+        self, Term, at_least_zero,
+        lines::{NOISE, factor_lines, inverse, solve_negated, upwards},
+        vectorised,
+    },
+    storage::{BELOW, DIAGONAL, Offset, Pages, Stencil, plus},
 };
-
-/// A sum that is less than this fraction of the diagonal is rounding noise.
-const NOISE: f64 = 1e-12;
 
 #[derive(Clone, Copy)]
 enum Line {
@@ -44,21 +43,22 @@ impl Line {
     }
 }
 
-/// Rows and columns whose cells interpolate linearly, whatever the matrix says.
+/// The rows and columns that hold a level's boundary values. Their cells interpolate linearly, whatever the matrix
+/// says.
 #[derive(Default)]
-pub(super) struct Straight {
+pub(crate) struct RingLines {
     pub rows: Vec<usize>,
     pub columns: Vec<usize>,
 }
 
-pub(super) fn interpolation(a: &Stencil<f64>, straight: &Straight, pages: &mut Pages) -> Interpolation {
+pub(crate) fn interpolation(a: &Stencil<f64>, ring: &RingLines, pages: &mut Pages) -> Interpolation {
     let extent = a.extent();
-    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 7 * extent.run()] };
+    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 6 * extent.run()] };
     for row in (0..=extent.rows).step_by(2) {
         if row < extent.rows {
             chooser.p.weights.run_mut(corner(0, 0), [row as isize, 0, 0]).fill(ONE);
             chooser.between_two([row as isize, 1, 0], Line::WestToEast);
-            if straight.rows.contains(&row) {
+            if ring.rows.contains(&row) {
                 (1..extent.columns).step_by(2).for_each(|column| chooser.set(row, column, Line::WestToEast, ONE / 2));
             }
             if extent.columns.is_multiple_of(2) {
@@ -68,7 +68,7 @@ pub(super) fn interpolation(a: &Stencil<f64>, straight: &Straight, pages: &mut P
         let Some(row) = row.checked_sub(1) else { continue };
         if row + 1 < extent.rows {
             chooser.between_two([row as isize, 0, 0], Line::NorthToSouth);
-            straight.columns.iter().for_each(|&column| chooser.set(row, column, Line::NorthToSouth, ONE / 2));
+            ring.columns.iter().for_each(|&column| chooser.set(row, column, Line::NorthToSouth, ONE / 2));
         } else {
             (0..extent.columns).step_by(2).for_each(|column| chooser.set(row, column, Line::NorthToSouth, ONE));
         }
@@ -103,7 +103,7 @@ impl Chooser<'_> {
 
     fn between_two(&mut self, at: Offset, line: Line) {
         let Self { a, p, scratch } = self;
-        let [above, below, sink, near, far, sum, pivots] = runs_of(scratch, a.extent().run());
+        let [above, below, sink, near, far, sum] = runs_of(scratch, a.extent().run());
         let face = |at, offset| a.coupling(at, offset).expect("every stencil has faces");
         above.copy_from_slice(face(at, [0, 0, -1]));
         below.copy_from_slice(face(at, [0, 0, 1]));
@@ -118,7 +118,7 @@ impl Chooser<'_> {
             }
         }
         collapse([above, below, sink, near, far], a.entries.run(DIAGONAL, at));
-        solve_collapsed([above, below, sink, near, far, pivots], a.extent().stride());
+        solve_collapsed([above, below, sink, near, far], a.extent().stride());
         sum.fill(0.0);
         round_on(p.weights.run_mut(corner(0, 0), at), near, sum);
         round_on(p.weights.run_mut(line.far_corner(), at), far, sum);
@@ -151,29 +151,6 @@ fn runs_of<const N: usize>(scratch: &mut [f64], run: usize) -> [&mut [f64]; N] {
     std::array::from_fn(|_| runs.next().expect("the scratch is long enough"))
 }
 
-/// A cell whose pivot is lost in rounding, or in the range of single precision, is left alone.
-#[inline(always)]
-fn inverse(pivot: f64, diagonal: f64) -> f64 {
-    if pivot > NOISE * diagonal && pivot > 1e-30 { 1.0 / pivot } else { 0.0 }
-}
-
-/// Runs `step` on each layer but the first, with the one above it. The two are indexed by the same lane.
-#[inline(always)]
-fn downwards(run: &mut [f64], stride: usize, mut step: impl FnMut(&mut [f64], &[f64], usize)) {
-    for start in (stride..run.len()).step_by(stride) {
-        let (above, rest) = run.split_at_mut(start);
-        step(&mut rest[..stride], &above[start - stride..], start);
-    }
-}
-
-#[inline(always)]
-fn upwards(run: &mut [f64], stride: usize, mut step: impl FnMut(&mut [f64], &[f64], usize)) {
-    for start in (0..run.len() - stride).step_by(stride).rev() {
-        let (upper, below) = run.split_at_mut(start + stride);
-        step(&mut upper[start..], &below[..stride], start);
-    }
-}
-
 vectorised! {
     /// Adds the part of a diagonal neighbour's coupling to the cell that reaches the coarse place beside it.
     fn add_in_series(towards: &mut [f64], to_coarse: &[f64], to_cell: &[f64]) {
@@ -199,23 +176,24 @@ vectorised! {
 
     /// Replaces `near` and `far` by the ladder's potentials when that side is at 1. Nothing is ever subtracted, so the
     /// weights lie between 0 and 1 at any contrast.
-    fn solve_collapsed(runs: [&mut [f64]; 6], stride: usize) {
+    fn solve_collapsed(runs: [&mut [f64]; 5], stride: usize) {
         let n = runs[0].len();
-        let [above, below, sink, near, far, inverse_pivots] = runs.map(|run| &mut run[..n]);
+        let [above, below, sink, near, far] = runs.map(|run| &mut run[..n]);
         for start in (0..n).step_by(stride) {
             if start > 0 {
                 for run in [&mut *sink, &mut *near, &mut *far] {
                     let (upper, here) = run.split_at_mut(start);
-                    let (here, upper, above) = (&mut here[..stride], &upper[start - stride..], &above[start..][..stride]);
+                    let (here, upper) = (&mut here[..stride], &upper[start - stride..]);
+                    let above = &above[start..][..stride];
                     (0..stride).for_each(|i| here[i] += above[i] * upper[i]);
                 }
             }
-            let [sink, near, far, below, inverse_pivots] =
-                [&mut *sink, &mut *near, &mut *far, &mut *below, &mut *inverse_pivots].map(|run| &mut run[start..][..stride]);
+            let [sink, near, far, below] =
+                [&mut *sink, &mut *near, &mut *far, &mut *below].map(|run| &mut run[start..][..stride]);
             for i in 0..stride {
-                inverse_pivots[i] = inverse(sink[i] + near[i] + far[i] + below[i], 0.0);
-                let scale = inverse_pivots[i];
-                (sink[i], near[i], far[i], below[i]) = (sink[i] * scale, near[i] * scale, far[i] * scale, below[i] * scale);
+                let scale = inverse(sink[i] + near[i] + far[i] + below[i], 0.0);
+                (sink[i], below[i]) = (sink[i] * scale, below[i] * scale);
+                (near[i], far[i]) = (near[i] * scale, far[i] * scale);
             }
         }
         for run in [near, far] {
@@ -223,31 +201,6 @@ vectorised! {
                 here.iter_mut().zip(next).zip(&below[start..]).for_each(|((here, next), below)| *here += below * next);
             });
         }
-    }
-
-    /// The inverse pivots of each vertical line in a run.
-    pub(super) fn factor_lines(inverse_pivots: &mut [f64], diagonal: &[f64], below: &[f64], stride: usize) {
-        inverse_pivots.iter_mut().zip(&diagonal[..stride]).for_each(|(out, &diagonal)| *out = inverse(diagonal, diagonal));
-        downwards(inverse_pivots, stride, |here, above, start| {
-            for (((here, above), &diagonal), coupling) in here.iter_mut().zip(above).zip(&diagonal[start..]).zip(&below[start - stride..]) {
-                *here = inverse(diagonal - coupling * coupling * above, diagonal);
-            }
-        });
-    }
-
-    /// `f = −T⁻¹ f`.
-    fn solve_negated(f: &mut [f64], below: &[f64], inverse_pivots: &[f64], stride: usize) {
-        f[..stride].iter_mut().zip(inverse_pivots).for_each(|(f, inverse)| *f *= -inverse);
-        downwards(f, stride, |here, above, start| {
-            for (((here, above), inverse), coupling) in here.iter_mut().zip(above).zip(&inverse_pivots[start..]).zip(&below[start - stride..]) {
-                *here = -(*here + coupling * above) * inverse;
-            }
-        });
-        upwards(f, stride, |here, next, start| {
-            for (((here, next), inverse), coupling) in here.iter_mut().zip(next).zip(&inverse_pivots[start..]).zip(&below[start..]) {
-                *here -= coupling * inverse * next;
-            }
-        });
     }
 
     /// Rounds a cell's next weight so that the running `sum` of its weights is right to the nearest unit.

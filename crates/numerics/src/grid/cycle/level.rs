@@ -1,42 +1,41 @@
 //! One level of a cycle, and the single pass over its memory that does all its work.
 //!
-//! With every core busy, the time of a cycle is the time to fetch the stencils. So correcting, smoothing and taking the
+//! With every core busy, a cycle waits for memory. So correcting, smoothing and taking the
 //! residual follow each other down the grid, each a row behind the last, while those rows are still in the cache
 //! (Douglas, Hu, Kowarschik, Rüde and Weiss, 2000).
 
-use super::{
-    field::{Extent, Field},
-    interpolation::Interpolation,
-    kernels::{self, Number},
-    pages::Pages,
-    prefetch::Prefetch,
-    stencil::{BELOW, DIAGONAL, Stencil, runs},
-    weights::{Straight, factor_lines},
+use crate::grid::{
+    coarsening::{Interpolation, RingLines},
+    kernels::{
+        self, Number,
+        lines::{factor_lines, solve_lines},
+    },
+    storage::{BELOW, DIAGONAL, Extent, Field, Pages, Prefetch, Stencil, runs},
 };
 
 /// Levels with shorter runs tend to stay in the cache.
 const PREFETCHED_RUN: usize = 320;
 
-pub(super) struct Level<T> {
-    pub a: Stencil<T>,
+pub(crate) struct Level {
+    pub a: Stencil<f32>,
     inverse_pivots: Field<f32>,
-    pub x: Field<T>,
-    pub b: Field<T>,
+    pub x: Field<f32>,
+    pub b: Field<f32>,
 }
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Smoothing {
+pub(crate) struct Smoothing {
     pub sweeps: usize,
     /// Over-relaxation.
-    pub omega: f64,
+    pub omega: f32,
 }
 
 /// Takes each row of the residual that a pass leaves.
-pub(super) type Residuals<'a, T> = Option<&'a mut dyn FnMut(usize, &[T])>;
+pub(crate) type Residuals<'a> = Option<&'a mut dyn FnMut(usize, &[f32])>;
 
-impl<T: Number> Level<T> {
+impl Level {
     /// The cells on the `ring` hold boundary values.
-    pub fn new(a: Stencil<T>, ring: &Straight, pages: &mut Pages) -> Self {
+    pub fn new(a: Stencil<f32>, ring: &RingLines, pages: &mut Pages) -> Self {
         let extent = a.extent();
         let inverse_pivots = inverse_pivots(&a, ring, pages);
         Self { a, inverse_pivots, x: Field::zeros(extent, 1, pages), b: Field::zeros(extent, 1, pages) }
@@ -47,20 +46,20 @@ impl<T: Number> Level<T> {
     }
 
     /// Adds a coarser level's `correction` to `x`, smooths, and hands over the residual.
-    pub fn pass<C: Number>(
+    pub fn pass(
         &mut self,
-        correction: Option<(&Interpolation, &Field<C>)>,
+        correction: Option<(&Interpolation, &Field<f32>)>,
         smoothing: Smoothing,
-        mut residuals: Residuals<T>,
+        mut residuals: Residuals,
     ) {
         let (rows, run) = (self.extent().rows, self.extent().run());
         let mut merged = correction.map_or_else(Vec::new, |(p, _)| p.scratch());
-        let mut r = vec![T::default(); 2 * run];
+        let mut r = vec![0.0; 2 * run];
         let stages = 2 * smoothing.sweeps;
         for front in 0..=rows + stages {
             let behind = |lag: usize| front.checked_sub(lag).filter(|&row| row < rows);
             let mut ahead = Prefetch::default();
-            if front + 2 < rows && run >= PREFETCHED_RUN && crate::grid::multigrid::knob("PF", 3) & 2 == 2 {
+            if front + 2 < rows && run >= PREFETCHED_RUN {
                 (0..self.a.planes).for_each(|plane| ahead.add(self.a.entries.row(plane, front + 1)));
                 ahead.add(self.inverse_pivots.row(0, front + 1));
                 ahead.add(self.b.row(0, front + 1));
@@ -73,7 +72,7 @@ impl<T: Number> Level<T> {
             for stage in 0..stages {
                 ahead.part(stages);
                 if let Some(row) = behind(stage + 1).filter(|row| row % 2 == stage % 2) {
-                    self.relax(row, T::rounded(smoothing.omega), &mut r[..run]);
+                    self.relax(row, smoothing.omega, &mut r[..run]);
                 }
             }
             if let (Some(row), Some(take)) = (behind(stages + 1), &mut residuals) {
@@ -86,18 +85,18 @@ impl<T: Number> Level<T> {
     }
 
     /// Even rows hold two of the smoother's four colours, and odd rows the other two.
-    fn relax(&mut self, row: usize, omega: T, r: &mut [T]) {
+    fn relax(&mut self, row: usize, omega: f32, r: &mut [f32]) {
         for parity in [row as isize % 2, 1 - row as isize % 2] {
             let (at, stride) = ([row as isize, parity, 0], self.extent().stride());
             self.a.residual(r, &self.b, &self.x, at);
             let (below, inverse_pivots) = (self.a.entries.run(BELOW, at), self.inverse_pivots.run(0, at));
-            kernels::solve_lines::<_, false>(self.x.run_mut(0, at), r, below, inverse_pivots, omega, stride);
+            solve_lines::<false>(self.x.run_mut(0, at), r, below, inverse_pivots, omega, stride);
         }
     }
 }
 
 /// Those of each vertical line. Zero for cells that keep their values: inactive ones, the padding, and the `ring`.
-pub(super) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &Straight, pages: &mut Pages) -> Field<f32> {
+pub(crate) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &RingLines, pages: &mut Pages) -> Field<f32> {
     let extent = a.extent();
     let mut inverse_pivots = Field::zeros(extent, 1, pages);
     let [mut diagonal, mut below, mut inverse] = [(); 3].map(|()| vec![0.0; extent.run()]);

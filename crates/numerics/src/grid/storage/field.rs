@@ -10,15 +10,15 @@ use std::marker::PhantomData;
 use bytemuck::Pod;
 use bytes::BytesMut;
 
-use super::pages::Pages;
+use crate::grid::storage::Pages;
 
 /// Each layer of a run is a multiple of this long.
-pub(super) const LANES: usize = 8;
+pub(crate) const LANES: usize = 8;
 /// The Galerkin product looks two rows beyond the grid, and shifting a run can reach into a third.
 const GUARD_ROWS: usize = 3;
 
 /// A step across the grid, in rows, columns and layers.
-pub(super) type Offset = [isize; 3];
+pub(crate) type Offset = [isize; 3];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Extent {
@@ -48,27 +48,27 @@ impl Extent {
     }
 
     /// The length of one layer of a run: room for a coarser row, and at least one zero.
-    pub(super) fn stride(self) -> usize {
+    pub(crate) fn stride(self) -> usize {
         (self.columns / 2 + 2).next_multiple_of(LANES)
     }
 
-    pub(super) fn run(self) -> usize {
+    pub(crate) fn run(self) -> usize {
         self.stride() * self.layers
     }
 
     /// How many numbers one plane of a field takes.
-    pub(super) fn padded(self) -> usize {
+    pub(crate) fn padded(self) -> usize {
         (self.rows + 2 * GUARD_ROWS) * 2 * self.run()
     }
 
     /// Where a cell of a column lies in its row's two runs.
-    pub(super) fn in_row(self, column: usize, layer: usize) -> usize {
+    pub(crate) fn in_row(self, column: usize, layer: usize) -> usize {
         column % 2 * self.run() + layer * self.stride() + column / 2
     }
 }
 
 /// One number for each cell, in each of some planes.
-pub(super) struct Field<T> {
+pub(crate) struct Field<T> {
     pub extent: Extent,
     stride: usize,
     run: usize,
@@ -182,16 +182,9 @@ impl<T: Pod> Field<T> {
         let (line, stride) = (&self.all()[self.position(row, column, 0)..], self.stride);
         (0..self.extent.layers).map(move |layer| line[layer * stride])
     }
-
-    /// The first plane in the natural order.
-    pub fn to_natural(&self) -> Vec<T> {
-        let mut natural = Vec::with_capacity(self.extent.cells());
-        self.extent.places().for_each(|(row, column)| natural.extend(self.line(row, column)));
-        natural
-    }
 }
 
 #[inline]
-pub(super) fn plus(a: Offset, b: Offset) -> Offset {
+pub(crate) fn plus(a: Offset, b: Offset) -> Offset {
     [a[0] + b[0], a[1] + b[1], a[2] + b[2]]
 }

@@ -2,6 +2,8 @@
 //!
 //! None of them fuses a product with a sum or changes an order of summation, so all machines get the same bits.
 
+pub mod lines;
+
 use std::{
     array,
     ops::{Add, AddAssign, Mul, Sub},
@@ -9,7 +11,7 @@ use std::{
 
 use bytemuck::Pod;
 
-use super::field::LANES;
+use crate::grid::storage::LANES;
 
 /// Compiles functions once for each width of vector.
 macro_rules! vectorised {
@@ -18,11 +20,11 @@ macro_rules! vectorised {
         $function
     )*};
 }
-pub(super) use vectorised;
+pub(crate) use vectorised;
 
 /// Single or double precision.
-pub(super) trait Number:
-    Pod + Default + Send + From<f32> + Into<f64> + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + AddAssign
+pub(crate) trait Number:
+    Pod + Default + Into<f64> + Add<Output = Self> + Sub<Output = Self> + Mul<Output = Self> + AddAssign
 {
     fn rounded(value: f64) -> Self;
 
@@ -47,12 +49,12 @@ impl Number for f64 {
 }
 
 #[inline(always)]
-pub(super) fn at_least_zero(value: f64) -> f64 {
+pub(crate) fn at_least_zero(value: f64) -> f64 {
     if value > 0.0 { value } else { 0.0 }
 }
 
 /// Two runs to be multiplied cell by cell.
-pub(super) type Term<'a, T> = (&'a [T], &'a [T]);
+pub(crate) type Term<'a, T> = (&'a [T], &'a [T]);
 
 /// The `N` sums from `start` on, held in registers while the terms go by.
 #[inline(always)]
@@ -67,7 +69,7 @@ fn products_at<T: Number, const N: usize>(terms: &[Term<T>], start: usize) -> [T
     sums
 }
 
-/// `out[i] = finish(i, Σ a[i] b[i])`.
+/// `out = Σ a b`, or `from` less that.
 #[inline(always)]
 fn with_products<T: Number>(out: &mut [T], terms: &[Term<T>], from: Option<&[T]>) {
     #[inline(always)]
@@ -97,70 +99,22 @@ fn lanes_mut<T>(run: &mut [T]) -> &mut [[T; LANES]] {
     run.as_chunks_mut().0
 }
 
-/// [`solve_lines`] for the lines at some places in each layer, `N` at a time.
-#[inline(always)]
-fn solve_lines_in<T: Number, const WHOLE: bool, const N: usize>(
-    x: &mut [T],
-    r: &mut [T],
-    below: &[T],
-    inverse_pivots: &[f32],
-    omega: T,
-    stride: usize,
-    places: std::ops::Range<usize>,
-) {
-    let n = r.len();
-    let (x, below, inverse_pivots) = (&mut x[..n], &below[..n], &inverse_pivots[..n]);
-    fn read<T: Copy, const N: usize>(run: &[T], start: usize) -> [T; N] {
-        *run[start..].first_chunk().expect("a layer holds whole vectors")
-    }
-    for top in places.step_by(N) {
-        let (mut start, mut carried) = (top, [T::default(); N]);
-        while start < n {
-            let (here, coupling, inverse) =
-                (read::<T, N>(r, start), read::<T, N>(below, start), read::<f32, N>(inverse_pivots, start));
-            let y: [T; N] = array::from_fn(|k| (here[k] - carried[k]) * inverse[k].into());
-            r[start..start + N].copy_from_slice(&y);
-            (carried, start) = (array::from_fn(|k| coupling[k] * y[k]), start + stride);
-        }
-        let mut y = [T::default(); N];
-        while start > top {
-            start -= stride;
-            let (here, coupling, inverse) =
-                (read::<T, N>(r, start), read::<T, N>(below, start), read::<f32, N>(inverse_pivots, start));
-            y = array::from_fn(|k| here[k] - coupling[k] * inverse[k].into() * y[k]);
-            let old = read::<T, N>(x, start);
-            let replaced = |k: usize| if WHOLE && inverse[k] != 0.0 { old[k] } else { T::default() };
-            x[start..start + N].copy_from_slice(&array::from_fn::<_, N, _>(|k| old[k] + omega * (y[k] - replaced(k))));
-        }
-    }
-}
-
 vectorised! {
     /// `out = Σ a b`.
-    pub(super) fn sum_products<T: Number>(out: &mut [T], terms: &[Term<T>]) {
+    pub(crate) fn sum_products<T: Number>(out: &mut [T], terms: &[Term<T>]) {
         with_products(out, terms, None);
     }
 
     /// `out = from − Σ a b`.
-    pub(super) fn subtract_products<T: Number>(out: &mut [T], from: &[T], terms: &[Term<T>]) {
+    pub(crate) fn subtract_products<T: Number>(out: &mut [T], from: &[T], terms: &[Term<T>]) {
         with_products(out, terms, Some(from));
     }
 
-    /// Solves `T y = r` for the symmetric tridiagonal `T` of each vertical line in a run, and spoils `r`. Then
-    /// `x += ω (y − x)` if `y` is a `WHOLE` new value, and `x += ω y` if it is a correction.
-    pub(super) fn solve_lines<T: Number, const WHOLE: bool>(x: &mut [T], r: &mut [T], below: &[T], inverse_pivots: &[f32], omega: T, stride: usize) {
-        let wide = stride - stride % (2 * LANES);
-        solve_lines_in::<T, WHOLE, { 2 * LANES }>(x, r, below, inverse_pivots, omega, stride, 0..wide);
-        if wide < stride {
-            solve_lines_in::<T, WHOLE, LANES>(x, r, below, inverse_pivots, omega, stride, wide..stride);
-        }
-    }
-
     /// Merges a row's two runs into the order of columns, as one run of the next finer level.
-    pub(super) fn interleave<T: Number>(merged: &mut [T], merged_stride: usize, row: &[T], stride: usize) {
+    pub(crate) fn interleave(merged: &mut [f32], merged_stride: usize, row: &[f32], stride: usize) {
         let (even, odd) = row.split_at(row.len() / 2);
         for (layer, merged) in merged.chunks_exact_mut(merged_stride).enumerate() {
-            let (even, odd) = (even[layer * stride..][..stride].as_chunks::<4>().0, odd[layer * stride..][..stride].as_chunks::<4>().0);
+            let [even, odd] = [even, odd].map(|run| run[layer * stride..][..stride].as_chunks::<4>().0);
             for ((merged, &e), &o) in lanes_mut(merged).iter_mut().zip(even).zip(odd) {
                 *merged = [e[0], o[0], e[1], o[1], e[2], o[2], e[3], o[3]];
             }
@@ -168,7 +122,7 @@ vectorised! {
     }
 
     /// Adds one run of the next finer level to a row's two runs.
-    pub(super) fn add_deinterleaved<T: Number>(row: &mut [T], stride: usize, merged: &[T], merged_stride: usize) {
+    pub(crate) fn add_deinterleaved<T: Number>(row: &mut [T], stride: usize, merged: &[T], merged_stride: usize) {
         let (even, odd) = row.split_at_mut(row.len() / 2);
         for (layer, merged) in merged.chunks_exact(merged_stride).enumerate() {
             let even = even[layer * stride..][..stride].as_chunks_mut::<4>().0;
@@ -181,12 +135,12 @@ vectorised! {
         }
     }
 
-    pub(super) fn convert<T: Number, U: Number>(out: &mut [U], numbers: &[T]) {
+    pub(crate) fn convert<T: Number, U: Number>(out: &mut [U], numbers: &[T]) {
         out.iter_mut().zip(numbers).for_each(|(out, number)| *out = number.cast());
     }
 
     /// `out = numbers × mask`. Returns the sum of the squares.
-    pub(super) fn mask(out: &mut [f32], numbers: &[f32], mask: &[f32]) -> f64 {
+    pub(crate) fn mask(out: &mut [f32], numbers: &[f32], mask: &[f32]) -> f64 {
         let mut squares = [0.0; LANES];
         for ((out, &numbers), &mask) in lanes_mut(out).iter_mut().zip(lanes(numbers)).zip(lanes(mask)) {
             let kept: [f32; LANES] = array::from_fn(|k| numbers[k] * mask[k]);
@@ -195,21 +149,21 @@ vectorised! {
         squares.iter().sum()
     }
 
-    pub(super) fn dot<T: Number>(a: &[T], b: &[T]) -> f64 {
+    pub(crate) fn dot(a: &[f32], b: &[f32]) -> f64 {
         let mut sums = [0.0; 2 * LANES];
         for (a, b) in a.as_chunks::<{ 2 * LANES }>().0.iter().zip(b.as_chunks::<{ 2 * LANES }>().0) {
-            sums = array::from_fn(|k| sums[k] + a[k].into() * b[k].into());
+            sums = array::from_fn(|k| sums[k] + f64::from(a[k]) * f64::from(b[k]));
         }
         sums.iter().sum()
     }
 
     /// `y += a x`.
-    pub(super) fn add_multiple<T: Number>(y: &mut [T], a: f64, x: &[T]) {
+    pub(crate) fn add_multiple<T: Number>(y: &mut [T], a: f64, x: &[T]) {
         let a = T::rounded(a);
         y.iter_mut().zip(x).for_each(|(y, &x)| *y += a * x);
     }
 
-    pub(super) fn scale<T: Number>(y: &mut [T], a: f64) {
+    pub(crate) fn scale<T: Number>(y: &mut [T], a: f64) {
         let a = T::rounded(a);
         y.iter_mut().for_each(|y| *y = *y * a);
     }

@@ -1,13 +1,10 @@
-//! One tile's part of the coarse matrix, small enough to send.
+//! One tile's part of the coarse matrix.
 //!
 //! It is kept as a network: a conductance between each pair of neighbouring coarse cells, and one from each to ground.
 //! Rounding those cannot make a leak, as rounding a diagonal would.
 
-use super::{
-    Shape,
-    field::Extent,
-    stencil::{DIAGONAL, FORWARD, Stencil, forward_pairs},
-};
+use super::Shape;
+use crate::grid::storage::{DIAGONAL, Extent, FORWARD, Stencil, forward_pairs};
 
 const PLANES: usize = FORWARD.len();
 
@@ -46,34 +43,21 @@ impl CoarseMatrix {
         self.extent
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
-        self.conductances.iter().flat_map(|conductance| conductance.to_le_bytes()).collect()
-    }
-
-    /// `None` unless the bytes are those of a matrix of that extent.
-    pub fn from_bytes(extent: Extent, bytes: &[u8]) -> Option<Self> {
-        let (numbers, []) = bytes.as_chunks() else { return None };
-        let conductances: Vec<_> = numbers.iter().copied().map(f32::from_le_bytes).collect();
-        let is_whole = conductances.len() == forward_pairs(extent, PLANES).count();
-        (is_whole && conductances.iter().all(|conductance| conductance.is_finite()))
-            .then_some(Self { extent, conductances })
-    }
-
-    /// Calls `visit` with each plane, cell, natural index of the other cell, and conductance.
+    /// Calls `visit` with the natural indices of each link's ends, which are the same for a link to ground, and its
+    /// conductance.
     #[inline]
-    pub(super) fn for_each_link(&self, mut visit: impl FnMut(usize, [usize; 3], usize, f64)) {
-        forward_pairs(self.extent, PLANES).enumerate().for_each(|(k, (plane, cell, other))| {
-            visit(plane, cell, other, self.conductances[k].into());
+    fn for_each_link(&self, mut visit: impl FnMut(usize, usize, f64)) {
+        forward_pairs(self.extent, PLANES).enumerate().for_each(|(k, (_, [row, column, layer], other))| {
+            visit(self.extent.index(row, column, layer), other, self.conductances[k].into());
         });
     }
 
     /// The nonzero entries as (row, column, value), with cells in the natural order.
     pub fn entries(&self) -> Vec<(u32, u32, f64)> {
         let mut entries: Vec<_> = (0..self.extent.cells() as u32).map(|i| (i, i, 0.0)).collect();
-        self.for_each_link(|plane, [row, column, layer], j, conductance| {
-            let i = self.extent.index(row, column, layer);
+        self.for_each_link(|i, j, conductance| {
             entries[i].2 += conductance;
-            if plane != DIAGONAL && conductance != 0.0 {
+            if i != j && conductance != 0.0 {
                 entries[j].2 += conductance;
                 entries.extend([(i as u32, j as u32, -conductance), (j as u32, i as u32, -conductance)]);
             }
@@ -83,9 +67,8 @@ impl CoarseMatrix {
 
     /// `y += C u`.
     pub(super) fn add_product(&self, y: &mut [f64], u: &[f64]) {
-        self.for_each_link(|plane, [row, column, layer], j, conductance| {
-            let i = self.extent.index(row, column, layer);
-            if plane == DIAGONAL {
+        self.for_each_link(|i, j, conductance| {
+            if i == j {
                 y[i] += conductance * u[i];
             } else {
                 let flow = conductance * (u[i] - u[j]);

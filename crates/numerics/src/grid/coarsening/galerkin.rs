@@ -3,22 +3,21 @@
 //! A column of `P` is a *hat* on the 3 × 3 places around its coarse place. `A` spreads it over 5 × 5 places and three
 //! layers, and the hats of the neighbouring coarse places gather that up, into 27 entries a row.
 //!
-//! Sixteen of them slant, both sideways and up or down: they are a mass matrix on the vertical flow. Each is the diagonal
-//! of a square of four cells, and half of it goes to each side of that square, which changes nothing for heads that are
-//! level in either direction (compare Falgout and Schroder, 2014). Conductances that are still negative are dropped,
-//! which only stiffens the matrix. That leaves 11 entries a row, and takes fewer sweeps than the exact product does.
+//! Sixteen of them slant, both sideways and up or down: they are a mass matrix on the vertical flow. Each is the
+//! diagonal of a square of four cells, and half of it goes to each side of that square, which changes nothing for heads
+//! that are level in either direction (compare Falgout and Schroder, 2014). Conductances that are still negative are
+//! dropped, which only stiffens the matrix. That leaves 11 entries a row, and takes fewer sweeps than the exact product
+//! does.
 
 use arrayvec::ArrayVec;
 
-use super::{
-    field::{LANES, Offset},
-    interpolation::{Interpolation, corner},
+use crate::grid::{
+    coarsening::{Interpolation, corner},
     kernels::{self, Term, vectorised},
-    pages::Pages,
-    stencil::{BELOW, DIAGONAL, FORWARD, Stencil, plane_of},
+    storage::{BELOW, DIAGONAL, FORWARD, LANES, Offset, Pages, Stencil, plane_of},
 };
 
-pub(super) fn coarser(a: &Stencil<f64>, p: &Interpolation, pages: &mut Pages) -> Stencil<f64> {
+pub(crate) fn coarser(a: &Stencil<f64>, p: &Interpolation, pages: &mut Pages) -> Stencil<f64> {
     let (run, stride, rows) = (a.extent().run(), a.extent().stride(), a.extent().coarser().rows as isize);
     let mut coarse = Stencil::coarse(a.extent().coarser(), pages);
     let (mut hats, mut network) =
@@ -71,7 +70,8 @@ fn square(radius: isize) -> impl Iterator<Item = [isize; 2]> {
     (-radius..=radius).flat_map(move |row| (-radius..=radius).map(move |column| [row, column]))
 }
 
-/// Some runs for each of the last few coarse rows, with the cells in the order of their columns, and zeros between runs.
+/// Some runs for each of the last few coarse rows, with the cells in the order of their columns, and zeros between
+/// runs.
 struct Rolling {
     rows: usize,
     planes: usize,
