@@ -1,0 +1,70 @@
+//! The hierarchy of layered grids: what it solves, and what it turns down before the first sweep.
+
+mod rehearsal;
+
+use freewheel_iteration::Method;
+use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
+use rehearsal::{Fleet, Rehearsal};
+
+const FLEET: Fleet =
+    Fleet { workers_a_site: 2, slowdown: 1.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(1e-6) };
+
+fn sites() -> Vec<SiteShare> {
+    SiteShare::equal(["north", "south"])
+}
+
+/// Three layers with a bay of inactive cells, written as MODFLOW writes them: negative diagonals, but 1 where inactive.
+fn bay(side: u32, eastward: f64) -> Parts {
+    let is_active = |row: u32, column: u32| row < side && column < side && (row > side / 3 || column < row + side / 2);
+    let (mut entries, mut rhs) = (Vec::new(), Vec::new());
+    for cell in 0..side * side * 3 {
+        let (row, column, layer) = (cell / 3 / side, cell / 3 % side, cell % 3);
+        if !is_active(row, column) {
+            entries.push((cell, cell, 1.0));
+            rhs.push(-7.0);
+            continue;
+        }
+        entries.push((cell, cell, if column == 0 { -1.0 } else { 0.0 }));
+        rhs.push(f64::from(cell).sin());
+        let faces = [
+            (layer < 2, 1, 20.0),
+            (is_active(row, column + 1), 3, eastward),
+            (is_active(row + 1, column), 3 * side, 1.0),
+        ];
+        for (_, step, conductance) in faces.into_iter().filter(|face| face.0) {
+            for (i, j) in [(cell, cell + step), (cell + step, cell)] {
+                entries.extend([(i, j, conductance), (i, i, -conductance)]);
+            }
+        }
+    }
+    let cutting = Cutting { sites: sites(), blocks: Some(4), ..Cutting::default() };
+    System::from_triplets(&entries, rhs).unwrap().cut(&cutting).unwrap().parts().unwrap()
+}
+
+fn is_turned_down(parts: &Parts) -> bool {
+    let mut rehearsal = Rehearsal::new(parts, Method::GridTiers, FLEET);
+    rehearsal.run_for(0.5);
+    rehearsal.members.values().any(|member| member.is_unsuited)
+}
+
+#[test]
+fn negative_diagonals_and_inactive_cells_are_solved() {
+    let parts = bay(70, 2.0);
+    assert_eq!(Method::ladder(&parts.layout)[0], Method::GridTiers);
+    let outcome = Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-10, 3.0);
+    assert!(outcome.residual <= 1e-10, "{outcome:?}");
+}
+
+#[test]
+fn lenses_and_islands_are_turned_down_in_set_up_but_the_basin_is_not() {
+    for (model, suits) in [("contrast", false), ("ragged", false), ("basin", true)] {
+        let gallery: Gallery = format!("{model}:side=128").parse().unwrap();
+        let parts = gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap());
+        assert_eq!(is_turned_down(&parts), !suits, "{model}");
+    }
+}
+
+#[test]
+fn a_strong_grain_within_the_layers_is_turned_down_in_set_up() {
+    assert!(is_turned_down(&bay(70, 1e3)));
+}
