@@ -24,11 +24,11 @@ The aim is that slow links and slow machines cost nothing: to take on riverbend 
 
 ## What is on the clock
 
-Everything that depends on the solver: checking the patches, building every hierarchy, iterating, the snapshot, syncing the
+Everything that depends on the solver: building every hierarchy, iterating, the snapshot, syncing the
 result on two machines, the commit, and starting the client program. Two things are left over from `load`, and we chose
 them on purpose:
 
-- The rows of the model loaded last **stay in memory**, as the rivals' assembled matrices do when their clocks start.
+- The rows of the model loaded last **stay in memory**, checked to be well formed, as the rivals' assembled matrices do when their clocks start.
 - Workers have measured their speeds, and blocks were placed by them.
 
 We considered touching the memory that set-up will need while the model loads. On our virtual machine fresh pages cost

@@ -21,6 +21,10 @@ use crate::{
 /// How long a new coordinator waits to hear whether a run is under way, before it starts one.
 const HEARING: Duration = Duration::from_millis(1500);
 
+/// A method that stalls after gaining many digits has met rounding, and can gain more on the error that is left. It may
+/// start again for as long as each start improves on the last by this factor.
+const REFINEMENT_GAIN: f64 = 0.1;
+
 pub(super) struct Run {
     pub order: RunOrder,
     pub layout: Arc<Layout>,
@@ -41,6 +45,8 @@ pub(super) struct JobSoFar {
     pub stuck_after: Duration,
     /// The last method gets a second chance, since nothing follows it.
     reprieved: bool,
+    /// The residual norm of the vector from which a stalled method last started again.
+    refined_from: f64,
 }
 
 impl Run {
@@ -121,7 +127,13 @@ impl Coordinator {
         if is_old && inherited.is_none() && sites.unreachable(&layout).is_some() && now < self.took_office + HEARING {
             return;
         }
-        let so_far = JobSoFar { clock: (now, job.elapsed_s), events: Vec::new(), stuck_after: STUCK, reprieved: false };
+        let so_far = JobSoFar {
+            clock: (now, job.elapsed_s),
+            events: Vec::new(),
+            stuck_after: STUCK,
+            reprieved: false,
+            refined_from: f64::INFINITY,
+        };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
         let order = inherited.unwrap_or_else(|| self.new_order(id, method, false));
         self.begin(now, order, layout, so_far);
@@ -150,8 +162,9 @@ impl Coordinator {
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
         let supervisor = Supervisor::new(Patience::with_methods_left(self.methods_after(order, &layout).len()));
-        let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map_or(1.0, |(_, bias)| bias);
-        let (progress, timing, vigil) = (Progress::of(order.run), Timing::new(now, bias), Vigil::new(now));
+        let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
+        let (progress, timing, vigil) =
+            (Progress::of(order.run), Timing::new(now, bias, layout.sites.len()), Vigil::new(now));
         self.latest_run = Some(order);
         self.run = Some(Run { order, layout, progress, snapshot: None, timing, supervisor, vigil, job });
     }
@@ -192,11 +205,27 @@ impl Coordinator {
     pub(super) fn follow(&mut self, now: Time, verdict: Verdict) {
         let run = self.run.as_ref().expect("only a run is judged");
         let (method, next) = (run.order.method, self.methods_after(run.order, &run.layout).first().copied());
+        let stored_norm =
+            self.job(run.order.job).and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.residual_norm);
         let run = self.run.as_mut().expect("only a run is judged");
         match (verdict, next) {
             (Verdict::CarryOn, _) => {}
             (Verdict::Rewind, _) => {
                 run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
+                self.restart(now, None, false);
+            }
+            (Verdict::Stalled, _) => {
+                let gained = |&norm: &f64| {
+                    norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
+                };
+                let Some(norm) = stored_norm.filter(gained) else {
+                    return self.follow(now, Verdict::Failed("stalled"));
+                };
+                run.job.refined_from = norm;
+                run.note(
+                    now,
+                    format!("the {method} method reached its floor, so it started again from its best vector"),
+                );
                 self.restart(now, None, false);
             }
             (Verdict::Failed(how), Some(next)) => {

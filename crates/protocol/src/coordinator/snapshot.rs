@@ -54,7 +54,7 @@ impl Coordinator {
             run.timing.handle_call(now, purpose, lead_s);
             let order = SnapshotOrder {
                 number: SnapshotNumber(self.ledger.take_number()),
-                keep: purpose != Purpose::Status || options.audit,
+                keep: purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds),
             };
             let heard_everywhere = now + round_trip / 2;
             run.snapshot =
@@ -91,9 +91,9 @@ impl Coordinator {
         let certificate = residual.certify(options.tolerance);
 
         let fallback_norm = job.checkpoint.map_or(10.0 * residual.rhs_norm, |checkpoint| checkpoint.residual_norm);
-        let is_checkpoint = residual.is_finite()
-            && residual.norm < fallback_norm
-            && (snapshot.purpose == Purpose::Checkpoint || options.audit);
+        let is_wanted =
+            snapshot.purpose == Purpose::Checkpoint || options.audit || run.supervisor.is_worried(run.progress.rounds);
+        let is_checkpoint = residual.is_finite() && residual.norm < fallback_norm && is_wanted;
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
             snapshot.order.keep = true;

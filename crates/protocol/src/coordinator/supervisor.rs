@@ -8,6 +8,8 @@ use freewheel_certificate::{Residual, Tolerance};
 
 /// Growth by this factor is divergence, if nothing was upset. Otherwise it is a reason to go back to the checkpoint.
 const RUINOUS_GROWTH: f64 = 1e4;
+/// At the floor that rounding sets, snapshots differ by as much as this.
+const JITTER: f64 = 100.0;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -15,6 +17,8 @@ pub(super) enum Verdict {
     CarryOn,
     /// Start again from the best stored vector, by the same method.
     Rewind,
+    /// It has stopped getting better.
+    Stalled,
     /// This method will not do it.
     Failed(&'static str),
     /// No method will.
@@ -61,6 +65,11 @@ impl Supervisor {
         self.upset = true;
     }
 
+    /// Whether a verdict may be near, so that there had better be a vector to go on from.
+    pub fn is_worried(&self, rounds: u64) -> bool {
+        self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
+    }
+
     /// Judges a snapshot that did not pass. `fallback_norm` is about that of the vector that a rewind would go back to.
     pub fn judge(&mut self, residual: &Residual, tolerance: Tolerance, rounds: u64, fallback_norm: f64) -> Verdict {
         let (norm, limit) = (residual.norm, tolerance.limit(residual.rhs_norm));
@@ -86,7 +95,7 @@ impl Supervisor {
         } else if has_grown_from(anchor.norm) && passed >= ROUNDS_TO_DIVERGE {
             return Verdict::Failed("diverged");
         } else if passed >= self.patience.rounds {
-            return Verdict::Failed(if norm > 2.0 * anchor.norm { "diverged" } else { "stalled" });
+            return if norm > JITTER * anchor.norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
         }
         Verdict::CarryOn
     }

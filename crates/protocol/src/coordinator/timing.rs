@@ -13,10 +13,15 @@ const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
 const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
-const MARGIN: f64 = 1.5;
+const MARGIN: f64 = 2.5;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
 /// the seams between them can make its residual a hundred times what any block sees.
-const BIAS: std::ops::Range<f64> = 0.05..300.0;
+const BIAS: std::ops::Range<f64> = 0.05..3000.0;
+/// What to expect before any snapshot has shown it. Between sites the values differ in age by a crossing.
+const BIAS_AT_ONE_SITE: f64 = 4.0;
+const BIAS_BETWEEN_SITES: f64 = 100.0;
+/// There it varies tenfold from model to model, so it is measured when this much is left to gain.
+const CALIBRATION_LEAD: f64 = 1e3;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
 
@@ -34,6 +39,7 @@ pub(super) struct Timing {
     least_estimate: f64,
     /// The true residual of the latest snapshot, over what was predicted for it.
     pub bias: f64,
+    wants_calibration: bool,
     predicted: f64,
     began: Time,
     last_ended: Time,
@@ -43,13 +49,15 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time, bias: f64) -> Self {
+    pub fn new(now: Time, learnt_bias: Option<f64>, sites: usize) -> Self {
+        let bias = learnt_bias.unwrap_or(if sites > 1 { BIAS_BETWEEN_SITES } else { BIAS_AT_ONE_SITE });
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {
             estimates,
             least_estimate,
             bias,
+            wants_calibration: learnt_bias.is_none() && sites > 1,
             predicted,
             began,
             last_ended,
@@ -97,6 +105,9 @@ impl Timing {
         if would_pass(lead_s) && idle_s >= backoff_s {
             return Some(Purpose::Finish);
         }
+        if self.wants_calibration && self.predict(now, lead_s) * self.bias <= CALIBRATION_LEAD * limit {
+            return Some(Purpose::Status);
+        }
         let alarming =
             !(estimate < ALARMING_GROWTH * self.least_estimate) && idle_s >= LEAST_INTERVAL_S.max(4.0 * cost_s);
         // One that is called just before the end would only be in the last one's way.
@@ -118,7 +129,7 @@ impl Timing {
     }
 
     pub fn handle_call(&mut self, now: Time, purpose: Purpose, lead_s: f64) {
-        self.predicted = self.predict(now, lead_s);
+        (self.predicted, self.wants_calibration) = (self.predict(now, lead_s), false);
         if purpose == Purpose::Checkpoint {
             self.last_checkpoint = now;
         }

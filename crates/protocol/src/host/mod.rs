@@ -158,6 +158,7 @@ impl Host {
                     self.unsaved.push((name, bytes, make.mirror));
                 }
             }
+            (Done::Checked(name, patch), _) => drop(self.shelf.patches.insert(name, patch)),
             (_, None) => {}
             (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(begun, mailbox),
             (Done::Begun(Err(reason)), Some(resident)) => {
@@ -194,7 +195,7 @@ impl Host {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
-            Done::Begun(_) => {}
+            Done::Begun(_) | Done::Checked(..) => {}
         }
         self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
     }
@@ -250,7 +251,7 @@ impl Host {
         }
         self.shelf.offer(now, copies, out);
         self.shelf.discard_dead(live, out);
-        self.shelf.keep_in_memory(warm, out, |name| {
+        self.shelf.keep_in_memory(warm.as_ref(), out, |name| {
             let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
             let unused_guess = duties[&resident.id].guess == Some(*name) && !resident.has_begun(run.run);
             name.dataset == run.rows || name.dataset == run.rhs || unused_guess

@@ -29,7 +29,7 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<(Option<UnitId>, Work)> {
         let Some(run) = self.briefing.work.run.filter(|_| self.briefing.work.running) else {
-            return self.make(now, library).map(|work| (None, work));
+            return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
         };
         if let Some((unit, work)) = self.snapshot(run, mailbox).or_else(|| self.begin(run, library, out)) {
             return Some((Some(unit), work));
@@ -85,6 +85,10 @@ impl Host {
         let (id, blobs) = ready?;
         let resident = self.residents.get_mut(&id)?;
         let (unit, patch) = (resident.unit.take(), resident.equations.take().map(|equations| equations.patch));
+        let checked = |(block, blobs): (_, &BlockBlobs)| {
+            self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
+        };
+        let patch = patch.or_else(|| checked(id.block().zip(blobs.as_ref())?));
         let (method, layout, late) = (run.method, layout.clone(), resident.duty.late);
         Some((id, Work::Begin(Box::new(Beginning { run: run.run, id, method, layout, unit, patch, blobs, late }))))
     }
@@ -97,6 +101,13 @@ impl Host {
         };
         let mut due = self.briefing.makes.iter().filter(is_due);
         due.find_map(|make| Some(Work::Make(make.clone(), library.layouts.get(&make.model)?.clone())))
+    }
+
+    /// Checks that stored rows are well formed as soon as they are loaded, and not when a job is waiting.
+    fn check(&self, library: &Library) -> Option<Work> {
+        let warm = self.briefing.warm.as_ref()?;
+        let (name, rows) = self.shelf.unchecked(warm.datasets.rows)?;
+        Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }
 
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {

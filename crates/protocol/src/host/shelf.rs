@@ -7,9 +7,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_model::BlockId;
+use freewheel_model::Patch;
 
-use crate::{BlobName, DatasetId, Output, Time, WorkerId, notice::Live, worker::Outputs};
+use crate::{
+    BlobName, DatasetId, Output, Time, WorkerId,
+    notice::{Live, Warm},
+    worker::Outputs,
+};
 
 /// How long after a copy is offered, or a write fails, it is tried again.
 pub(super) const RETRY: Duration = Duration::from_secs(1);
@@ -22,14 +26,24 @@ pub(super) struct Shelf {
     saving: BTreeSet<BlobName>,
     loading: BTreeSet<BlobName>,
     in_memory: BTreeMap<BlobName, Bytes>,
+    /// Those of them that have been checked as patches, and found sound or not.
+    pub patches: BTreeMap<BlobName, Option<Arc<Patch>>>,
     offered: BTreeMap<(BlobName, WorkerId), Time>,
     trouble: Option<(String, Time)>,
 }
 
 impl Shelf {
     pub fn new(holdings: Vec<BlobName>) -> Self {
-        let (saving, loading, in_memory, offered, trouble) = Default::default();
-        Self { on_disk: Arc::new(holdings.into_iter().collect()), saving, loading, in_memory, offered, trouble }
+        let (saving, loading, in_memory, patches, offered, trouble) = Default::default();
+        Self {
+            on_disk: Arc::new(holdings.into_iter().collect()),
+            saving,
+            loading,
+            in_memory,
+            patches,
+            offered,
+            trouble,
+        }
     }
 
     pub fn on_disk(&self) -> &Arc<BTreeSet<BlobName>> {
@@ -81,17 +95,20 @@ impl Shelf {
     }
 
     /// Keeps the blobs that are in use, and reads ahead those that should be `warm`.
-    pub fn keep_in_memory(
-        &mut self,
-        warm: &BTreeSet<(DatasetId, BlockId)>,
-        out: &mut Outputs,
-        in_use: impl Fn(&BlobName) -> bool,
-    ) {
-        let is_warm = |name: &BlobName| warm.contains(&(name.dataset, name.block));
+    pub fn keep_in_memory(&mut self, warm: Option<&Warm>, out: &mut Outputs, in_use: impl Fn(&BlobName) -> bool) {
+        let is_warm = |name: &BlobName| warm.is_some_and(|warm| warm.includes(name));
         self.in_memory.retain(|name, _| is_warm(name) || in_use(name));
+        self.patches.retain(|name, _| self.in_memory.contains_key(name));
         for &name in self.on_disk.clone().iter().filter(|name| is_warm(name)) {
             self.fetch(name, out);
         }
+    }
+
+    /// A blob of these rows that is in memory and has not been checked.
+    pub fn unchecked(&self, rows: DatasetId) -> Option<(BlobName, Bytes)> {
+        let mut blobs =
+            self.in_memory.iter().filter(|(name, _)| name.dataset == rows && !self.patches.contains_key(name));
+        blobs.next().map(|(&name, bytes)| (name, bytes.clone()))
     }
 
     pub fn offer(&mut self, now: Time, copies: &[(BlobName, WorkerId)], out: &mut Outputs) {

@@ -20,6 +20,7 @@ pub struct Computed(pub(super) Done);
 
 pub(super) enum Work {
     Make(Make, Arc<Layout>),
+    Check(BlobName, Bytes, Arc<Layout>),
     Begin(Box<Beginning>),
     Step(Box<dyn Unit>),
     Freeze(Box<dyn Unit>, Equations, SnapshotNumber),
@@ -28,6 +29,7 @@ pub(super) enum Work {
 
 pub(super) enum Done {
     Made(Make, Option<(BlobName, Bytes)>),
+    Checked(BlobName, Option<Arc<Patch>>),
     Begun(Result<Begun, String>),
     Stepped(Box<dyn Unit>, Step, Vec<Update>),
     Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
@@ -39,7 +41,7 @@ pub(super) struct Beginning {
     pub id: UnitId,
     pub method: Method,
     pub layout: Arc<Layout>,
-    /// The unit as the last run left it, and its patch.
+    /// The unit as the last run left it, and its patch if that has been checked.
     pub unit: Option<Box<dyn Unit>>,
     pub patch: Option<Arc<Patch>>,
     /// Present for a block.
@@ -67,6 +69,7 @@ impl Task {
                 let made = generate(&make, &layout);
                 Done::Made(make, made)
             }
+            Work::Check(name, rows, layout) => Done::Checked(name, open(rows, name.block.into(), &layout).ok()),
             Work::Begin(beginning) => Done::Begun(beginning.begin()),
             Work::Step(mut unit) => {
                 let mut updates = Vec::new();

@@ -31,7 +31,7 @@ use restraint::{Abdication, Balancing};
 
 use crate::{
     BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
-    notice::{Briefing, Bulletin, ModelOrder, Notice, Orders, Routes, RunOrder, Storage, Tallied},
+    notice::{Briefing, Bulletin, ModelOrder, Notice, Orders, Routes, RunOrder, Storage, Tallied, Warm},
     post::Post,
     worker::Directory,
 };
@@ -291,12 +291,12 @@ impl Lead {
     fn warm(&self, orders: &Orders, plan: &mut Plan) {
         let newest = orders.models.last_key_value();
         let next = newest.filter(|(model, _)| orders.work.run.is_none_or(|run| run.job.0 < model.0));
-        let Some((placement, order)) = next.and_then(|(model, order)| Some((self.placements.get(model)?, order)))
+        let Some(((&model, &datasets), placement)) = next.and_then(|next| Some((next, self.placements.get(next.0)?)))
         else {
             return;
         };
         for (block, home) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?))) {
-            plan.of(home).warm.extend([(order.rows, block), (order.rhs, block)]);
+            plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
         }
     }
 

@@ -124,12 +124,25 @@ pub(crate) struct Briefing {
     pub live: Arc<Live>,
     pub work: Work,
     pub duties: BTreeMap<UnitId, Duty>,
-    /// Blobs to keep in memory, since the next job is likely to want them.
-    pub warm: BTreeSet<(DatasetId, BlockId)>,
+    pub warm: Option<Warm>,
     pub makes: Vec<Make>,
     pub copies: Vec<(BlobName, WorkerId)>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
+}
+
+/// Blocks to keep in memory, since the next job is likely to want them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Warm {
+    pub model: ModelId,
+    pub datasets: ModelOrder,
+    pub blocks: BTreeSet<BlockId>,
+}
+
+impl Warm {
+    pub fn includes(&self, name: &BlobName) -> bool {
+        [self.datasets.rows, self.datasets.rhs].contains(&name.dataset) && self.blocks.contains(&name.block)
+    }
 }
 
 /// Orders the hosts that a unit has had.

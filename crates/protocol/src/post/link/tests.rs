@@ -26,6 +26,7 @@ struct Wire {
     /// Every frame whose count is a multiple of this is lost.
     lose_every: usize,
     frames: usize,
+    frames_lost: usize,
     /// The latest letter from each sender, and how many came.
     received: BTreeMap<u32, (Letter, usize)>,
 }
@@ -33,8 +34,19 @@ struct Wire {
 impl Wire {
     fn new(bytes_per_second: f64) -> Self {
         let ends = [(); 2].map(|()| Link { far: true, ..Link::default() });
-        let (now, travelling, free_at, bytes_sent, frames, received) = Default::default();
-        Self { now, ends, travelling, bytes_per_second, free_at, bytes_sent, lose_every: usize::MAX, frames, received }
+        let (now, travelling, free_at, bytes_sent, frames, frames_lost, received) = Default::default();
+        Self {
+            now,
+            ends,
+            travelling,
+            bytes_per_second,
+            free_at,
+            bytes_sent,
+            lose_every: usize::MAX,
+            frames,
+            frames_lost,
+            received,
+        }
     }
 
     /// The letter's sequence is the time at which it was written, in milliseconds.
@@ -72,7 +84,9 @@ impl Wire {
                 leaves = self.free_at;
             }
             self.frames += 1;
-            if !self.frames.is_multiple_of(self.lose_every) {
+            if self.frames.is_multiple_of(self.lose_every) {
+                self.frames_lost += 1;
+            } else {
                 self.travelling[1 - end].push_back((leaves + DELAY, frame));
             }
         }
@@ -113,7 +127,9 @@ fn differences_of_one_byte_converge_to_full_precision() {
         let errors =
             wire.values_from(1).iter().zip(wavy(1000, 1.0).iter()).map(|(a, b)| (a - b).abs()).fold(0.0, f64::max);
         assert!(errors < 1e-13, "off by {errors:e}");
-        assert!(wire.bytes_sent < 60 * 1000 * 2, "{} bytes", wire.bytes_sent);
+        // The first letter goes whole, as does the one after each loss.
+        let whole = 1 + wire.frames_lost;
+        assert!(wire.bytes_sent < whole * 8100 + 60 * 1300, "{} bytes", wire.bytes_sent);
     }
 }
 
