@@ -155,7 +155,7 @@ impl<'a, T: Copy> CsrView<'a, T> {
 
 impl<T: Real> CsrView<'_, T> {
     /// `(A x)[i]`, in double precision.
-    #[inline]
+    #[inline(always)]
     pub fn dot(self, i: usize, x: &[f64]) -> f64 {
         self.entries(i).fold(0.0, |sum, (j, value)| sum + value.into() * x[j])
     }

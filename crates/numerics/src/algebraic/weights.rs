@@ -17,6 +17,7 @@ const MOST_PASSES: usize = 32;
 const MOST_WEIGHT: f32 = 1.5;
 
 impl Interpolation {
+    /// Only for points that `strength` leads nowhere is `a` read, and it need not hold their whole rows.
     pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool]) -> Self {
         let (direct, mut unfinished) = Self::direct(strength, is_coarse);
         let (mut p, mut sums) = (direct.clone(), Accumulator::new(direct.width(), SPARE_COLUMNS));
@@ -81,14 +82,14 @@ impl Interpolation {
             let before = unreached.len();
             unreached.retain(|&i| {
                 let i = i as usize;
-                let diagonal = || a.entries(i).find(|&(j, _)| j == i).map_or(1.0, |(_, value)| value);
+                let size = || a.row(i).1.iter().map(|value| value.abs()).sum::<f64>() / 2.0;
                 let weak = |scale: f64| {
                     let inward = a.entries(i).filter(move |&(k, value)| k < a.height() && value < 0.0);
                     inward.map(move |(k, value)| (k, (value * scale) as f32))
                 };
                 let mut row = self.follow(i, strength.pulls.entries(i), strength, sums);
                 if row.is_none() && is_stuck {
-                    row = self.follow(i, weak(-1.0 / diagonal()), strength, sums);
+                    row = self.follow(i, weak(-1.0 / size()), strength, sums);
                 }
                 row.map(|row| self.set_row(i, row)).is_none()
             });

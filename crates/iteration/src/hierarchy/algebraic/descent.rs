@@ -46,14 +46,14 @@ pub(super) struct Descent {
 }
 
 struct Choice {
-    /// The sum of the inner and the outer product, from the second level on.
-    sealed: Option<Csr>,
     strength: Strength,
     is_coarse: Vec<bool>,
 }
 
 impl Descent {
     pub fn new(patch: Arc<Patch>, ratio: f64, is_symmetric: bool) -> Self {
+        let rows = Rows::new(patch);
+        let patch = &rows.patch;
         let (own, stored, overlap) = (patch.own_rows(), patch.stored_rows(), patch.overlap());
         let mut owners = vec![patch.block; stored];
         let mut shared = Vec::with_capacity(patch.neighbours.len());
@@ -64,7 +64,6 @@ impl Descent {
             shared.push(Shared { imports, exports });
         }
 
-        let rows = Rows::new(patch);
         Self {
             outer: rows.outer(&rows.ties()),
             column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),
@@ -82,10 +81,6 @@ impl Descent {
         }
     }
 
-    fn or_rows<'a>(&'a self, product: &'a Option<Csr>) -> CsrView<'a> {
-        product.as_ref().map_or_else(|| self.rows.view(), Csr::view)
-    }
-
     fn inner(&self) -> CsrView<'_> {
         self.inner.as_ref().map_or_else(|| self.rows.inner(), Csr::view)
     }
@@ -94,18 +89,18 @@ impl Descent {
     pub fn choose(&mut self) -> Vec<Bytes> {
         let sealed = self.inner.as_ref().map(|inner| inner.view().sum(self.outer.view()));
         let transposed = self.column_outer.as_ref().map(|outer| transposed_sum(self.inner(), outer.view()));
-        let strength = Strength::of(self.or_rows(&sealed), transposed);
+        let strength = Strength::of(sealed.as_ref().map_or_else(|| self.rows.view(), Csr::view), transposed);
         let goes_on = self.finest.is_none() || self.own as f64 > self.aim;
         let is_coarse = if goes_on { coarsen(&strength, self.own) } else { vec![true; self.own] };
         let byte = |points: &[u32]| points.iter().rfold(0, |byte, &i| byte << 1 | u8::from(is_coarse[i as usize]));
         let messages = self.shared.iter().map(|shared| shared.exports.chunks(8).map(byte).collect()).collect();
-        self.choice = Some(Choice { sealed, strength, is_coarse });
+        self.choice = Some(Choice { strength, is_coarse });
         messages
     }
 
     /// Makes the next level from everyone's choices. `None` if a message is malformed, or the matrix fills in.
     pub fn descend(&mut self, heard: &[Bytes]) -> Option<()> {
-        let Choice { sealed, strength, mut is_coarse } = self.choice.take()?;
+        let Choice { strength, mut is_coarse } = self.choice.take()?;
         is_coarse.resize(self.points.len(), false);
         (heard.len() == self.shared.len()).then_some(())?;
         for (shared, bits) in self.shared.iter().zip(heard) {
@@ -119,8 +114,9 @@ impl Descent {
             return Some(());
         }
 
-        let transfer = Transfer::new(self.or_rows(&sealed), &strength, &is_coarse);
-        drop((sealed, strength));
+        // Only where the overlap is involved can a point be parted from its coarse points, and need its weak couplings.
+        let transfer = Transfer::new(self.outer.view(), &strength, &is_coarse);
+        drop(strength);
         let inner = transfer.sparse_galerkin(self.inner())?;
         for outer in [&mut self.outer].into_iter().chain(&mut self.column_outer) {
             *outer = transfer.galerkin(outer.view());

@@ -11,6 +11,7 @@
 mod border;
 mod descent;
 mod finest;
+mod reorder;
 mod rows;
 mod sweep;
 

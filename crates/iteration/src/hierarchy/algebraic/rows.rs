@@ -5,21 +5,26 @@ use std::sync::Arc;
 use freewheel_model::{Patch, Slab};
 use freewheel_numerics::{Csr, CsrView};
 
+use super::reorder::{is_shuffled, reordered};
 use crate::plain::rows_of;
 
 /// Some rows in order, each with the strength of its tie to the ring.
 pub(super) type Ties = Vec<(u32, f64)>;
 
-/// The patch's stored rows, with every diagonal made positive.
+/// The patch's stored rows, in an order that suits the cache, and with every diagonal made positive.
 pub(super) struct Rows {
     pub patch: Arc<Patch>,
+    /// Where each point was in the patch as it was given, if they have moved.
+    origins: Option<Vec<u32>>,
     /// The values, if any row had to change its sign.
     flipped_values: Option<Vec<f64>>,
     flipped_rows: Vec<u32>,
 }
 
 impl Rows {
-    pub fn new(patch: Arc<Patch>) -> Self {
+    pub fn new(given: Arc<Patch>) -> Self {
+        let (copy, origins) = is_shuffled(&given).then(|| reordered(&given)).unzip();
+        let patch = copy.map_or(given, Arc::new);
         let a = rows_of(&patch);
         let is_negative = |i: usize| a.entries(i).fold(false, |is, (j, value)| is | (j == i) & (value < 0.0));
         let flipped_rows: Vec<u32> = (0..a.height() as u32).filter(|&i| is_negative(i as usize)).collect();
@@ -29,7 +34,7 @@ impl Rows {
             let entries = a.starts[i as usize] as usize..a.starts[i as usize + 1] as usize;
             values[entries].iter_mut().for_each(|value| *value = -*value);
         }
-        Self { patch, flipped_values, flipped_rows }
+        Self { patch, origins, flipped_values, flipped_rows }
     }
 
     pub fn view(&self) -> CsrView<'_> {
@@ -37,13 +42,26 @@ impl Rows {
     }
 
     /// The right-hand side that goes with these rows.
-    pub fn signed(&self, rhs: Slab<f64>) -> Slab<f64> {
-        if self.flipped_rows.is_empty() {
-            return rhs;
+    pub fn rhs(&self, given: Slab<f64>) -> Slab<f64> {
+        if self.flipped_rows.is_empty() && self.origins.is_none() {
+            return given;
         }
-        let mut flipped = rhs.to_vec();
-        self.flipped_rows.iter().for_each(|&i| flipped[i as usize] = -rhs[i as usize]);
-        flipped.into()
+        let mut rhs = self.in_this_order(&given);
+        self.flipped_rows.iter().for_each(|&i| rhs[i as usize] *= -1.0);
+        rhs.into()
+    }
+
+    /// For values of the own rows, or of all the stored ones.
+    pub fn in_this_order(&self, given: &[f64]) -> Vec<f64> {
+        let gather = |origins: &Vec<u32>| origins[..given.len()].iter().map(|&i| given[i as usize]).collect();
+        self.origins.as_ref().map_or_else(|| given.to_vec(), gather)
+    }
+
+    pub fn in_given_order(&self, values: Vec<f64>) -> Vec<f64> {
+        let Some(origins) = &self.origins else { return values };
+        let mut given = vec![0.0; values.len()];
+        origins.iter().zip(values).for_each(|(&i, value)| given[i as usize] = value);
+        given
     }
 
     /// The rows that may be next to the ring, in order.

@@ -114,11 +114,11 @@ impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {
         self.x.fill(0.0);
         self.ring.fill(0.0);
-        (self.rhs, self.has_ring, self.restricted) = (self.rows.signed(rhs), true, None);
+        (self.rhs, self.has_ring, self.restricted) = (self.rows.rhs(rhs), true, None);
     }
 
     fn start_from(&mut self, x: &[f64], u: &[f64]) {
-        self.x[..x.len()].copy_from_slice(x);
+        self.x[..x.len()].copy_from_slice(&self.rows.in_this_order(x));
         self.coarse_points.iter().zip(u).for_each(|(&point, &u)| self.x[point as usize] = u);
         (self.has_ring, self.restricted) = (false, None);
     }
@@ -173,6 +173,6 @@ impl Hierarchy for Sweeper {
         let mut values = self.finest.transfer.interpolation.interpolated(self.news(u));
         values.truncate(self.rows.patch.own_rows());
         values.iter_mut().zip(&self.x).for_each(|(value, x)| *value += x);
-        values
+        self.rows.in_given_order(values)
     }
 }
