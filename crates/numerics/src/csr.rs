@@ -66,6 +66,19 @@ impl<T: Copy> Csr<T> {
         self.values.push(value);
     }
 
+    /// Makes room for `needed` more entries, and if that takes an allocation, for all that are likely to follow, given
+    /// that `done` parts in `all` are built. Doubling would leave gaps that the allocator cannot give to anyone else.
+    #[inline(always)]
+    pub fn make_room(&mut self, needed: usize, done: usize, all: usize) {
+        let length = self.columns.len();
+        if self.columns.capacity() < length + needed {
+            let likely = (length as f64 * (1.1 * all as f64 / done.max(1) as f64 - 1.0)) as usize;
+            let more = needed + likely.min(32 * length);
+            self.columns.reserve_exact(more);
+            self.values.reserve_exact(more);
+        }
+    }
+
     /// Adds those of at most `bound` (column, value, is wanted) entries that are wanted, to the row being built. Each is
     /// written and then kept or not, since a branch on that would often be mispredicted.
     #[inline(always)]
@@ -142,6 +155,27 @@ impl<'a, T: Copy> CsrView<'a, T> {
         columns.iter().zip(values).map(|(&j, &value)| (j as usize, value))
     }
 
+    /// Each row of the result is sorted by column.
+    pub fn transpose(self) -> Csr<T>
+    where
+        T: Default,
+    {
+        let mut starts = vec![0; self.width + 2];
+        let entries = self.starts[0] as usize..self.starts[self.height()] as usize;
+        self.columns[entries].iter().for_each(|&j| starts[j as usize + 2] += 1);
+        (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
+        let (mut columns, mut values) = (vec![0; self.nonzeros()], vec![T::default(); self.nonzeros()]);
+        for i in 0..self.height() {
+            for (j, value) in self.entries(i) {
+                let at = starts[j + 1] as usize;
+                (columns[at], values[at]) = (i as u32, value);
+                starts[j + 1] += 1;
+            }
+        }
+        starts.pop();
+        Csr { width: self.height(), starts, columns, values }
+    }
+
     /// Starts to bring a row into the cache.
     #[inline(always)]
     pub fn prefetch(self, i: usize) {
@@ -178,24 +212,6 @@ impl<T: Real> CsrView<'_, T> {
     pub fn residual(self, b: &[f64], x: &[f64], r: &mut [f64]) {
         assert!(b.len() == self.height() && r.len() == self.height());
         r.iter_mut().zip(b).enumerate().for_each(|(i, (r, b))| *r = b - self.dot(i, x));
-    }
-
-    /// Each row of the result is sorted by column.
-    pub fn transpose(self) -> Csr<T> {
-        let mut starts = vec![0; self.width + 2];
-        let entries = self.starts[0] as usize..self.starts[self.height()] as usize;
-        self.columns[entries].iter().for_each(|&j| starts[j as usize + 2] += 1);
-        (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
-        let (mut columns, mut values) = (vec![0; self.nonzeros()], vec![T::default(); self.nonzeros()]);
-        for i in 0..self.height() {
-            for (j, value) in self.entries(i) {
-                let at = starts[j + 1] as usize;
-                (columns[at], values[at]) = (i as u32, value);
-                starts[j + 1] += 1;
-            }
-        }
-        starts.pop();
-        Csr { width: self.height(), starts, columns, values }
     }
 
     /// `A B` by Gustavson's method. Each sum is taken in the order of A's entries, whatever the numbering.

@@ -2,6 +2,8 @@
 //!
 //! Whether a column is new to a row is as unpredictable as a coin, and a wrong guess costs more than ten sums.
 
+use super::Interpolation;
+
 /// Negative zero marks an untouched sum: adding to it gives the term, and terms that cancel give positive zero.
 const UNTOUCHED: f64 = -0.0;
 
@@ -18,22 +20,13 @@ impl Accumulator {
         Self { sums, touched: vec![0; 256], count: 0 }
     }
 
-    /// Adds at most `bound` terms, each to its column. They come in groups, whose loops are unrolled.
+    /// Makes room for at most `bound` more terms.
     #[inline(always)]
-    pub fn add<const N: usize>(&mut self, bound: usize, terms: impl Iterator<Item = [(usize, f64); N]>) {
+    pub fn batch(&mut self, bound: usize) -> Batch<'_> {
         if self.touched.len() < self.count + bound {
             self.touched.resize(2 * (self.count + bound), 0);
         }
-        let (sums, touched, mut count) = (&mut self.sums[..], &mut self.touched[..], self.count);
-        for group in terms {
-            for (column, term) in group {
-                let sum = sums[column];
-                sums[column] = sum + term;
-                touched[count] = column as u32;
-                count += usize::from(sum.to_bits() == UNTOUCHED.to_bits());
-            }
-        }
-        self.count = count;
+        Batch { sums: &mut self.sums, touched: &mut self.touched, count: self.count, total: &mut self.count }
     }
 
     /// At least as many as [`Accumulator::drain`] would yield.
@@ -47,5 +40,38 @@ impl Accumulator {
         let sums = &mut self.sums[..];
         let touched = self.touched[..std::mem::take(&mut self.count)].iter();
         touched.map(move |&column| (column as usize, std::mem::replace(&mut sums[column as usize], UNTOUCHED)))
+    }
+}
+
+/// The accumulator, in a form that stays in registers.
+pub(super) struct Batch<'a> {
+    sums: &'a mut [f64],
+    touched: &'a mut [u32],
+    count: usize,
+    total: &'a mut usize,
+}
+
+impl Batch<'_> {
+    #[inline(always)]
+    pub fn add(&mut self, column: usize, term: f64) {
+        let sum = self.sums[column];
+        self.sums[column] = sum + term;
+        self.touched[self.count] = column as u32;
+        self.count += usize::from(sum.to_bits() == UNTOUCHED.to_bits());
+    }
+
+    /// Adds a multiple of one row of an interpolation.
+    #[inline(always)]
+    pub fn add_row(&mut self, p: &Interpolation, row: usize, factor: f64) {
+        for (column, weight) in p.words(row) {
+            self.add(column, factor * weight);
+        }
+    }
+}
+
+impl Drop for Batch<'_> {
+    #[inline(always)]
+    fn drop(&mut self) {
+        *self.total = self.count;
     }
 }

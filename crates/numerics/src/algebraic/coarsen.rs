@@ -4,8 +4,13 @@
 //! The point on which most others depend becomes coarse, those that depend on it become fine, and whatever they depend
 //! on becomes more wanted. So the choice spreads as a front, and comes out nearly as regular as the mesh.
 
-use super::Strength;
+use std::collections::VecDeque;
 
+use super::Strength;
+use crate::Csr;
+
+/// A point strongly depends on another if their coupling is at least this part of its strongest.
+const STRONG: f32 = 0.25;
 /// Demand is counted up to here. Any point in such demand is as good as another.
 const MOST_DEMAND: u8 = 63;
 /// The front keeps within this many consecutive points until it has settled them all, and so within the cache.
@@ -17,14 +22,15 @@ const COARSE: u8 = u8::MAX;
 pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
     // The cycle smooths only after its coarse correction, so it is restriction that must be served best.
     let strength = strength.transposed.as_ref().map_or(strength, |transposed| &transposed.1);
-    let dependents = Dependents::of(strength);
-    let mut states: Vec<u8> = (0..own).map(|i| dependents.on(i).len().min(MOST_DEMAND.into()) as u8).collect();
+    let sources = sources(strength);
+    let dependents = sources.view().transpose();
+    let mut states: Vec<u8> = (0..own).map(|i| dependents.row(i).0.len().min(MOST_DEMAND.into()) as u8).collect();
     states.resize(strength.points(), FINE);
-    let is_fine_at_once = |i: usize| strength.is_settled(i) || dependents.on(i).is_empty();
+    let is_fine_at_once = |i: usize| strength.is_settled(i) || dependents.row(i).0.is_empty();
     let mut queue = Queue::default();
     let fine: Vec<usize> = (0..own).filter(|&i| is_fine_at_once(i)).collect();
     fine.iter().for_each(|&i| states[i] = FINE);
-    for &j in fine.iter().flat_map(|&i| strength.sources(i)) {
+    for &j in fine.iter().flat_map(|&i| sources.row(i).0) {
         states[j as usize] += u8::from(states[j as usize] < MOST_DEMAND);
     }
 
@@ -33,19 +39,19 @@ pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
         (first..end).for_each(|i| queue.push_if(i as u32, states[i], states[i] < FINE));
         while let Some(point) = queue.pop(&states) {
             states[point] = COARSE;
-            for &dependent in dependents.on(point) {
+            for &dependent in dependents.row(point).0 {
                 if states[dependent as usize] >= FINE {
                     continue;
                 }
                 states[dependent as usize] = FINE;
-                for &source in strength.sources(dependent as usize) {
+                for &source in sources.row(dependent as usize).0 {
                     let demand = &mut states[source as usize];
                     let rises = *demand < MOST_DEMAND;
                     *demand += u8::from(rises);
                     queue.push_if(source, *demand, rises & ((source as usize) < end));
                 }
             }
-            for &source in strength.sources(point) {
+            for &source in sources.row(point).0 {
                 let demand = &mut states[source as usize];
                 let falls = (1..FINE).contains(demand);
                 *demand -= u8::from(falls);
@@ -56,41 +62,27 @@ pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
     states[..own].iter().map(|&state| state == COARSE).collect()
 }
 
-/// For each point, those that strongly depend on it.
-struct Dependents {
-    starts: Vec<u32>,
-    points: Vec<u32>,
-}
-
-impl Dependents {
-    fn of(strength: &Strength) -> Self {
-        let mut starts = vec![0; strength.points() + 2];
-        strength.sources.columns.iter().for_each(|&j| starts[j as usize + 2] += 1);
-        (2..starts.len()).for_each(|j| starts[j] += starts[j - 1]);
-        let mut points = vec![0; strength.sources.columns.len()];
-        for i in 0..strength.points() {
-            for &j in strength.sources(i) {
-                points[starts[j as usize + 1] as usize] = i as u32;
-                starts[j as usize + 1] += 1;
-            }
-        }
-        Self { starts, points }
+/// For each point, those on which it strongly depends.
+fn sources(strength: &Strength) -> Csr<()> {
+    let mut sources = Csr::with_capacity(strength.points(), strength.points(), strength.pulls.columns.len());
+    for i in 0..strength.points() {
+        let pulls = strength.pulls.row(i).1;
+        let strong = STRONG * pulls.iter().fold(0.0, |most, &pull| if pull > most { pull } else { most });
+        sources.push_wanted(pulls.len(), strength.pulls.entries(i).map(|(j, pull)| (j as u32, (), pull >= strong)));
+        sources.end_row();
     }
-
-    fn on(&self, point: usize) -> &[u32] {
-        &self.points[self.starts[point] as usize..self.starts[point + 1] as usize]
-    }
+    sources
 }
 
 /// Points by demand, first come first served. A point whose demand changes is queued again, and its old place lapses.
 struct Queue {
-    lines: Vec<std::collections::VecDeque<u32>>,
+    lines: Vec<VecDeque<u32>>,
     highest: u8,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        Self { lines: vec![Default::default(); usize::from(MOST_DEMAND) + 1], highest: 0 }
+        Self { lines: vec![VecDeque::new(); usize::from(MOST_DEMAND) + 1], highest: 0 }
     }
 }
 

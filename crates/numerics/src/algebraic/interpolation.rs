@@ -82,8 +82,9 @@ impl Interpolation {
     /// A row's four (column, weight) pairs, unused ones included.
     #[inline(always)]
     pub(super) fn words(&self, i: usize) -> [(usize, f64); SOURCES] {
-        let mask = (1 << self.column_bits) - 1;
-        self.rows[i].map(|word| ((word & mask) as usize, f64::from(word & !mask) * WEIGHT_UNIT))
+        let (mask, [a, b, c, d]) = ((1 << self.column_bits) - 1, self.rows[i]);
+        let pair = |word: u32| ((word & mask) as usize, f64::from(word & !mask) * WEIGHT_UNIT);
+        [pair(a), pair(b), pair(c), pair(d)]
     }
 
     #[inline]
@@ -116,11 +117,10 @@ impl Interpolation {
 
     /// `fine = P coarse`, in single precision.
     pub(super) fn prolong(&self, coarse: &[f32], fine: &mut [f32]) {
-        let mask = (1 << self.column_bits) - 1;
-        let coarse = &coarse[..self.padded_width()];
+        let (mask, coarse) = ((1 << self.column_bits) - 1, &coarse[..self.padded_width()]);
         for (row, fine) in self.rows.iter().zip(fine) {
-            let [a, b, c, d] = row.map(|word| ((word & !mask) >> 1) as i32 as f32 * coarse[(word & mask) as usize]);
-            *fine = ((a + b) + (c + d)) * (2.0 * WEIGHT_UNIT) as f32;
+            let term = |k: usize| (row[k] & !mask) as f32 * coarse[(row[k] & mask) as usize];
+            *fine = ((term(0) + term(1)) + (term(2) + term(3))) * WEIGHT_UNIT as f32;
         }
     }
 

@@ -142,8 +142,7 @@ impl Smoother {
 
     /// The largest change that one relaxation would make from zero.
     pub(super) fn largest_step(&self, r: &[f64]) -> f64 {
-        let steps = r.iter().zip(&self.inverse_diagonal).map(|(r, inverse)| (r * inverse).abs().to_bits());
-        f64::from_bits(steps.max().unwrap_or(0))
+        largest_product(r, &self.inverse_diagonal)
     }
 
     /// `steps = scale · r / diagonal`.
@@ -190,6 +189,12 @@ fn sweep(slices: &[Slice], mut words: &[[i32; LANES]], mask: u32, steps: &[f32],
             z[(row & mask) as usize] = steps[(row & mask) as usize] + scale * sum;
         }
     }
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn largest_product(a: &[f64], b: &[f64]) -> f64 {
+    // As integers, which order the same way and may be compared in any order.
+    f64::from_bits(a.iter().zip(b).fold(0, |largest, (a, b)| (a * b).abs().to_bits().max(largest)))
 }
 
 fn counting_sort(rows: &[PackedRow], sorted: &mut Vec<PackedRow>) {

@@ -2,9 +2,8 @@
 
 use crate::{Csr, CsrView};
 
-/// A point depends on another if their coupling is at least this part of its strongest...
-const STRONG: f64 = 0.25;
-/// ...and interpolates along couplings down to this part. That saves a fifth of the cycles, at no cost in coarse points.
+/// A point interpolates along couplings down to this part of its strongest. The usual quarter, which still serves for
+/// choosing coarse points, costs a quarter more cycles here.
 const FELT: f64 = 0.1;
 /// Relaxation alone settles a row whose sum is this part of its diagonal.
 const DOMINANT: f64 = 0.9;
@@ -13,8 +12,6 @@ const DOMINANT_THROUGHOUT: f32 = 0.14;
 
 /// The couplings that matter. Only negative entries count: a hierarchy that trusted the others blew up.
 pub struct Strength {
-    /// The strong couplings.
-    pub(super) sources: Csr<()>,
     /// `−a_ij / a_ii`, for those that are felt.
     pub(super) pulls: Csr<f32>,
     /// `Σ_j a_ij / a_ii`.
@@ -28,8 +25,8 @@ impl Strength {
     /// `transposed` is given unless `a` is symmetric.
     pub fn of(a: CsrView, transposed: Option<Csr>) -> Self {
         let height = a.height();
-        let mut sources = Csr::with_capacity(height, height, a.nonzeros());
-        let (mut pulls, mut leaks) = (Csr::with_capacity(height, height, a.nonzeros()), Vec::with_capacity(height));
+        let (mut pulls, mut leaks) =
+            (Csr::with_capacity(height, height, a.nonzeros() / 16), Vec::with_capacity(height));
         for i in 0..height {
             let (mut diagonal, mut sum, mut least) = (0.0, 0.0, 0.0);
             for (j, value) in a.entries(i) {
@@ -42,27 +39,17 @@ impl Strength {
                 let (felt, scale) = (FELT * least, -1.0 / diagonal);
                 let pull =
                     |(j, value): (usize, f64)| (j as u32, (value * scale) as f32, (value <= felt) & (j < height));
-                let first = pulls.columns.len();
+                pulls.make_room(a.row(i).0.len(), i, height);
                 pulls.push_wanted(a.row(i).0.len(), a.entries(i).map(pull));
-                let (felt, strong) =
-                    (pulls.columns[first..].iter().zip(&pulls.values[first..]), (STRONG * least * scale) as f32);
-                sources.push_wanted(felt.len(), felt.map(|(&j, &pull)| (j, (), pull >= strong)));
             }
             leaks.push(if is_coupled { (sum / diagonal) as f32 } else { 1.0 });
             pulls.end_row();
-            sources.end_row();
         }
         let with_strength = |a: Csr| {
             let strength = Self::of(a.view(), None);
             Box::new((a, strength))
         };
-        Self { sources, pulls, leaks, transposed: transposed.map(with_strength) }
-    }
-
-    /// The points on which `point` strongly depends.
-    #[inline]
-    pub(super) fn sources(&self, point: usize) -> &[u32] {
-        self.sources.row(point).0
+        Self { pulls, leaks, transposed: transposed.map(with_strength) }
     }
 
     /// Whether relaxation alone settles a point, as it does a fixed head.

@@ -55,16 +55,24 @@ impl Transfer {
         let (p, height) = (&self.interpolation, a.height());
         let restriction = self.restriction().transposed((0..height).filter(|&i| a.starts[i] < a.starts[i + 1]));
         let (mut fine, mut coarse) = (Accumulator::new(a.width, 0), Accumulator::new(p.width(), SPARE_COLUMNS));
-        let mut product = Csr::with_capacity(p.width(), p.width(), 2 * a.nonzeros());
+        let mut product = Csr::with_capacity(p.width(), p.width(), a.nonzeros() / 16);
         let mut upcoming = restriction.columns.iter().skip(LOOKAHEAD);
         for row in 0..p.width() {
             for (i, weight) in restriction.entries(row) {
                 upcoming.next().inspect(|&&i| a.prefetch(i as usize));
-                fine.add(a.row(i).0.len(), a.entries(i).map(|(j, value)| [(j, f64::from(weight) * value)]));
+                let mut batch = fine.batch(a.row(i).0.len());
+                for (j, value) in a.entries(i) {
+                    batch.add(j, f64::from(weight) * value);
+                }
             }
-            let bound = SOURCES * fine.len();
-            let inside = fine.drain().filter(|&(j, _)| j < height);
-            coarse.add(bound, inside.map(|(j, sum)| p.words(j).map(|(k, weight)| (k, sum * weight))));
+            let mut batch = coarse.batch(SOURCES * fine.len());
+            for (j, sum) in fine.drain() {
+                if j < height {
+                    batch.add_row(p, j, sum);
+                }
+            }
+            drop(batch);
+            product.make_room(coarse.len(), restriction.starts[row + 1] as usize, restriction.columns.len());
             product.push_wanted(coarse.len(), coarse.drain().map(|(k, sum)| (k as u32, sum, sum != 0.0)));
             product.end_row();
             (product.columns.len() <= most_entries).then_some(())?;

@@ -61,12 +61,12 @@ impl Interpolation {
         sums: &mut Accumulator,
     ) -> Option<Row> {
         let mut leak = strength.leaks[i];
-        let bound = SOURCES * neighbours.size_hint().1.expect("a row has an end");
-        let terms = neighbours.map(|(k, pull)| {
+        let mut batch = sums.batch(SOURCES * neighbours.size_hint().1.expect("a row has an end"));
+        for (k, pull) in neighbours {
             leak += if strength.is_settled(k) && self.words(k)[0].1 == 0.0 { pull } else { 0.0 };
-            self.words(k).map(|(j, weight)| (j, f64::from(pull) * weight))
-        });
-        sums.add(bound, terms);
+            batch.add_row(self, k, pull.into());
+        }
+        drop(batch);
         let mut strongest = Strongest::default();
         sums.drain().for_each(|(column, pull)| strongest.offer(column as u32, pull.abs() as f32));
         strongest.weights(leak)
