@@ -20,7 +20,7 @@ pub struct Level {
 impl Level {
     /// Columns of `a` past its last row are ignored.
     pub fn new(a: CsrView, transfer: Transfer, sweeps: u32) -> Self {
-        let smoother = Smoother::new(a, transfer.interpolation.points());
+        let smoother = Smoother::new(a, transfer.interpolation.points(), transfer.restriction.is_none());
         let residual = vec![0.0; Interpolation::padded(smoother.height())];
         let (steps, mut correction) = (smoother.vector(), smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);

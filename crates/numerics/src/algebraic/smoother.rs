@@ -14,6 +14,9 @@ const LANES: usize = 16;
 const WINDOW: usize = 4096;
 /// Entries under this part of their row's largest are dropped.
 const NEGLIGIBLE: f64 = 0.005;
+/// Without symmetry, only a dominant diagonal makes Gauss-Seidel converge. So a row's positive entries are then dropped
+/// too, if they add up to this part of its diagonal.
+const MOST_POSITIVE: f64 = 0.4;
 /// Half for the fine rows and half for the coarse ones.
 const COLOURS: usize = 32;
 /// Longer rows are not told apart when sorting.
@@ -24,6 +27,7 @@ pub struct Smoother {
     passes: [Pass; 2],
     inverse_diagonal: Vec<f64>,
     column_mask: i32,
+    is_symmetric: bool,
 }
 
 #[derive(Default)]
@@ -52,7 +56,7 @@ struct PackedRow {
 impl Smoother {
     /// Columns past the last row are ignored. The `coarse_points` are relaxed last: the level below has just given them
     /// better values than their neighbours have.
-    pub fn new(a: CsrView, coarse_points: &[u32]) -> Self {
+    pub fn new(a: CsrView, coarse_points: &[u32], is_symmetric: bool) -> Self {
         let height = a.height();
         let column_bits = (height + 1).next_power_of_two().ilog2();
         assert!(column_bits <= 28, "a level of {height} points leaves no room for weights");
@@ -62,6 +66,7 @@ impl Smoother {
                 words: Vec::with_capacity(a.nonzeros() / LANES * rows / height.max(1) * 5 / 4),
             }),
             inverse_diagonal: Vec::with_capacity(height),
+            is_symmetric,
             column_mask: (1 << column_bits) - 1,
         };
         // Each point's colour as a bit, or 0 if it has none yet.
@@ -113,10 +118,13 @@ impl Smoother {
             diagonal += if j == i { value } else { 0.0 };
             largest = if is_coupling(j) & (value.abs() > largest) { value.abs() } else { largest };
         }
+        let positive =
+            || entries.clone().map(|(j, value)| if is_coupling(j) { value.max(0.0) } else { 0.0 }).sum::<f64>();
+        let ceiling = if self.is_symmetric || positive() <= MOST_POSITIVE * diagonal { f64::INFINITY } else { 0.0 };
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
         for (j, value) in entries.clone() {
-            let is_kept = is_coupling(j) & (value.abs() >= NEGLIGIBLE * largest);
+            let is_kept = is_coupling(j) & (value < ceiling) & (value.abs() >= NEGLIGIBLE * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);
             words[length] = (wanted & !self.column_mask).wrapping_add(j as i32);
