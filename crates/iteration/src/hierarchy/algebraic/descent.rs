@@ -141,6 +141,10 @@ impl Descent {
         self.owners = kept.iter().map(|&point| self.owners[point as usize]).collect();
     }
 
+    pub fn is_symmetric(&self) -> bool {
+        self.column_outer.is_none()
+    }
+
     fn transfers(&self) -> impl Iterator<Item = &Transfer> + Clone {
         self.finest.iter().map(|finest| &finest.transfer).chain(&self.lower)
     }
