@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 use super::descent::Descent;
 use crate::hierarchy::{CoarsePart, CoarsePoint};
 
-const STIFFNESS: f64 = 0.5;
-
 /// Some rows, as they travel.
 #[derive(Serialize, Deserialize)]
 struct Parcel {
@@ -38,8 +36,6 @@ pub(super) struct Border {
     pub couplings: Csr,
     /// `Rᵀ A[:, own] P[own]`.
     pub product: Csr,
-    /// What the tier above is told to add to that. It has no rows if A is symmetric.
-    pub stiffening: Csr,
 }
 
 impl Border {
@@ -64,18 +60,7 @@ impl Border {
             exports.push(ring);
         }
         let empty = || Csr::new(0);
-        (
-            Self {
-                points,
-                exports,
-                ring: empty(),
-                adjacent: empty(),
-                couplings: empty(),
-                product: empty(),
-                stiffening: empty(),
-            },
-            messages,
-        )
+        (Self { points, exports, ring: empty(), adjacent: empty(), couplings: empty(), product: empty() }, messages)
     }
 
     /// Takes in the neighbours' rows. `None` if a message is malformed.
@@ -118,7 +103,7 @@ impl Border {
     }
 
     /// To the product between own rows, adds that of what flows across the border.
-    fn multiply(&mut self, descent: &Descent) -> Csr {
+    fn multiply(&self, descent: &Descent) -> Csr {
         let mut touched = self.couplings.columns.clone();
         touched.sort_unstable();
         touched.dedup();
@@ -127,38 +112,14 @@ impl Border {
         let couplings = Csr { width: touched.len(), columns, ..self.couplings.clone() };
         let flows = couplings.view().product(descent.interpolation(&touched).view());
         let across = self.adjacent.view().transpose().view().product(flows.view());
-        if !descent.is_symmetric() {
-            self.stiffening = self.stiffen(&couplings, &descent.restriction(&touched));
-        }
 
         let mut inner = Csr { width: descent.points.len(), ..descent.inner.clone().expect("there is a level") };
         inner.starts.resize(self.points.len() + 1, inner.columns.len() as u32);
         inner.view().sum(across.view())
     }
 
-    /// A jump in `P` at the border makes `PᵀA P` stiffer, which is safe. But `R` jumps differently, and `RᵀA P` can come
-    /// out so soft that its corrections overshoot. This gives back the energy of `R`'s jumps. It changes the way to the
-    /// solution and not the solution, since the share adds back whatever the coarse matrix holds.
-    fn stiffen(&self, couplings: &Csr, own_rows: &Csr) -> Csr {
-        let (mut near, mut far) = (Csr::new(own_rows.height()), Csr::new(couplings.height()));
-        for i in 0..couplings.height() {
-            for (j, value) in couplings.entries(i) {
-                let root = (STIFFNESS * value.abs()).sqrt();
-                near.push(j as u32, root);
-                far.push(i as u32, -root);
-                near.end_row();
-                far.end_row();
-            }
-        }
-        let jumps = far.view().product(self.adjacent.view()).view().sum(near.view().product(own_rows.view()).view());
-        jumps.view().transpose().view().product(jumps.view())
-    }
-
     pub fn coarse_part(&self) -> CoarsePart {
-        CoarsePart {
-            points: self.points.clone(),
-            entries: triplets(&self.product).chain(triplets(&self.stiffening)).collect(),
-        }
+        CoarsePart { points: self.points.clone(), entries: triplets(&self.product).collect() }
     }
 }
 

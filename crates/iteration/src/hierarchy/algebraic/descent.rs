@@ -64,13 +64,16 @@ impl Descent {
             shared.push(Shared { imports, exports });
         }
 
+        // Along a flow, each level doubles the spacing. Once that far outruns the overlap, neighbours' weights part ways.
+        // With symmetry that costs sweeps, but without it the method diverges.
+        let most_levels = if is_symmetric { u32::MAX } else { 1 + overlap.max(1).ilog2() };
         Self {
             outer: rows.outer(&rows.ties()),
             column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),
             rows,
             finest: None,
             lower: Vec::new(),
-            exchanges_left: ratio.log(SLOWEST_RATE).round().max(1.0) as u32,
+            exchanges_left: (ratio.log(SLOWEST_RATE).round() as u32).clamp(1, most_levels),
             aim: NEAR_ENOUGH * own as f64 / ratio,
             points: (0..stored as u32).collect(),
             owners,
@@ -139,10 +142,6 @@ impl Descent {
         self.own = kept.partition_point(|&point| (point as usize) < self.own);
         self.points = kept.iter().map(|&point| self.points[point as usize]).collect();
         self.owners = kept.iter().map(|&point| self.owners[point as usize]).collect();
-    }
-
-    pub fn is_symmetric(&self) -> bool {
-        self.column_outer.is_none()
     }
 
     fn transfers(&self) -> impl Iterator<Item = &Transfer> + Clone {

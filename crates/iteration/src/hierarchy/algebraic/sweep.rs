@@ -36,8 +36,6 @@ pub(super) struct Sweeper {
     rhs: Slab<f64>,
     /// On the patch and the ring.
     x: Vec<f64>,
-    /// The coarse values of the last sweep.
-    u: Vec<f64>,
     /// The neighbours' latest detail.
     ring: Vec<f64>,
     /// Whether the ring's values belong with the patch's. A guess comes without them.
@@ -60,7 +58,6 @@ impl Sweeper {
             cycle: Multigrid::knowing(second.view(), transfer.restriction.is_none()),
             finest: Level::new(a, transfer, SWEEPS),
             x: vec![0.0; a.width],
-            u: vec![0.0; border.points.len()],
             ring: vec![0.0; a.width - a.height()],
             rows,
             faded,
@@ -116,7 +113,6 @@ impl Sweeper {
 impl Hierarchy for Sweeper {
     fn begin(&mut self, rhs: Slab<f64>) {
         self.x.fill(0.0);
-        self.u.fill(0.0);
         self.ring.fill(0.0);
         (self.rhs, self.has_ring, self.restricted) = (self.rows.rhs(rhs), true, None);
     }
@@ -124,7 +120,6 @@ impl Hierarchy for Sweeper {
     fn start_from(&mut self, x: &[f64], u: &[f64]) {
         self.x[..x.len()].copy_from_slice(&self.rows.in_this_order(x));
         self.coarse_points.iter().zip(u).for_each(|(&point, &u)| self.x[point as usize] = u);
-        self.u.copy_from_slice(u);
         (self.has_ring, self.restricted) = (false, None);
     }
 
@@ -138,7 +133,6 @@ impl Hierarchy for Sweeper {
 
     fn relax(&mut self, u: &[f64]) -> f64 {
         let (mut restricted, residual_squared) = self.restricted.take().unwrap_or_else(|| self.restrict_own());
-        self.u.copy_from_slice(u);
         self.move_ring(u);
         let (a, own, x) = (self.rows.view(), self.rows.patch.own_rows(), &self.x);
         let inner = self.outward_rows.iter().enumerate().map(|(k, &i)| (i as usize, -self.outward.view().dot(k, x)));
@@ -169,8 +163,6 @@ impl Hierarchy for Sweeper {
         share.resize(self.border.points.len(), 0.0);
         let (coarse, product) = (self.at_coarse_points(), self.border.product.view());
         share.iter_mut().enumerate().for_each(|(i, share)| *share += product.dot(i, &coarse));
-        let stiffening = self.border.stiffening.view();
-        (0..stiffening.height()).for_each(|i| share[i] += stiffening.dot(i, &self.u));
         let couplings = self.border.couplings.view();
         let outflows: Vec<f64> = (0..couplings.height()).map(|i| -couplings.dot(i, &self.x)).collect();
         self.border.adjacent.view().add_transposed(&outflows, &mut share);
