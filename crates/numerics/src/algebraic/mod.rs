@@ -19,5 +19,5 @@ pub use interpolation::Interpolation;
 pub use level::Level;
 pub use multigrid::Multigrid;
 pub use smoother::Smoother;
-pub use strength::Strength;
+pub use strength::{Strength, is_dominant};
 pub use transfer::Transfer;

@@ -1,6 +1,6 @@
 //! A whole hierarchy for one matrix, and its V-cycle.
 
-use super::{Interpolation, Level, Strength, Transfer, coarsen, dense::Dense};
+use super::{Interpolation, Level, Strength, Transfer, coarsen, dense::Dense, is_dominant};
 use crate::{Csr, CsrView};
 
 /// A level this small is solved exactly.
@@ -39,7 +39,7 @@ impl Multigrid {
                 let bottom_residual = vec![0.0; Interpolation::padded(height)];
                 return Self { signs, levels, bottom: Dense::new(a), bottom_residual };
             }
-            let (transfer, coarse) = descend(a, is_symmetric);
+            let (transfer, coarse) = descend(a, is_symmetric).unwrap_or_else(|| (Transfer::none(height), Csr::new(0)));
             let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
             levels.push(Level::new(a, transfer, sweeps));
             matrix = Some(coarse);
@@ -66,17 +66,16 @@ impl Multigrid {
     }
 }
 
-/// The next level down. It has no points if none are needed, or if none would be worth their cost.
-fn descend(a: CsrView, is_symmetric: bool) -> (Transfer, Csr) {
+/// The next level down, unless none is needed or none would be worth its cost.
+fn descend(a: CsrView, is_symmetric: bool) -> Option<(Transfer, Csr)> {
+    (!is_dominant(a, is_symmetric)).then_some(())?;
     let strength = Strength::of(a, (!is_symmetric).then(|| a.transpose()));
-    let attempt = |is_coarse: Vec<bool>| {
-        let kept = is_coarse.iter().filter(|&&is_coarse| is_coarse).count();
-        (kept as f64 <= SLOWEST_COARSENING * a.height() as f64).then_some(())?;
-        let transfer = Transfer::new(a, &strength, &is_coarse);
-        transfer.sparse_galerkin(a).map(|coarse| (transfer, coarse))
-    };
-    let level = (!strength.is_dominant()).then(|| coarsen(&strength, a.height())).and_then(attempt);
-    level.unwrap_or_else(|| (Transfer::none(a.height()), Csr::new(0)))
+    let is_coarse = coarsen(&strength, a.height());
+    let kept = is_coarse.iter().filter(|&&is_coarse| is_coarse).count();
+    (kept as f64 <= SLOWEST_COARSENING * a.height() as f64).then_some(())?;
+    let transfer = Transfer::new(a, &strength, &is_coarse);
+    drop(strength);
+    transfer.sparse_galerkin(a).map(|coarse| (transfer, coarse))
 }
 
 fn square_and_signed(a: CsrView, signs: &[f32]) -> Csr {

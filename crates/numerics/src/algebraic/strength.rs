@@ -8,7 +8,7 @@ const FELT: f64 = 0.1;
 /// Relaxation alone settles a row whose sum is this part of its diagonal.
 const DOMINANT: f64 = 0.9;
 /// So it does a whole matrix, where every row's sum is this part.
-const DOMINANT_THROUGHOUT: f32 = 0.14;
+const DOMINANT_THROUGHOUT: f64 = 0.14;
 
 /// The couplings that matter. Only negative entries count: a hierarchy that trusted the others blew up.
 pub struct Strength {
@@ -58,13 +58,20 @@ impl Strength {
         self.leaks[point] == 1.0
     }
 
-    /// Whether every row, or every column, leaks so much that relaxation needs no coarse level.
-    pub fn is_dominant(&self) -> bool {
-        let by_columns = || self.transposed.as_ref().is_some_and(|transposed| transposed.1.is_dominant());
-        self.leaks.iter().all(|&leak| leak >= DOMINANT_THROUGHOUT) || by_columns()
-    }
-
     pub fn points(&self) -> usize {
         self.leaks.len()
     }
+}
+
+/// Whether the diagonal so dominates every row, or every column, that relaxation needs no coarse level. Columns past
+/// the last row count toward the rows.
+pub fn is_dominant(a: CsrView, is_symmetric: bool) -> bool {
+    let margin = |i: usize, j: usize, value: f64| value.abs() * if i == j { 1.0 - DOMINANT_THROUGHOUT } else { -1.0 };
+    let by_columns = || {
+        let mut margins = vec![0.0; a.width];
+        (0..a.height()).for_each(|i| a.entries(i).for_each(|(j, value)| margins[j] += margin(i, j, value)));
+        margins[..a.height()].iter().all(|&margin| margin >= 0.0)
+    };
+    (0..a.height()).all(|i| a.entries(i).map(|(j, value)| margin(i, j, value)).sum::<f64>() >= 0.0)
+        || !is_symmetric && by_columns()
 }

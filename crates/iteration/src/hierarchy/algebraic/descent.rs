@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_model::{BlockId, Patch};
 use freewheel_numerics::{
     Csr, CsrView,
-    algebraic::{Interpolation, Strength, Transfer, coarsen},
+    algebraic::{Interpolation, Strength, Transfer, coarsen, is_dominant},
 };
 
 use super::{finest::Finest, rows::Rows};
@@ -94,7 +94,13 @@ impl Descent {
         let transposed = self.column_outer.as_ref().map(|outer| transposed_sum(self.inner(), outer.view()));
         let strength = Strength::of(sealed.as_ref().map_or_else(|| self.rows.view(), Csr::view), transposed);
         let goes_on = self.finest.is_none() || self.own as f64 > self.aim;
-        let is_coarse = if goes_on { coarsen(&strength, self.own) } else { vec![true; self.own] };
+        let is_coarse = if self.finest.is_none() && is_dominant(self.rows.view(), self.column_outer.is_none()) {
+            vec![false; self.own]
+        } else if goes_on {
+            coarsen(&strength, self.own)
+        } else {
+            vec![true; self.own]
+        };
         let byte = |points: &[u32]| points.iter().rfold(0, |byte, &i| byte << 1 | u8::from(is_coarse[i as usize]));
         let messages = self.shared.iter().map(|shared| shared.exports.chunks(8).map(byte).collect()).collect();
         self.choice = Some(Choice { strength, is_coarse });
