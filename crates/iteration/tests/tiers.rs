@@ -3,7 +3,7 @@
 mod rehearsal;
 
 use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
-use freewheel_model::{Gallery, Parts};
+use freewheel_model::{Gallery, Parts, SiteShare};
 use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
@@ -189,5 +189,16 @@ fn lockstep_takes_fewer_sweeps_and_more_time() {
         let (lockstep, tiers) = (solve(Method::Lockstep), solve(Method::ladder(&parts.layout)[0]));
         assert!(lockstep.residual <= 1e-8 && tiers.residual <= 1e-8, "{lockstep:?} {tiers:?}");
         assert!(lockstep.sweeps < tiers.sweeps && lockstep.seconds > tiers.seconds, "{lockstep:?} {tiers:?}");
+    }
+}
+
+#[test]
+fn sites_come_to_agree_although_each_rounds_in_its_own_way() {
+    // It is poorly drained, so the coarse solve magnifies rounding a thousandfold.
+    let gallery = Gallery::basin(61, 337_027).on_night(23);
+    let parts = gallery.parts(&gallery.layout(&SiteShare::equal(["a", "b", "c"]), Some(13)).unwrap());
+    for method in TIERED {
+        let outcome = Rehearsal::new(&parts, method, FLEET).solve(1e-11, 6.0);
+        assert!(outcome.residual <= 1e-11, "{method}: {outcome:?}");
     }
 }

@@ -98,7 +98,7 @@ impl Assembly {
             Stage::Condensing(claimed) => return Built::Solver(self.condense(&claimed, publish).into()),
             Stage::Summing(own) => {
                 let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
-                return Built::Summit(Summit::new(&Vec::from_iter([own].into_iter().chain(others))).into());
+                return Built::Summit(Summit::new(self.id.index as usize, own, others).into());
             }
             Stage::Done => {}
         }

@@ -13,6 +13,8 @@ use freewheel_numerics::{
     algebraic::{Interpolation, Level, Strength, Transfer, coarsen},
 };
 
+use super::balance::Balance;
+
 /// Coarsening stops at this many free points, or at...
 const FEWEST_FREE: usize = 100;
 /// ...this many for each pinned one, since fewer would hardly shrink the picture.
@@ -20,7 +22,7 @@ const FREE_FOR_EACH_PINNED: f64 = 0.5;
 const SWEEPS: u32 = 2;
 
 pub(super) struct Condensation {
-    a: Csr,
+    a: Balance,
     levels: Vec<Level>,
     /// The pinned points in the numbering of each level, and then in that of the kept points.
     pinned: Vec<Vec<u32>>,
@@ -56,7 +58,13 @@ impl Condensation {
             levels.push(Level::new(held.view(), transfer, SWEEPS));
         }
         let coarse = coarse.unwrap_or_else(|| a.clone());
-        (Self { a, levels, pinned, kept }, coarse)
+        (Self { a: Balance::new(a), levels, pinned, kept }, coarse)
+    }
+
+    /// For each kept point, the root of the sum of the squared diagonals that it gathers from.
+    pub fn gathered_diagonals(&mut self, points: usize) -> Vec<f64> {
+        let squares: Vec<f64> = (0..points).map(|i| self.a.diagonal(i).powi(2)).collect();
+        self.descend(&squares, &vec![0.0; points]).0.into_iter().map(|sum| sum.abs().sqrt()).collect()
     }
 
     pub fn kept(&self) -> &[u32] {
@@ -71,7 +79,7 @@ impl Condensation {
     pub fn descend(&mut self, b: &[f64], u: &[f64]) -> (Vec<f64>, f64) {
         let mut coarse = vec![0.0; Interpolation::padded(self.kept.len())];
         let residual = &mut self.levels.first_mut().map_or(&mut coarse, |finest| &mut finest.residual)[..u.len()];
-        self.a.view().residual(b, u, residual);
+        self.a.residual(b, u, residual);
         let mut pinned = self.pinned[0].iter().peekable();
         let free = (0..).zip(&*residual).filter(|(i, _)| pinned.next_if_eq(&i).is_none());
         let residual_squared = free.map(|(_, r)| r * r).sum();

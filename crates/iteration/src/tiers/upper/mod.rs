@@ -5,7 +5,9 @@
 //! and answers it by itself, from its own share and theirs.
 
 mod assembly;
+mod balance;
 mod condensation;
+mod dead_band;
 mod sketch;
 mod solver;
 mod union;
@@ -99,7 +101,7 @@ impl UpperUnit {
                 self.solver = Some(solver);
             }
             Built::Summit(summit) => {
-                others.iter_mut().enumerate().for_each(|(k, other)| other.expect(summit.tops.len_of(k + 1)));
+                others.iter_mut().for_each(|other| other.expect(summit.tops.len_of(other.unit.index as usize)));
                 self.summit = Some(summit);
             }
         }
@@ -127,10 +129,7 @@ impl UpperUnit {
             return publish.extend(children.iter().map(|child| Update::values(child.unit, GUESS, vec![])));
         }
         let at_kept = match &mut self.summit {
-            Some(summit) => {
-                summit.u = summit.tops.sum([own].into_iter().chain(guesses(others)));
-                summit.tops.select(0, &summit.u).into()
-            }
+            Some(summit) => summit.start_from(own, guesses(others)).into(),
             None => guesses(others).next().expect("a middle block has a parent"),
         };
         solver.u = solver.children.sum(guesses(children));
@@ -167,7 +166,7 @@ impl UpperUnit {
         let mut heard = others.iter_mut().filter_map(Contact::take);
         match &mut self.summit {
             Some(summit) => {
-                let (solution, summit_residual_squared) = summit.solve([share].into_iter().chain(heard));
+                let (solution, summit_residual_squared) = summit.solve(share, heard);
                 residual_squared += summit_residual_squared;
                 solver.ascend(&solution);
             }
@@ -208,7 +207,7 @@ impl Unit for UpperUnit {
     fn begin(&mut self, start: Start) {
         self.circle.begin(start.late);
         self.run = Run { has_begun: true, ..Run::default() };
-        self.solver.iter_mut().for_each(|solver| solver.u.fill(0.0));
+        self.solver.iter_mut().for_each(|solver| solver.begin());
         self.summit.iter_mut().for_each(|summit| summit.u.fill(0.0));
     }
 

@@ -6,32 +6,39 @@
 //! cancel against the parent's matrix, which is why a sketch need not be exact.
 
 use freewheel_model::Slab;
-use freewheel_numerics::{Csr, algebraic::Multigrid};
+use freewheel_numerics::algebraic::Multigrid;
 
-use super::{condensation::Condensation, union::Union};
+use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, union::Union};
 use crate::hierarchy::CoarsePart;
 
 pub(super) struct Solver {
     pub children: Union,
     pub condensation: Condensation,
-    sketch: Csr,
+    sketch: Balance,
     /// A value for each of the children's points.
     pub u: Vec<f64>,
+    dead_band: DeadBand,
 }
 
 impl Solver {
-    pub fn new(children: Union, condensation: Condensation, sketch: &CoarsePart) -> Self {
-        let sketch = std::slice::from_ref(sketch);
-        let sketch = Union::of(sketch).matrix(sketch, |_| false);
-        Self { u: vec![0.0; children.points.len()], children, condensation, sketch }
+    pub fn new(children: Union, mut condensation: Condensation, sketch: &CoarsePart) -> Self {
+        let (sketch, points) = (std::slice::from_ref(sketch), children.points.len());
+        let sketch = Balance::new(Union::of(sketch).matrix(sketch, |_| false));
+        let dead_band = DeadBand::new(condensation.gathered_diagonals(points));
+        Self { u: vec![0.0; points], dead_band, children, condensation, sketch }
+    }
+
+    pub fn begin(&mut self) {
+        self.u.fill(0.0);
+        self.dead_band.begin();
     }
 
     /// Returns this unit's share, and the squared residual on its free points.
     pub fn descend(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Slab<f64>, f64) {
-        let (mut share, residual_squared) = self.condensation.descend(&self.children.sum(shares), &self.u);
+        let (residual, residual_squared) = self.condensation.descend(&self.children.sum(shares), &self.u);
         let kept = self.condensation.at_kept(&self.u);
-        share.iter_mut().enumerate().for_each(|(i, share)| *share += self.sketch.view().dot(i, &kept));
-        (share.into(), residual_squared)
+        let share = residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, &kept)).collect();
+        (self.dead_band.pass(share, &kept), residual_squared)
     }
 
     pub fn ascend(&mut self, solution: &[f64]) {
@@ -40,26 +47,41 @@ impl Solver {
 }
 
 /// The sum of all the tops' sketches. Each top solves it for itself, so that a block never waits for the slow link.
+/// All of them sum the same numbers in the same order, or they would end at slightly different answers.
 pub(super) struct Summit {
-    /// This top's own sketch comes first.
+    /// The tops' parts in order of id, and which is this top's.
     pub tops: Union,
-    a: Csr,
+    own: usize,
+    a: Balance,
     multigrid: Multigrid,
     pub u: Vec<f64>,
 }
 
 impl Summit {
-    pub fn new(sketches: &[CoarsePart]) -> Self {
-        let tops = Union::of(sketches);
-        let a = tops.matrix(sketches, |_| false);
-        Self { multigrid: Multigrid::new(a.view()), u: vec![0.0; a.height()], tops, a }
+    pub fn new(own: usize, sketch: CoarsePart, others: impl Iterator<Item = CoarsePart>) -> Self {
+        let sketches = in_order(own, sketch, others);
+        let tops = Union::of(&sketches);
+        let a = tops.matrix(&sketches, |_| false);
+        Self { multigrid: Multigrid::new(a.view()), u: vec![0.0; a.height()], tops, own, a: Balance::new(a) }
+    }
+
+    /// Takes the sum of the tops' guesses, and returns it at this top's points.
+    pub fn start_from(&mut self, guess: Slab<f64>, others: impl Iterator<Item = Slab<f64>>) -> Vec<f64> {
+        self.u = self.tops.sum(in_order(self.own, guess, others));
+        self.tops.select(self.own, &self.u)
     }
 
     /// Improves the solution. Returns it at this top's points, and the squared residual that it started from.
-    pub fn solve(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Vec<f64>, f64) {
+    pub fn solve(&mut self, share: Slab<f64>, others: impl Iterator<Item = Slab<f64>>) -> (Vec<f64>, f64) {
         let mut residual = vec![0.0; self.u.len()];
-        self.a.view().residual(&self.tops.sum(shares), &self.u, &mut residual);
+        self.a.residual(&self.tops.sum(in_order(self.own, share, others)), &self.u, &mut residual);
         self.multigrid.correct(&residual, &mut self.u);
-        (self.tops.select(0, &self.u), residual.iter().map(|r| r * r).sum())
+        (self.tops.select(self.own, &self.u), residual.iter().map(|r| r * r).sum())
     }
+}
+
+fn in_order<T>(place: usize, own: T, others: impl Iterator<Item = T>) -> Vec<T> {
+    let mut all = Vec::from_iter(others);
+    all.insert(place, own);
+    all
 }
