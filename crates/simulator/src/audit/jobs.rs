@@ -52,7 +52,9 @@ impl Auditor {
         }
         let model = self.catalog.models.get(&job.model);
         let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
-        [model.rows, job.rhs].iter().try_for_each(|&dataset| self.judge_stored(dataset, asked_at, world))
+        let is_uploaded = matches!(self.orders[&job.key].0.guess, Source::File(_));
+        let mut datasets = [model.rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded));
+        datasets.try_for_each(|dataset| self.judge_stored(dataset, asked_at, world))
     }
 
     fn judge_report(&mut self, report: &Report, vector: Dataset, order: &Order, world: &World) -> Result<(), Breach> {
