@@ -32,6 +32,8 @@ use crate::{
     worker::{Directory, Outputs},
 };
 
+type ErrandKey = (WorkerId, Incarnation, RequestId);
+
 pub(crate) struct Coordinator {
     me: WorkerId,
     copies: usize,
@@ -41,8 +43,8 @@ pub(crate) struct Coordinator {
     first_number: u64,
     ledger: Ledger,
     drafts: Drafts,
-    waiting: BTreeMap<(WorkerId, Incarnation, RequestId), Waiting>,
-    replies: BTreeMap<(WorkerId, Incarnation, RequestId), (Time, Result<Reply, Refusal>)>,
+    waiting: BTreeMap<ErrandKey, Waiting>,
+    replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     run: Option<Run>,
     /// The highest-ranking run that anyone has ordered, whether or not it is still going.
     latest_run: Option<RunOrder>,
