@@ -99,8 +99,9 @@ def _take_every_copy(stage, crowd, site):
     give_up = _after(PATIENCE_SECONDS)
     stage.cluster.wait_for_workers()
     user = crowd.user(100, give_up)
-    witness = submit(user.seat, user.request(crowd.models[1]), give_up).value["id"]
-    machines = stage.site(site)
+    if not (submitted := submit(user.seat, user.request(crowd.models[1]), give_up)).succeeded:
+        raise TimeoutError(f"no job was acknowledged in {PATIENCE_SECONDS} s without faults: {submitted.value}")
+    witness, machines = submitted.value["id"], stage.site(site)
     stage.record.note("fault", fault="take_every_copy", machine=[m.name for m in machines], cue="acknowledged")
     stage.kill(*machines)
     for machine in machines:
