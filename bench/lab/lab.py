@@ -54,10 +54,8 @@ class Lab:
         self.machines = list(self.workers)
 
     def _add_worker(self, number, core):
-        name = f"worker{number}"
-        cgroup = self._cgroup_root and Cgroup(self._cgroup_root / f"{self.folder.name}-{name}")
-        worker = self._machine(number, name, self.fleet.site_of(number), [core], cgroup)
-        if cgroup and self.fleet.is_slow(number):
+        worker = self._machine(number, f"worker{number}", self.fleet.site_of(number), [core])
+        if self.can_throttle and self.fleet.is_slow(number):
             worker.throttle()
         return worker
 
@@ -70,7 +68,9 @@ class Lab:
         self.machines.append(machine := self._machine(next(self._numbers), name, site, self.spare_cores))
         return machine
 
-    def _machine(self, number, name, site, cores, cgroup=None):
+    def _machine(self, number, name, site, cores):
+        # Where cores are shared, the machines without a group of their own would get one machine's time between them.
+        cgroup = self._cgroup_root and Cgroup(self._cgroup_root / f"{self.folder.name}-{name}")
         host = self._network.add_host(site, number)
         return Machine(name, host, cores, cgroup, self.folder, self._network, self._janitor)
 

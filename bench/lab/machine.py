@@ -79,7 +79,7 @@ class Machine:
     def throttle(self, slow_down=SLOW_DOWN):
         """Makes the machine so many times slower than a fast one. 1 is full speed."""
         if not self._cgroup:
-            raise Unavailable(f"{self} has no control group: only workers are throttled, and only by root")
+            raise Unavailable(f"{self} has no control group: only root can throttle")
         self._cgroup.slow_down(slow_down)
         self.slow_down = slow_down
 

@@ -1,0 +1,31 @@
+# Bugs found by the fault runs
+
+`bench/faults` and its checks are described in [docs/promises.md](../docs/promises.md). The checker was written before
+its author had read any of the solver. All runs here shared a 32-core machine whose load was between 30 and 170.
+
+## In the system
+
+| # | Check | What happened | Cause and cure |
+| --- | --- | --- | --- |
+| 1 | None: seen in a timeline, inside the 120 s allowed | A site lost all its workers while a job was in set-up. When they were back the residual stood at 8.16e-3 for 50 s, until a watchdog set everything up anew; it then certified in 0.5 s. | Probably the bug that the simulator found in the same minutes: a unit that regained its tenure did not repeat its start letters. Not seen since that was fixed. |
+| 2 | `no_process_ends_by_itself`, seeds 3 and 7 | After a flipped bit or a cut in the folder's label, the worker never started again, and once blamed "other credentials". | Blobs had hashes, but the label had none. It is now sealed, and a damaged label counts as none. |
+| 3 | `no_job_steps_down`, seeds 7 and 13 | Jobs that asked for 1e-9 stepped down as "stalled" or "diverged", one of them before any fault. | A floor under both tiered methods across sites; see below. |
+| 4 | `sound_requests_are_not_called_wrong`, seed 5 | Two loads of the same files under one name overlapped, and the second was told that the model "has other data". | Each had cut the model to suit the speeds of its moment. A load that chose a fresh cut and meets a conflict now looks again, and cuts as the stored model is cut. |
+
+**The floor (3).** The first guess was a hasty supervisor, because the same system reached 9e-13 in one process. That
+was wrong. In the lab, with no faults, `--rtol 1e-10` did not certify in 3 s in any of 9 tries, by either method. Snapshots
+wandered between 3e-10 and 4e-9 at side 99, between 3e-10 and 3e-8 at side 61, and up to 6e-10 at side 200. The second
+guess was rounding in the tops' products `A u`. Writing those as flows between heads, with exact row sums, left the
+floor where it was (8 of 9 tries failed), and was not kept.
+
+## In the test
+
+- **Faults on a cluster that is already down show little.** With two faults always in play, a run finished 4 to 12
+  jobs. Most gusts now wait for a report first, and three users do nothing but keep the queue full.
+- **The lab starved etcd.** Four runs (seeds 11, 18, 26, 27) lost etcd for over a minute with no fault in play. It looked
+  like a storm of reconnections, but etcd logged only about ten abandoned handshakes a second. Each worker had a
+  control group, while etcd's members, the clients and the recorder shared one group's time, against workers that
+  iterate flat out while they wait. Now every machine has a group. No check or limit was changed.
+- Three runs (seeds 6, 7, 8) reported hung commands when another program exhausted the machine's memory and everything
+  stood still for 148 s. The limit of 90 s stays. All their jobs certified afterwards, and the answers were right.
+- A `watch` that the recorder itself stopped with SIGTERM exits with 130, and was taken for a crash. It is now killed.
