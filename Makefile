@@ -20,6 +20,7 @@ lint: python
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	$(PYTHON) -m ruff check --quiet
 	$(PYTHON) -m ruff format --quiet --check
+	$(PYTHON) -m mypy --no-error-summary
 
 test-rust: tools
 	cargo test --release --workspace

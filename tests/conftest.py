@@ -3,7 +3,9 @@ from pathlib import Path
 
 import pytest
 
+import freewheel
 from lab.build import ROOT, program
+from local_cluster import LocalCluster
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -19,3 +21,10 @@ def shared():
     if not folder.is_dir():
         pytest.skip(f"{folder} is absent; set FREEWHEEL_SHARED to test against it")
     return folder
+
+
+@pytest.fixture(scope="module")
+def connected(tmp_path_factory):
+    """A small cluster, as the Python package sees it."""
+    with LocalCluster(tmp_path_factory.mktemp("home")) as cluster:
+        yield freewheel.connect(cluster.apis, cluster.authority.parent)

@@ -31,21 +31,21 @@ impl TimedJob {
 }
 
 /// Shows a job's news until its end, which is left to the caller.
-struct Follower {
+pub struct Follower {
     output: Output,
     descent: Option<Descent>,
 }
 
 impl Follower {
-    fn new(output: Output) -> Self {
+    pub fn new(output: Output) -> Self {
         Self { output, descent: (!output.json).then(Descent::new) }
     }
 
-    fn wants_estimates(&self) -> bool {
+    pub fn wants_estimates(&self) -> bool {
         self.descent.as_ref().is_some_and(Descent::is_shown)
     }
 
-    fn hear(&mut self, news: &News) {
+    pub fn hear(&mut self, news: &News) {
         match (&mut self.descent, news) {
             (Some(descent), news) => descent.hear(news),
             (None, News::Job(job)) if job.state.has_ended() => {}

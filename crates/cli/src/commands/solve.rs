@@ -8,7 +8,7 @@ use tracing::level_filters::LevelFilter;
 
 use super::{
     blocking, cores,
-    jobs::TimedJob,
+    jobs::{Follower, TimedJob},
     options::{InputOptions, JobOptions, open_vector},
 };
 use crate::{
@@ -37,6 +37,9 @@ pub struct Solve {
     /// Where to write the result, if it is certified
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
+    /// With --json, also print each report, and estimates from live values
+    #[arg(long)]
+    live: bool,
 }
 
 impl Solve {
@@ -58,8 +61,10 @@ impl Solve {
         let solve = async {
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
-            let (loaded_s, mut descent) = (started.elapsed().as_secs_f64(), display::Descent::new());
-            Ok((client.run(submission, &vectors, descent.is_shown(), |news| descent.hear(news)).await?, loaded_s))
+            let loaded_s = started.elapsed().as_secs_f64();
+            let mut follower = Follower::new(Output { json: output.json && self.live });
+            let live = self.live || follower.wants_estimates();
+            Ok((client.run(submission, &vectors, live, |news| follower.hear(news)).await?, loaded_s))
         };
         // Reserving the file takes a while, so it is done meanwhile. A wrong path still ends the command at once.
         let out = self.out.clone();

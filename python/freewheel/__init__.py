@@ -1,0 +1,26 @@
+"""Certified solutions of sparse linear systems, on this machine or on a cluster.
+
+    result = freewheel.solve(A, b, rtol=1e-8)
+    result.x, result.certificate
+
+`connect` reaches a cluster. `freewheel.modflow` and `freewheel.layered` take groundwater models in place of matrices.
+"""
+
+from .cluster import Cluster, connect
+from .embedded import solve
+from .errors import BadInput, Error, NotCertified, Unavailable
+from .records import Certificate, Job, Model, Result
+
+__all__ = [
+    "BadInput",
+    "Certificate",
+    "Cluster",
+    "Error",
+    "Job",
+    "Model",
+    "NotCertified",
+    "Result",
+    "Unavailable",
+    "connect",
+    "solve",
+]

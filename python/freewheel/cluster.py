@@ -1,0 +1,174 @@
+"""Solving on a cluster: load a model once, submit jobs, watch them and fetch their results."""
+
+import contextlib
+import os
+import uuid
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+
+from . import command
+from .errors import BadInput, Error
+from .files import Matrix, Values, temporary_files
+from .progress import Descent
+from .records import Job, Model, Result, Vector, read
+
+
+def connect(
+    url: str | Sequence[str] | None = None,
+    credentials: str | os.PathLike[str] | None = None,
+    *,
+    patience_s: float = 60.0,
+) -> "Cluster":
+    """Reaches a cluster, and checks that it answers.
+
+    Args:
+        url: One worker or several, the nearest first. The default is `$FREEWHEEL_API`, or else the cluster that
+            `freewheel cluster up` started.
+        credentials: A folder with the cluster's `authority.pem` and `token`. The default is found in the same way.
+        patience_s: How long each call goes on trying, worker after worker, when nothing gets through.
+    """
+    urls = (url,) if isinstance(url, str) else tuple(url or ())
+    cluster = Cluster(urls, os.path.abspath(credentials) if credentials else None, patience_s)
+    cluster.models()
+    return cluster
+
+
+@dataclass(frozen=True)
+class Cluster:
+    """The address of a cluster, from `connect`. It holds nothing open, and any number of threads may share it."""
+
+    urls: tuple[str, ...]
+    credentials: str | None
+    patience_s: float
+
+    def load(self, name: str, A: Matrix, b: Values | None = None, *, blocks: int | None = None) -> Model:
+        """Stores a system, given as to `freewheel.solve`. Loading the same data under the same name does no harm."""
+        with temporary_files() as files:
+            return read(Model, self._run("load", files.matrix(A), rhs=files.vector("b", b), name=name, blocks=blocks))
+
+    def submit(
+        self,
+        model: Model | str,
+        b: Values | None = None,
+        *,
+        rtol: float = 1e-8,
+        atol: float = 0.0,
+        x0: Values | Job | None = None,
+        night: int | None = None,
+        key: str | None = None,
+        time_limit_s: float | None = None,
+        method: str | None = None,
+    ) -> Job:
+        """Queues a job, and returns once the cluster has committed it.
+
+        Args:
+            b: Another right-hand side than the model's own.
+            x0: A starting guess, or an earlier job, whose result then never leaves the cluster.
+            night: For a gallery model, take this night's right-hand side.
+            key: Submitting again with the same key gives the same job.
+        """
+        with temporary_files() as files:
+            answer = self._run(
+                "submit",
+                _name(model),
+                rhs=files.vector("b", b),
+                x0=None if isinstance(x0, Job) else files.vector("x0", x0),
+                from_job=x0.id if isinstance(x0, Job) else None,
+                rtol=rtol,
+                atol=atol,
+                night=night,
+                key=key,
+                time_limit=time_limit_s,
+                method=method,
+            )
+        return Job.from_json(answer)
+
+    def watch(
+        self, job: Job | int, *, progress: bool | None = None, on_change: Callable[[Job], object] | None = None
+    ) -> Job:
+        """Follows a job to its end, and raises `NotCertified` unless that is a certificate.
+
+        `on_change` gets each committed change. Ctrl-C stops the watching, and not the job.
+        """
+        with Descent(progress) as descent:
+
+            def hear(news: dict[str, Any]) -> None:
+                descent.hear(news)
+                if on_change and "state" in news:
+                    on_change(Job.from_json(news))
+
+            ended = Job.from_json(self._run("watch", _number(job), live=descent.shown, hear=hear))
+        ended.certified()
+        return ended
+
+    def fetch(self, job: Job | int, start: int = 0, end: int | None = None) -> Vector:
+        """`x[start:end]` of a certified result, checked against the certificate's hash."""
+        with temporary_files() as files:
+            out = files.folder / "x.npy"
+            self._run("fetch", _number(job), range=f"{start}:{'' if end is None else end}", out=out)
+            x: Vector = np.load(out)
+        return x
+
+    def solve(
+        self,
+        A: Matrix,
+        b: Values | None = None,
+        *,
+        rtol: float = 1e-8,
+        atol: float = 0.0,
+        x0: Values | None = None,
+        time_limit_s: float | None = None,
+        blocks: int | None = None,
+        method: str | None = None,
+        progress: bool | None = None,
+    ) -> Result:
+        """As `freewheel.solve`, but on the cluster, where it leaves nothing behind."""
+        with contextlib.ExitStack() as afterwards:
+            model = self.load(f"solve-{uuid.uuid4().hex[:12]}", A, b, blocks=blocks)
+            afterwards.callback(self._discard, model)
+            job = self.submit(model, rtol=rtol, atol=atol, x0=x0, time_limit_s=time_limit_s, method=method)
+            job = self.watch(job, progress=progress)
+            return Result(self.fetch(job), job.certified(), job)
+
+    def status(self, job: Job | int) -> Job:
+        """The job as it is now."""
+        return Job.from_json(self._run("status", _number(job)))
+
+    def cancel(self, job: Job | int) -> Job:
+        """Ends a job that is queued, running or paused."""
+        return Job.from_json(self._run("cancel", _number(job)))
+
+    def delete(self, what: Job | Model) -> None:
+        """Deletes a job that has ended, with its result, or a model that has no jobs."""
+        self._run("delete", **{"job" if isinstance(what, Job) else "model": what.id})
+
+    def jobs(self) -> list[Job]:
+        return [Job.from_json(job) for job in self._run("jobs")]
+
+    def models(self) -> list[Model]:
+        return [read(Model, model) for model in self._run("models")]
+
+    def _discard(self, model: Model) -> None:
+        # A cluster that cannot tidy up just now must not cost the caller a result, or hide why there is none.
+        with contextlib.suppress(Error):
+            for job in (job for job in self.jobs() if job.json["model"] == model.id):
+                if job.state in ("queued", "running", "paused"):
+                    with contextlib.suppress(BadInput):
+                        self.cancel(job)
+                self.delete(job)
+            self.delete(model)
+
+    def _run(self, name: str, /, *arguments: object, **options: Any) -> Any:
+        options |= {"api": ",".join(self.urls) or None, "credentials": self.credentials, "patience": self.patience_s}
+        return command.run(name, *arguments, **options)
+
+
+def _name(model: Model | str) -> str:
+    return str(model.id) if isinstance(model, Model) else model
+
+
+def _number(job: Job | int) -> int:
+    return job.id if isinstance(job, Job) else job

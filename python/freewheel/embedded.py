@@ -1,0 +1,60 @@
+"""Solving on this machine, with no service."""
+
+import numpy as np
+
+from . import command
+from .files import Matrix, Values, temporary_files
+from .progress import Descent
+from .records import Job, Result
+
+
+def solve(
+    A: Matrix,
+    b: Values | None = None,
+    *,
+    rtol: float = 1e-8,
+    atol: float = 0.0,
+    x0: Values | None = None,
+    time_limit_s: float | None = None,
+    workers: int | None = None,
+    blocks: int | None = None,
+    method: str | None = None,
+    progress: bool | None = None,
+) -> Result:
+    """Solves `A x = b` on this machine's cores, and certifies that `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`.
+
+    Args:
+        A: A square SciPy matrix in any format, with no zero on its diagonal. Or the path of a SciPy, Matrix Market or
+            PETSc file, or a gallery name such as `"basin:side=200"`.
+        b: The right-hand side. It may be left out only if `A` names something that brings its own.
+        x0: A starting guess.
+        time_limit_s: Give up after solving for this long.
+        workers: How many threads solve. The default is one a core, or fewer for a small system.
+        blocks: How many blocks to cut the system into. The default suits its size.
+        method: Use this method and no other. `freewheel solve --help` lists them.
+        progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
+
+    Raises:
+        BadInput: The system or an option is wrong. It is a `ValueError`.
+        NotCertified: The tolerance was not reached. An uncertified vector is never returned.
+    """
+    with temporary_files() as files, Descent(progress, rtol) as descent:
+        out = files.folder / "x.npy"
+        answer = command.run(
+            "solve",
+            files.matrix(A),
+            rhs=files.vector("b", b),
+            x0=files.vector("x0", x0),
+            rtol=rtol,
+            atol=atol,
+            time_limit=time_limit_s,
+            workers=workers,
+            blocks=blocks,
+            method=method,
+            out=out,
+            live=descent.shown,
+            hear=descent.hear,
+        )
+        job = Job.from_json(answer)
+        certificate = job.certified()
+        return Result(np.load(out), certificate, job)

@@ -1,0 +1,28 @@
+"""What can go wrong. The three kinds are the command's exit statuses 1, 2 and 3."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .records import Job
+
+
+class Error(Exception):
+    """The base of every error that this package raises."""
+
+
+class Unavailable(Error):
+    """It could not be done: the cluster is out of reach, or a disk is full."""
+
+
+class BadInput(Error, ValueError):
+    """The input is wrong, or asks for something that is not supported. The message says where."""
+
+
+class NotCertified(Error):
+    """There is no answer that meets the tolerance. `job` is the job as it ended, if a job is to blame."""
+
+    def __init__(self, message: str, job: Job | None = None) -> None:
+        super().__init__(message)
+        self.job = job

@@ -1,0 +1,64 @@
+"""Hands arrays to the command as files, in the form that it maps and uses in place."""
+
+import contextlib
+import os
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike
+from scipy import sparse
+
+from .errors import BadInput
+
+Matrix: TypeAlias = Any
+"""A SciPy sparse matrix or array, or a dense one; or else a file, a folder or a gallery name, as the command takes."""
+Values: TypeAlias = ArrayLike | os.PathLike[str]
+"""A vector, or the path of one."""
+
+
+class Files:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+
+    def matrix(self, a: Matrix) -> str:
+        if isinstance(a, str | os.PathLike):
+            return os.fspath(a)
+        a = a if sparse.issparse(a) else np.asarray(a)
+        if a.ndim != 2:
+            raise BadInput(f"A must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
+        _require_real("A", a.dtype)
+        sparse.save_npz(self.folder / "A.npz", sparse.csr_matrix(a, dtype=np.float64), compressed=False)
+        return str(self.folder / "A.npz")
+
+    def vector(self, name: str, values: Values | None) -> str | None:
+        if values is None:
+            return None
+        if isinstance(values, str | os.PathLike):
+            return os.fspath(values)
+        array = np.asarray(values.toarray() if sparse.issparse(values) else values)  # type: ignore[union-attr]
+        _require_real(name, array.dtype)
+        if array.ndim == 0 or array.shape[1:] not in ((), (1,)):
+            raise BadInput(f"{name} must be one vector, but has the shape {array.shape}")
+        np.save(self.folder / f"{name}.npy", array.astype(np.float64, copy=False).ravel())
+        return str(self.folder / f"{name}.npy")
+
+
+@contextlib.contextmanager
+def temporary_files() -> Iterator[Files]:
+    with tempfile.TemporaryDirectory(prefix="freewheel-") as folder:
+        try:
+            yield Files(Path(folder))
+        except BadInput as error:
+            # The user gave `A` and `b`, and has never heard of their files.
+            message = str(error).replace(folder + os.sep + "A.npz", "A")
+            for name in ("b", "x0"):
+                message = message.replace(f"{folder}{os.sep}{name}.npy", name)
+            raise BadInput(message) from None
+
+
+def _require_real(name: str, dtype: np.dtype[Any]) -> None:
+    if dtype.kind not in "biuf":
+        raise BadInput(f"{name} must hold real numbers, but its type is {dtype}")

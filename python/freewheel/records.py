@@ -1,0 +1,94 @@
+"""Models, jobs and certificates, with the names that they have in the HTTP API."""
+
+from dataclasses import dataclass, field, fields
+from typing import Any, Literal, Self, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from .errors import NotCertified
+
+Vector = NDArray[np.float64]
+Record = TypeVar("Record", "Certificate", "Model")
+
+
+def read(kind: type[Record], json: dict[str, Any]) -> Record:
+    return kind(**{field.name: json[field.name] for field in fields(kind)})
+
+
+@dataclass(frozen=True)
+class Certificate:
+    """Says that `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`, rounding included, for the data with these hashes."""
+
+    relative_residual: float
+    """`‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0."""
+    absolute_residual: float
+    rounding_bound: float
+    """How far the exact absolute residual, or one computed in float64 in any order, can be from ours."""
+    rtol: float
+    atol: float
+    unknowns: int
+    rhs_norm: float = field(repr=False)
+    worst_row: int = field(repr=False)
+    worst_residual: float = field(repr=False)
+    budget_error: float = field(repr=False)
+    """The sum of the rows' residuals: in a groundwater model, the error of the water budget."""
+    snapshot: int = field(repr=False)
+    matrix_hash: str = field(repr=False)
+    rhs_hash: str = field(repr=False)
+    vector_hash: str = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Model:
+    """A matrix and a right-hand side that a cluster stores."""
+
+    id: int
+    name: str
+    unknowns: int
+    nonzeros: int
+    blocks: int
+    matrix_hash: str = field(repr=False)
+    rhs_hash: str = field(repr=False)
+
+
+@dataclass(frozen=True)
+class Job:
+    """A job as it was committed at one moment. It does not change: ask again for news."""
+
+    id: int
+    state: Literal["queued", "running", "paused", "converged", "not-certified", "cancelled"]
+    message: str | None
+    """Whom the job is waiting for, why it is paused and what to do, or why it was not certified."""
+    method: str
+    elapsed_s: float
+    relative_residual: float | None
+    """That of the latest snapshot, if there has been one."""
+    certificate: Certificate | None = field(repr=False)
+    json: dict[str, Any] = field(repr=False, compare=False)
+    """Every field of the API's answer, such as `history` and `events`."""
+
+    @classmethod
+    def from_json(cls, json: dict[str, Any]) -> Self:
+        return cls(
+            **{name: json[name] for name in ("id", "state", "message", "method", "elapsed_s")},
+            relative_residual=json.get("relative_residual"),
+            certificate=read(Certificate, json) if json["certified"] else None,
+            json=json,
+        )
+
+    def certified(self) -> Certificate:
+        """The certificate, or else `NotCertified` with the reason."""
+        if self.certificate is None:
+            reason = f": {self.message}" if self.message else ""
+            raise NotCertified(f"the job is {self.state.replace('-', ' ')}{reason}", self)
+        return self.certificate
+
+
+@dataclass(frozen=True, eq=False)
+class Result:
+    """A certified solution. There is no other kind."""
+
+    x: Vector
+    certificate: Certificate
+    job: Job
