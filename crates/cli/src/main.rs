@@ -12,6 +12,7 @@ use commands::Command;
 use display::Output;
 use exit::{Exit, Failure};
 use tokio::signal::unix::{SignalKind, signal};
+use tracing::level_filters::LevelFilter;
 
 const AFTER_HELP: &str = "\
 Examples:
@@ -41,6 +42,9 @@ fn main() {
     freewheel_node::tune_allocator();
     let Cli { command, json } = Cli::parse();
     let output = Output { json };
+    if !command.is_service() {
+        logs::start(logs::Format::Text, LevelFilter::ERROR);
+    }
     let mut builder = tokio::runtime::Builder::new_current_thread();
     let runtime = builder.enable_all().thread_name("api").build().expect("a runtime can start");
     let outcome = runtime.block_on(async {
@@ -48,7 +52,7 @@ fn main() {
         tokio::select! {
             biased;
             Ok(()) = tokio::signal::ctrl_c() => Ok(Exit::Interrupted),
-            Some(()) = termination(), if !command.handles_termination() => Ok(Exit::Interrupted),
+            Some(()) = termination(), if !command.is_service() => Ok(Exit::Interrupted),
             outcome = command.run(output) => outcome,
         }
     });

@@ -261,6 +261,7 @@ impl Patience {
                 self.since.elapsed().as_secs_f64()
             )));
         }
+        tracing::debug!("trying again: {error}");
         sleep(self.pause).await;
         self.pause = (self.pause * 2).min(Self::LONGEST_PAUSE);
         Ok(())

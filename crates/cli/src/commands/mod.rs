@@ -48,8 +48,8 @@ pub enum Command {
 }
 
 impl Command {
-    /// A worker drains on SIGTERM. Any other command takes it as it takes Ctrl-C.
-    pub fn handles_termination(&self) -> bool {
+    /// A service starts its own logs, and drains on SIGTERM. Any other command takes that as it takes Ctrl-C.
+    pub fn is_service(&self) -> bool {
         matches!(self, Self::Worker(_))
     }
 

@@ -4,7 +4,6 @@ use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
 use freewheel_api::{Client, Source, Vectors, json::Which};
 use freewheel_model::{VectorWriter, default_blocks};
-use tracing::level_filters::LevelFilter;
 
 use super::{
     blocking, cores,
@@ -14,7 +13,6 @@ use super::{
 use crate::{
     display::{self, Output, Steps},
     exit::{Exit, Result},
-    logs,
 };
 
 /// Solve a system on this machine, with no service
@@ -45,7 +43,6 @@ pub struct Solve {
 impl Solve {
     pub async fn run(self, output: Output) -> Result {
         const MODEL: &str = "system";
-        logs::start(logs::Format::Text, LevelFilter::ERROR);
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
         let steps = Steps::new("reading");
         let source = self.input.open().await?;
