@@ -1,16 +1,25 @@
-//! Finding the cluster: by flags, by the environment, or as `cluster up` left it.
+//! Finding the cluster: by flags, by its file, or as `cluster up` left it.
 
 use std::{env, fs, path::PathBuf, time::Duration};
 
 use freewheel_api::{Access, Client};
 use serde::{Deserialize, Serialize};
 
-use crate::exit::{Context, Failure, Result};
+use crate::{
+    cluster_file::ClusterFile,
+    exit::{Context, Failure, Result},
+};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Connection {
-    /// Workers to ask, the nearest first [default: those that `cluster up` started]
+    /// The file that describes the sites [default: the cluster that `cluster up` started]
+    #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
+    /// The site in that file whose workers to ask first
+    #[arg(long, env = "FREEWHEEL_SITE", value_name = "SITE")]
+    near: Option<String>,
+    /// Workers to ask, the nearest first
     #[arg(long, env = "FREEWHEEL_API", value_name = "URL,..", value_delimiter = ',')]
     api: Vec<String>,
     /// A folder with the cluster's authority.pem and token
@@ -33,14 +42,17 @@ impl Connection {
     }
 
     pub fn address(&self) -> Result<Address> {
-        match (self.api.clone(), self.credentials.clone(), Address::remembered()) {
+        let file = self.cluster.as_deref().map(ClusterFile::read).transpose()?;
+        let described =
+            file.map(|file| Address { api: file.apis(self.near.as_deref()), credentials: file.credentials });
+        match (self.api.clone(), self.credentials.clone(), described.or_else(Address::remembered)) {
             (api, Some(credentials), _) if !api.is_empty() => Ok(Address { api, credentials }),
-            (api, credentials, Some(remembered)) => Ok(Address {
-                api: if api.is_empty() { remembered.api } else { api },
-                credentials: credentials.unwrap_or(remembered.credentials),
+            (api, credentials, Some(known)) => Ok(Address {
+                api: if api.is_empty() { known.api } else { api },
+                credentials: credentials.unwrap_or(known.credentials),
             }),
             _ => Err(Failure::bad_input(
-                "no cluster is known; give --api and --credentials, or start one with `freewheel cluster up`",
+                "no cluster is known; give --cluster, or --api and --credentials, or start one with `freewheel cluster up`",
             )),
         }
     }

@@ -1,5 +1,6 @@
 //! The `freewheel` command. Results go to standard output, and progress to standard error.
 
+mod cluster_file;
 mod commands;
 mod connection;
 mod display;

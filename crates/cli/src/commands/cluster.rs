@@ -7,6 +7,7 @@ use freewheel_node::Credentials;
 use serde_json::json;
 
 use crate::{
+    cluster_file::ClusterFile,
     connection::Connection,
     display::{self, Output, Steps},
     exit::{Exit, Failure, Result},
@@ -16,12 +17,17 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
-  freewheel authority credentials/ --host 10.1.0.2 --host 10.2.0.2 --host 10.3.0.2
+  freewheel authority --cluster cluster.toml
+  freewheel authority credentials/ --host 10.1.0.2,10.2.0.2,10.3.0.2
 
-Workers need authority.pem, worker.* and token; etcd needs authority.pem and etcd.*; users need authority.pem and token.")]
+Users need only authority.pem and token. Workers and etcd need all but authority.key.")]
 pub struct Authority {
-    /// The folder to create
-    folder: PathBuf,
+    /// The folder to create [default: that of the cluster file]
+    #[arg(required_unless_present = "cluster")]
+    folder: Option<PathBuf>,
+    /// The file that describes the sites. The certificates are made for all of its addresses
+    #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE")]
+    cluster: Option<PathBuf>,
     /// An address of a member of etcd, or one at which other programs will call the API
     #[arg(long, value_name = "IP", value_delimiter = ',')]
     host: Vec<IpAddr>,
@@ -29,8 +35,14 @@ pub struct Authority {
 
 impl Authority {
     pub fn run(self, output: Output) -> Result {
-        Credentials::create(&self.folder, &self.host)?;
-        let folder = self.folder.to_string_lossy();
+        let Self { mut folder, cluster, host: mut addresses } = self;
+        if let Some(file) = cluster.as_deref().map(ClusterFile::read).transpose()? {
+            addresses.extend(file.addresses()?);
+            folder.get_or_insert(file.credentials);
+        }
+        let folder = folder.expect("one or the other is required");
+        Credentials::create(&folder, &addresses)?;
+        let folder = folder.to_string_lossy();
         output.result(&json!({ "credentials": folder }), || display::done(format!("Created credentials in {folder}.")));
         Ok(Exit::Done)
     }

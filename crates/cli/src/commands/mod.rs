@@ -2,6 +2,7 @@
 
 mod cluster;
 mod doctor;
+mod etcd;
 mod jobs;
 mod models;
 mod options;
@@ -10,6 +11,7 @@ mod solve;
 mod worker;
 
 use clap::CommandFactory;
+pub use etcd::find_etcd;
 
 use crate::{
     display::Output,
@@ -36,6 +38,7 @@ pub enum Command {
     #[command(subcommand, after_help = "Examples:\n  freewheel cluster up\n  freewheel cluster down")]
     Cluster(local_cluster::Command),
     Authority(cluster::Authority),
+    Etcd(etcd::Etcd),
     Worker(worker::Worker),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
@@ -69,6 +72,7 @@ impl Command {
             Self::Gallery(command) => command.run(output).await,
             Self::Cluster(command) => command.run(output).await,
             Self::Authority(command) => command.run(output),
+            Self::Etcd(command) => command.run().await,
             Self::Worker(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,

@@ -18,6 +18,7 @@ use tokio::{
 use tracing::level_filters::LevelFilter;
 
 use crate::{
+    cluster_file::{ClusterFile, Seat},
     connection::seconds,
     display::Output,
     exit::{Context, Exit, Failure, Result},
@@ -28,39 +29,25 @@ use crate::{
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
+  freewheel worker --cluster /etc/freewheel/cluster.toml --slot 3
   freewheel worker --site north --data /var/lib/freewheel/0 --credentials /etc/freewheel \\
       --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
 
 On SIGTERM it hands over its work and data before it exits. On SIGINT it stops at once, which is safe too.
 FREEWHEEL_LOG=debug makes it say more.")]
 pub struct Worker {
-    /// Workers at one site share a fast network
-    #[arg(long, env = "FREEWHEEL_SITE")]
-    site: String,
-    /// Workers that can fail together share this name [default: the host's]
+    /// The file that describes the sites
+    #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE", required_unless_present = "data")]
+    cluster: Option<PathBuf>,
+    /// Which of its machine's workers this is, counting from 0. It picks the ports and the folder
+    #[arg(long, value_name = "N", default_value = "0", conflicts_with = "data")]
+    slot: u16,
+    /// Workers that can fail together share this name [default: found by address, or without a file the host's name]
     #[arg(long, env = "FREEWHEEL_MACHINE")]
     machine: Option<String>,
-    /// A folder for this worker alone, on a local disk
-    #[arg(long, value_name = "DIR")]
-    data: PathBuf,
-    /// Where it listens for other workers
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7700", value_parser = address)]
-    listen: SocketAddr,
-    /// Where they reach it, if that differs
-    #[arg(long, value_name = "IP:PORT", value_parser = address)]
-    advertise: Option<SocketAddr>,
-    /// Where it listens for clients. They read and write blocks directly, so they must reach every worker
-    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7701", value_parser = address)]
-    api_listen: SocketAddr,
-    /// etcd's members, that of this site first
-    #[arg(long, env = "FREEWHEEL_ETCD", value_name = "IP:PORT,..", required = true, value_delimiter = ',', value_parser = address)]
-    etcd: Vec<SocketAddr>,
     /// Begins every key in etcd, so that clusters can share it
     #[arg(long, default_value = "freewheel/")]
     prefix: String,
-    /// The folder that `freewheel authority` made
-    #[arg(long, env = "FREEWHEEL_CREDENTIALS", value_name = "DIR")]
-    credentials: PathBuf,
     /// The least time between a job's checkpoints
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = seconds)]
     checkpoint_interval: Duration,
@@ -70,6 +57,34 @@ pub struct Worker {
     /// How to write logs, which go to standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: logs::Format,
+    #[command(flatten)]
+    by_hand: ByHand,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Without a cluster file")]
+struct ByHand {
+    /// A folder for this worker alone, on a local disk
+    #[arg(long, value_name = "DIR", requires_all = ["site", "etcd", "credentials"])]
+    data: Option<PathBuf>,
+    /// Workers at one site share a fast network
+    #[arg(long, env = "FREEWHEEL_SITE")]
+    site: Option<String>,
+    /// Where it listens for other workers
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7700", value_parser = address, requires = "data")]
+    listen: SocketAddr,
+    /// Where they reach it, if that differs
+    #[arg(long, value_name = "IP:PORT", value_parser = address, requires = "data")]
+    advertise: Option<SocketAddr>,
+    /// Where it listens for clients. They read and write blocks directly, so they must reach every worker
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7701", value_parser = address, requires = "data")]
+    api_listen: SocketAddr,
+    /// etcd's members, that of this site first
+    #[arg(long, value_name = "IP:PORT,..", value_delimiter = ',', value_parser = address, requires = "data")]
+    etcd: Vec<SocketAddr>,
+    /// The folder that `freewheel authority` made
+    #[arg(long, env = "FREEWHEEL_CREDENTIALS", value_name = "DIR")]
+    credentials: Option<PathBuf>,
 }
 
 /// Of everything that counts as stored.
@@ -82,13 +97,32 @@ fn address(text: &str) -> std::result::Result<SocketAddr, String> {
 }
 
 impl Worker {
-    pub async fn run(self, output: Output) -> Result {
-        let Self { site, machine, data, listen, advertise, api_listen, etcd, prefix, checkpoint_interval, .. } = self;
-        logs::start(self.log_format, LevelFilter::INFO);
-        let credentials = Credentials::load(&self.credentials)?;
+    fn seat(&self) -> Result<Seat> {
+        let ByHand {
+            data: Some(data), site: Some(site), credentials: Some(credentials), listen, api_listen, etcd, ..
+        } = &self.by_hand
+        else {
+            let file = self.cluster.as_deref().expect("one or the other is required");
+            return ClusterFile::read(file)?.seat(self.machine.as_deref(), self.slot);
+        };
         let host_name =
             || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
-        let machine = machine.map_or_else(host_name, Ok)?.trim().to_owned();
+        Ok(Seat {
+            site: site.clone(),
+            machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
+            data: data.clone(),
+            listen: *listen,
+            api_listen: *api_listen,
+            etcd: etcd.clone(),
+            credentials: credentials.clone(),
+        })
+    }
+
+    pub async fn run(self, output: Output) -> Result {
+        logs::start(self.log_format, LevelFilter::INFO);
+        let Seat { site, machine, data, listen, api_listen, etcd, credentials } = self.seat()?;
+        let Self { prefix, checkpoint_interval, by_hand: ByHand { advertise, .. }, .. } = self;
+        let credentials = Credentials::load(&credentials)?;
 
         let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
         let mut api = listener.local_addr().trying_to("find the API's port")?;

@@ -16,6 +16,7 @@ use serde_json::json;
 use tokio::time::sleep;
 
 use crate::{
+    commands::find_etcd,
     connection::{Address, home},
     display::{self, Output, Steps, many},
     exit::{Context, Exit, Failure, Result},
@@ -154,14 +155,6 @@ async fn wait_for_workers(address: &Address, plan: &Plan, started: &[Process], s
         }
         sleep(Duration::from_millis(50)).await;
     }
-}
-
-/// On the path, or where `make tools` puts it.
-fn find_etcd() -> Result<PathBuf> {
-    let checkout = env::current_exe().ok().and_then(|program| Some(program.ancestors().nth(3)?.join(".tools/usr/bin")));
-    let path = env::var_os("PATH").unwrap_or_default();
-    let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
-    found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))
 }
 
 /// Stop the processes. Models and jobs stay in the folder, for the next `cluster up`

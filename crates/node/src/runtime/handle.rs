@@ -16,6 +16,9 @@ use crate::{Error, Result, error::Context, storage};
 /// Enough for the syncs of one result to share a commit of the file system's journal.
 const DISK_THREADS: usize = 16;
 
+/// Waiting for the mirror keeps a client from filling memory with offers. One that is paused must not hold it up.
+const MIRROR_PATIENCE: Duration = Duration::from_millis(500);
+
 /// A running worker. It can be used from any async runtime, and the worker stops when the last clone is dropped.
 #[derive(Clone)]
 pub struct Handle(pub(super) Arc<Running>);
@@ -54,7 +57,13 @@ impl Handle {
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
         self.with_services(|services| async move {
             let bytes = storage::verified(name, bytes).await?;
-            services.save(name, bytes, mirror).await
+            let (sender, offered) = (services.clone(), Some(bytes.clone()));
+            let offer = mirror.map(|to| tokio::spawn(async move { sender.network.offer(to, name, offered).await }));
+            services.shelf.save(name, bytes).await?;
+            if let Some(offer) = offer {
+                tokio::time::timeout(MIRROR_PATIENCE, offer).await.ok();
+            }
+            Ok(())
         })
         .await
     }

@@ -1,0 +1,213 @@
+//! The one file that describes a cluster's sites. Workers, members of etcd and clients all find their places in it.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs},
+    path::{Path, PathBuf},
+};
+
+use freewheel_node::etcd::Member;
+use serde::Deserialize;
+
+use crate::exit::{Failure, Result};
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// This and `data` are taken from the file's own folder, unless they are absolute.
+    pub credentials: PathBuf,
+    data: PathBuf,
+    /// The worker in slot `n` of a machine takes ports `port + 2n` and `port + 2n + 1`, the second for its API.
+    #[serde(default = "port::<7700>")]
+    port: u16,
+    /// For clients. Its members talk to each other on the next.
+    #[serde(default = "port::<2379>")]
+    etcd_port: u16,
+    sites: BTreeMap<String, Site>,
+}
+
+#[derive(Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Site {
+    /// The address of its member of etcd, if it has one.
+    etcd: Option<String>,
+    /// Addresses, by name.
+    #[serde(default)]
+    machines: BTreeMap<String, String>,
+}
+
+fn port<const PORT: u16>() -> u16 {
+    PORT
+}
+
+/// Where one worker belongs.
+#[derive(Debug, PartialEq)]
+pub struct Seat {
+    pub site: String,
+    pub machine: String,
+    pub data: PathBuf,
+    pub listen: SocketAddr,
+    pub api_listen: SocketAddr,
+    /// That of its own site first.
+    pub etcd: Vec<SocketAddr>,
+    pub credentials: PathBuf,
+}
+
+impl ClusterFile {
+    pub fn read(path: &Path) -> Result<Self> {
+        let text = fs::read_to_string(path).map_err(|why| why.to_string());
+        let file = text.and_then(|text| Self::parse(&text, path.parent().unwrap_or(Path::new(""))));
+        file.map_err(|why| Failure::bad_input(format!("{}: {}", path.display(), why.trim_end())))
+    }
+
+    fn parse(text: &str, folder: &Path) -> std::result::Result<Self, String> {
+        let file: Self = toml::from_str(text).map_err(|why| why.to_string())?;
+        let (mut names, mut hosts) = (BTreeSet::new(), BTreeSet::new());
+        if let Some((_, name, _)) = file.machines().find(|&(_, name, host)| !names.insert(name) || !hosts.insert(host))
+        {
+            return Err(format!(
+                "machine {name} shares its name or address with another, so their copies are not apart"
+            ));
+        }
+        if names.is_empty() || file.sites.values().all(|site| site.etcd.is_none()) {
+            return Err(
+                "a cluster needs machines, and `etcd = \"ADDRESS\"` at one site at least, or better three".into()
+            );
+        }
+        if [file.port, file.etcd_port].iter().any(|port| !(1..u16::MAX).contains(port)) {
+            return Err("ports must be from 1 to 65534".into());
+        }
+        Ok(Self { credentials: folder.join(file.credentials), data: folder.join(file.data), ..file })
+    }
+
+    /// Each one's site, name and address.
+    fn machines(&self) -> impl Iterator<Item = (&str, &str, &str)> {
+        self.sites.iter().flat_map(|(site, it)| it.machines.iter().map(move |(name, host)| (&**site, &**name, &**host)))
+    }
+
+    /// On the named machine, or else on the one whose address this computer has.
+    pub fn seat(&self, machine: Option<&str>, slot: u16) -> Result<Seat> {
+        let choices = self.machines().map(|(site, name, host)| (name, host, (site, name, host)));
+        let (site, machine, host) = choose(choices, machine, "machine")?;
+        let port = slot.checked_mul(2).and_then(|offset| self.port.checked_add(offset)).filter(|&port| port < u16::MAX);
+        let (ip, port) = (resolve(host)?, port.ok_or(Failure::bad_input(format!("there is no port for slot {slot}")))?);
+        let mut members = self.members()?;
+        members.sort_by_key(|member| member.name != site);
+        Ok(Seat {
+            site: site.into(),
+            machine: machine.into(),
+            data: self.data.join(machine).join(slot.to_string()),
+            listen: (ip, port).into(),
+            api_listen: (ip, port + 1).into(),
+            etcd: members.iter().map(|member| member.client).collect(),
+            credentials: self.credentials.clone(),
+        })
+    }
+
+    /// Each is named after its site.
+    pub fn members(&self) -> Result<Vec<Member>> {
+        let member = |(site, host): (&str, &str)| {
+            let ip = resolve(host)?;
+            Ok(Member { name: site.into(), client: (ip, self.etcd_port).into(), peer: (ip, self.etcd_port + 1).into() })
+        };
+        self.etcd_hosts().map(member).collect()
+    }
+
+    /// The member of the named site, or else the one whose address this computer has, and its folder.
+    pub fn member(&self, site: Option<&str>) -> Result<(Member, PathBuf)> {
+        let choices = self.etcd_hosts().zip(self.members()?).map(|((site, host), member)| (site, host, member));
+        let member = choose(choices, site, "site")?;
+        let folder = self.data.join(format!("etcd-{}", member.name));
+        Ok((member, folder))
+    }
+
+    fn etcd_hosts(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.sites.iter().filter_map(|(name, site)| Some((&**name, site.etcd.as_deref()?)))
+    }
+
+    /// Every address that certificates must be good for.
+    pub fn addresses(&self) -> Result<Vec<IpAddr>> {
+        let hosts = self.etcd_hosts().map(|(_, host)| host).chain(self.machines().map(|(.., host)| host));
+        hosts.collect::<BTreeSet<_>>().into_iter().map(resolve).collect()
+    }
+
+    /// The API of each machine's first worker, those at the site `near` first.
+    pub fn apis(&self, near: Option<&str>) -> Vec<String> {
+        let mut machines: Vec<_> = self.machines().collect();
+        machines.sort_by_key(|&(site, ..)| Some(site) != near);
+        let url = |(.., host): (_, _, &str)| match host.parse::<IpAddr>() {
+            Ok(ip) => format!("https://{}", SocketAddr::from((ip, self.port + 1))),
+            Err(_) => format!("https://{host}:{}", self.port + 1),
+        };
+        machines.into_iter().map(url).collect()
+    }
+}
+
+fn resolve(host: &str) -> Result<IpAddr> {
+    let found = (host, 0).to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    Ok(found.ok_or(Failure::failed(format!("the cluster file names {host}, which has no address")))?.ip())
+}
+
+/// From (name, address, choice): the one with this name, or else the only one whose address is ours.
+fn choose<'a, T>(choices: impl Iterator<Item = (&'a str, &'a str, T)>, named: Option<&str>, what: &str) -> Result<T> {
+    let is_ours = |host| resolve(host).is_ok_and(|ip| TcpListener::bind((ip, 0)).is_ok());
+    let mut found = choices.filter(|&(name, host, _)| named.map_or_else(|| is_ours(host), |named| named == name));
+    match (found.next(), found.next(), named) {
+        (Some((.., choice)), None, _) => Ok(choice),
+        (_, _, Some(name)) => Err(Failure::bad_input(format!("the cluster file has no place for {what} {name}"))),
+        _ => Err(Failure::bad_input(format!("this computer's addresses do not pick out one {what}; give --{what}"))),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// 192.0.2.0/24 is reserved for examples, so only `here` is this computer.
+    const FILE: &str = r#"
+        credentials = "keys"
+        data = "/var/data"
+        [sites.east]
+        etcd = "192.0.2.1"
+        machines = { far = "192.0.2.2" }
+        [sites.west]
+        etcd = "192.0.2.3"
+        machines = { here = "127.0.0.1" }
+    "#;
+
+    #[test]
+    fn a_worker_finds_its_machine_by_address_and_asks_its_own_sites_etcd_first() {
+        let file = ClusterFile::parse(FILE, Path::new("/etc")).unwrap();
+        let at = |address: &str| address.parse().unwrap();
+        let expected = Seat {
+            site: "west".into(),
+            machine: "here".into(),
+            data: "/var/data/here/3".into(),
+            listen: at("127.0.0.1:7706"),
+            api_listen: at("127.0.0.1:7707"),
+            etcd: vec![at("192.0.2.3:2379"), at("192.0.2.1:2379")],
+            credentials: "/etc/keys".into(),
+        };
+        assert_eq!(file.seat(None, 3).unwrap(), expected);
+        assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://192.0.2.2:7701"]);
+        assert!(
+            file.seat(Some("nowhere"), 0).is_err() && file.seat(None, 40_000).is_err() && file.member(None).is_err()
+        );
+    }
+
+    #[test]
+    fn one_machine_under_two_names_or_a_misspelt_key_is_refused() {
+        for (from, to, mention) in
+            [("192.0.2.2", "127.0.0.1", "here"), ("far", "here", "here"), ("data =", "date =", "date")]
+        {
+            assert!(ClusterFile::parse(&FILE.replace(from, to), Path::new("")).unwrap_err().contains(mention));
+        }
+    }
+
+    #[test]
+    fn the_example_is_a_cluster_of_three_sites() {
+        let file = ClusterFile::parse(include_str!("../../../deploy/cluster.toml"), Path::new("")).unwrap();
+        assert_eq!(file.members().unwrap().len(), 3);
+    }
+}

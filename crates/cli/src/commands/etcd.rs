@@ -1,0 +1,57 @@
+//! Running a member of etcd as Freewheel needs it: with mutual TLS, and with limits that its records fit.
+
+use std::{env, fs, os::unix::process::CommandExt, path::PathBuf, process};
+
+use freewheel_node::{Credentials, etcd::replace_member};
+
+use crate::{
+    cluster_file::ClusterFile,
+    exit::{Context, Failure, Result},
+};
+
+/// Run one site's member of etcd
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel etcd --cluster /etc/freewheel/cluster.toml
+  freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     After its disk was lost
+
+The process becomes etcd, which must be installed.")]
+pub struct Etcd {
+    /// The file that describes the sites
+    #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE")]
+    cluster: PathBuf,
+    /// Whose member to run [default: the one with this computer's address]
+    #[arg(long)]
+    site: Option<String>,
+    /// Join as a new member, in place of one whose disk was lost or rolled back. The others must be running
+    #[arg(long)]
+    replace: bool,
+}
+
+impl Etcd {
+    pub async fn run(self) -> Result {
+        let file = ClusterFile::read(&self.cluster)?;
+        let (members, (member, folder)) = (file.members()?, file.member(self.site.as_deref())?);
+        let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?);
+        if self.replace {
+            if fs::read_dir(&folder).is_ok_and(|mut entries| entries.next().is_some()) {
+                let folder = folder.display();
+                return Err(Failure::bad_input(format!(
+                    "{folder} is not empty; stop that member and move it away first"
+                )));
+            }
+            replace_member(&credentials, &members, &member).await?;
+        }
+        let arguments = member.arguments(&members, &folder, &credentials, self.replace);
+        Err(process::Command::new(&program).args(arguments).exec()).trying_to(format_args!("run {}", program.display()))
+    }
+}
+
+/// On the path, or where `make tools` puts it.
+pub fn find_etcd() -> Result<PathBuf> {
+    let checkout = env::current_exe().ok().and_then(|program| Some(program.ancestors().nth(3)?.join(".tools/usr/bin")));
+    let path = env::var_os("PATH").unwrap_or_default();
+    let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
+    found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))
+}
