@@ -1,0 +1,104 @@
+# The tiers above the blocks
+
+The blocks' coarse problem has 97,000 unknowns in the stand-in and 8 million at Riverbend. Somebody must solve it several
+times a sweep, at each site, and both its matrix and its right-hand side must cross the slow link.
+
+Figures are from `cargo run --release -p freewheel-iteration --example rehearse`, which runs the real units in simulated
+time, with 40 ms between sites. With `--row-ns` the costs are modelled and a run repeats exactly. *Sweeps* are the mean
+over blocks, to 1e-8. The machine was shared (load 30 to 150), so the few real times here are upper bounds. Up to commit
+48f1362 the constants could be set from the environment, which is how the variants were run.
+
+## Condensing, not another tier of patches
+
+The design had middle blocks as small copies of the fine ones: a patch with overlap, rings, and a hierarchy agreed with
+the neighbours. We did not build that. Agreeing on a hierarchy takes the algebraic blocks five or six exchanges, each a
+crossing, and it would have been repeated for every tier. A full top at each site would have needed every site's whole matrix.
+
+Instead a unit coarsens **only the points that nobody else uses**, by itself, and keeps its borders whole. The result is a
+*sketch*. A middle block sends it to its parent, and a top to the other tops. Middle blocks then need no overlap and no
+rings, the same code serves every tier, and set-up takes two crossings however tall the tree is: one to learn which points
+others use, and one for the sketches. A grid's blocks know their points before they do any work, which hides the first.
+
+| Side 1732, 96 blocks | Points at a top | Kept | Set-up bytes on the busiest link |
+| --- | --- | --- | --- |
+| Whole matrix, in the sketch's format | 34,000 | all | 1,230 kB |
+| **Sketch** | 34,000 | 3,100 at the outer sites, 7,600 in the middle | 569 kB |
+
+The coarser view costs little. Side 769, 18 blocks: 49.8 sweeps, and 48.7 when eight times as many free points may stay.
+A top takes 49 ms to assemble, condense and sketch, 28 ms more once the others' sketches come, and 3.2 ms a cycle.
+
+## One cycle, and no factorisation
+
+We planned on a sparse Cholesky factor at the top. We first measured what an exact top could gain, by giving it the whole
+matrix and 20 cycles a step. It gains so little that no factorisation was built.
+
+| System, 18 blocks | One cycle on sketches | Nearly exact |
+| --- | --- | --- |
+| Basin, side 769, grid hierarchy | 57.4 | 50.7 |
+| Unstructured mesh, side 200 | 40.3 | 40.3 |
+| Norne | 26.4 | 25.3 |
+| Cube, side 60, algebraic | 84.7 | 83.5 |
+
+The top cycles two or three times for each sweep of the blocks and never starts from zero, which is why one cycle will do.
+
+## The grid's coarse matrix defeated algebraic multigrid
+
+The first runs on a grid gained 0.9 a sweep. Printing the top's own residual showed 0.89 a cycle. No threshold of strength
+from 0.25 to 0.85 helped, and PyAMG's Ruge-Stüben gave 0.87 on the same matrix. Keeping all eight layers makes the vertical
+flow a mass matrix, with large positive entries and, against its lumped form, eigenvalues down to 0.002. Lumping the slanting
+links (ff17bbc) took side 769 from more than 137 sweeps to 57, and the row from 27 entries to 11.
+
+Two wrong guesses on the way. We blamed the top for a slow mode that was the blocks', and then cleared the top with an
+experiment that did not do what we thought: at a single site nothing is pinned, so the "exact" top was still one cycle.
+Conjugate gradients at the top settled it. The mode filled a compartment behind a fault, across which the coarse matrix leaked.
+
+## What limits the rate: the other site looks too stiff
+
+With no delay, side 769 takes 22.5 sweeps. With 40 ms it takes 49.8, or about 14 crossings. How the top is scheduled hardly matters:
+
+| Side 866, 96 blocks, seeds 2 and 3 | Seconds |
+| --- | --- |
+| A cycle is urgent once 30% of the children have news (kept) | 0.87, 0.90 |
+| 10%, with more room on its worker | 0.85, 0.90 |
+| Any news, on a worker of its own | 0.86, 0.90 |
+| 60% | 0.90, 0.98 |
+| Twice the smoothing and two cycles on the sketches | 0.86, 0.89 |
+| Other sites' sketches scaled by 0.88 | 0.81, 0.77 |
+
+The last row shows the cause. When coarse values move, the detail gives way, so a site is softer than its Galerkin matrix
+says. At home the blocks say so within a sweep, but from another site that takes a crossing.
+
+Scaling the sketches **diverged** on the algebraic hierarchy (NaN on the basin and Norne at 0.8), whose parts are not
+positive one by one. A grid's parts are. So the factor went into the grid's own coarse matrix (48f1362), where it helps at home too:
+
+| Sweeps | As it is | Times 0.85 |
+| --- | --- | --- |
+| Basin, side 866, seed 4 | 41.0 | 33.3 |
+| The same side, wet | 33.3 | 26.8 |
+| Side 500, no delay | 20.9 | 16.3 |
+| Side 400, one step in a hundred stalled for 100 ms | 43.0 | 38.5 |
+| Side 640, 400 blocks, with middle blocks | 39.5 | 35.0 |
+| Cube, side 100 | 38.8 | 37.4 |
+
+Extrapolation was not built. On paper, a correction that neighbours apply at different moments leaves jumps as large as the
+error that it removes.
+
+## Where the residual is
+
+At any moment it is nearly all at the borders between sites, whose coarse values are a crossing apart. Side 769, mid-run:
+interior rows 3.1e-7, borders within a site 1.3e-7, borders between sites 1.8e-5, the blocks' own hints 5.7e-8. The
+ratio of truth to hint stayed between 120 and 360 for the whole run, so one early snapshot can calibrate it. Smoothing that
+jump away at the freeze would gain a digit, about 80 ms. It is untried.
+
+## Scaling
+
+SCALING
+
+## Against lockstep
+
+`--method lockstep` runs the same units as the preconditioner of flexible conjugate gradients.
+
+LOCKSTEP
+
+Ours crosses the link three times an iteration and sends the overlap in double precision. A better one might need two
+crossings, so read its seconds as up to half too many.
