@@ -68,6 +68,8 @@ enum Twist {
     /// A block in the middle, with all else on its worker.
     LoseWorker,
     LoseTopsWorker,
+    /// The same block, before its first sweep.
+    LoseBlockAtOnce,
     LoseAll,
     /// Ten workers, one after another.
     LoseTen,
@@ -99,7 +101,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     for &twist in &options.again {
         let answer = rehearsal.values();
         rehearsal.begin(parts.rhs.clone(), |block| (twist == Twist::Warm).then(|| answer[block].clone()));
-        if twist != Twist::Warm {
+        if !matches!(twist, Twist::Warm | Twist::LoseBlockAtOnce) {
             rehearsal.solve(options.tolerance.sqrt(), options.limit);
         }
         match twist {
@@ -113,6 +115,10 @@ fn main() -> Result<(), Box<dyn Error>> {
                     rehearsal.lose(&rehearsal.hosted_with(all[all.len() - 1 - k * k * k % all.len()]), options.fault_s);
                     rehearsal.run_for(options.fault_s);
                 }
+            }
+            Twist::LoseBlockAtOnce => {
+                rehearsal.run_for(0.02);
+                rehearsal.lose(&[block], options.fault_s);
             }
             Twist::LoseAll => rehearsal.lose(&all, options.fault_s),
         }

@@ -14,7 +14,8 @@ use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
 /// `[0]` while a unit waits, and `[1]` once it is under way.
 const STANDING: Channel = Channel::Start(3);
 
-/// A successor has settled when this many sweeps in a row have failed to cut its squared residual to...
+/// A successor has settled when its rings change no more than those of its neighbours that are under way have done. If
+/// all is still around it, it has settled when this many sweeps in a row have failed to cut its squared residual to...
 const FLAT_SWEEPS: u32 = 3;
 /// ...this fraction of the least so far. It has then reached the level of its surroundings.
 const PROGRESS: f64 = 0.8;
@@ -47,6 +48,8 @@ pub(super) struct Heard {
     /// Whether it has spoken since the last sweep that counted towards settling.
     has_answered: bool,
     unsent: Option<Slab<f64>>,
+    /// What was said to it at the last sweep that counted.
+    said_before: Option<Slab<f64>>,
 }
 
 impl Contact {
@@ -70,6 +73,12 @@ impl Contact {
         self.run.unsent = Some(values.into());
     }
 
+    /// How much what is being said to it differs from the last time that this was asked.
+    fn change(&mut self) -> f64 {
+        let before = std::mem::replace(&mut self.run.said_before, self.run.unsent.clone());
+        before.zip(self.run.unsent.as_ref()).map_or(f64::INFINITY, |(old, new)| mean_square_change(&old, new))
+    }
+
     pub fn has_spoken(&self) -> bool {
         self.run.values.is_some()
     }
@@ -91,6 +100,8 @@ struct Settling {
     sweeps: u32,
     flat_sweeps: u32,
     least_residual_squared: f64,
+    /// The largest mean square change seen in the ring of a neighbour that is under way.
+    stir: f64,
 }
 
 impl Circle {
@@ -102,7 +113,8 @@ impl Circle {
     pub fn begin(&mut self, late: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
         (self.standing, self.announced) = (Standing::Waiting, None);
-        self.settling = late.then_some(Settling { sweeps: 0, flat_sweeps: 0, least_residual_squared: f64::INFINITY });
+        self.settling =
+            late.then_some(Settling { sweeps: 0, flat_sweeps: 0, least_residual_squared: f64::INFINITY, stir: 0.0 });
     }
 
     pub fn position(&self, unit: UnitId) -> Option<usize> {
@@ -117,6 +129,11 @@ impl Circle {
             STANDING if *values == [0.0] => run.standing = Some(Standing::Waiting),
             STANDING if *values == [1.0] => run.standing = Some(Standing::UnderWay),
             channel if channel == *inbound && length.is_none_or(|length| length == values.len()) => {
+                if let (Some(settling), Some(old), Channel::Ring) = (&mut self.settling, &run.values, channel)
+                    && run.standing == Some(Standing::UnderWay)
+                {
+                    settling.stir = settling.stir.max(mean_square_change(old, &values));
+                }
                 (run.values, run.is_fresh, run.has_answered) = (Some(values), true, true);
             }
             _ => {}
@@ -144,12 +161,15 @@ impl Circle {
     pub fn note_sweep(&mut self, residual_squared: f64, may_join: bool) {
         let counts = self.sweep_would_count();
         if let Some(settling) = self.settling.as_mut().filter(|_| counts) {
+            let rings = self.contacts.iter_mut().filter(|contact| contact.outbound == Channel::Ring);
+            let change = rings.map(Contact::change).reduce(f64::max);
             self.contacts.iter_mut().for_each(|contact| contact.run.has_answered = false);
             let progressed = residual_squared < PROGRESS * settling.least_residual_squared;
             settling.sweeps += 1;
             settling.flat_sweeps = if progressed { 0 } else { settling.flat_sweeps + 1 };
             settling.least_residual_squared = settling.least_residual_squared.min(residual_squared);
-            if may_join && (settling.flat_sweeps >= FLAT_SWEEPS || settling.sweeps >= MOST_SWEEPS_TO_SETTLE) {
+            let is_level = change.is_some_and(|change| change < settling.stir) || settling.flat_sweeps >= FLAT_SWEEPS;
+            if may_join && (is_level || settling.sweeps >= MOST_SWEEPS_TO_SETTLE) {
                 self.settling = None;
             }
         }
@@ -177,4 +197,8 @@ impl Circle {
                 .extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
         }
     }
+}
+
+fn mean_square_change(old: &[f64], new: &[f64]) -> f64 {
+    old.iter().zip(new).map(|(old, new)| (new - old).powi(2)).sum::<f64>() / new.len().max(1) as f64
 }
