@@ -3,7 +3,7 @@
 PYTHON := .venv/bin/python
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build demo test lint test-rust test-processes python tools clean
+.PHONY: build demo test lint test-rust test-processes simulate python tools clean
 
 build:
 	cargo build --release --quiet --bins
@@ -27,6 +27,12 @@ test-rust: tools
 
 test-processes: build tools python
 	$(PYTHON) -m pytest
+
+# The long forms of what `test` runs a slice of: about two hours of one core.
+simulate:
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
+	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
+	bench/sabotage
 
 python: .venv/installed
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use freewheel_iteration::Method;
 use freewheel_protocol::{Dataset, JobRecord, JobState, Report, Request};
 
 use super::{
@@ -70,9 +71,14 @@ impl Auditor {
         for event in job.events.iter().filter(|event| last.is_none_or(|last| !last.events.contains(event))) {
             let is_excused = world.longest_fault > LONG && world.now < world.calm_from + LONG;
             require!(Progress, is_excused || !event.text.contains("up anew"), "job {}: {}", job.id, event.text);
-            if event.text.contains("stepped down") && !event.text.contains("does not suit") {
-                self.note_setback(job, &event.text);
-            }
+        }
+        // A method that sees at once that it does not suit a system has not been misjudged.
+        let ladder =
+            job.options.method.map_or(Method::ladder(&self.orders[&job.key].0.problem.layout), |only| vec![only]);
+        let steps = ladder.iter().take_while(|&&method| method != job.method);
+        let unsuited = job.events.iter().filter(|event| event.text.contains("does not suit"));
+        if last.is_none_or(|last| last.method != job.method) && steps.count() > unsuited.count() {
+            self.note_setback(job, &format!("it stepped down to {}: {:?}", job.method, job.events.last()));
         }
         Ok(())
     }

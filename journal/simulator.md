@@ -1,0 +1,87 @@
+# The simulator, its checks, and the model check
+
+## The problem
+
+The promises are about what happens when faults meet at the worst moment. A run on real processes takes most of a
+minute and cannot be repeated exactly. We wanted a hundred thousand runs, each of which replays from one number.
+
+```sh
+cargo run --profile simulation -p freewheel-simulator -- --seeds 0..1000     # search
+cargo run --profile simulation -p freewheel-simulator -- --replay 41         # --level trace shows every notice
+bench/sabotage                                                               # the checks can fail
+make simulate                                                                # the long form of everything
+```
+
+## What a seed is
+
+One to three sites of two to four machines, some slow and some with two workers, running the real `Worker` with the real
+methods. One or two users load small basins, cubes and random M-matrices, and submit up to six jobs each, of every kind.
+One seed in three hundred has 66 blocks a site, so that the tiers have middle blocks. Meanwhile up to nine faults of
+eighteen kinds overlap. Half of them wait for a cue: a blob being written, a write on its way to the store or just made,
+an election. Most are aimed at the coordinator, a lead or the host of an upper tier. A tenth of the seeds have one fault
+only, to check what is promised *while* it lasts: that the others keep stepping, and that a job with no copy left pauses.
+
+## Decisions
+
+- **Our own event loop**, since the protocol does no I/O. Users and faults are `async` functions on a single-threaded
+  executor, so that a story reads from top to bottom, and a test can tell its own (`tests/false_convergence.rs`).
+- **Real numerics on tiny systems, not stand-in units.** They are a small part of the cost: the profile is flat, with
+  allocation first at about an eighth. Both deadlocks that we found lay between the protocol and the units, where
+  stand-ins would have hidden them.
+- **The auditor looks at the store and the disks as they change**, not only at what clients hear. It recomputes
+  residuals from the whole matrix with its own twenty lines.
+- **"On two machines" means since the request.** A receipt is always older than the news of it, so a copy that a fault
+  took after the request counts. One that was taken before does not. The protocol failed this at first.
+- **A step down is judged by retrial.** "No fault makes a job step down" cannot be checked by forbidding it, since the
+  bold methods do fail on some systems. So such a job is run again twelve times on the same fleet in peace, and it is a
+  breach if it never fails there. A fault that hurts a method which is marginal anyway goes unseen.
+- **The watchdog counts as a failure.** A run that stands still is set up anew after 30 s, which would turn any deadlock
+  into a mere delay. The auditor takes that as a breach, unless a fault has just lasted over ten seconds.
+- **Slow clean seeds are worth reading.** Three bugs broke no check at first, and showed only as long silences
+  (`--stalls-over`).
+
+The first storm began up to 2 s after the start while a job took half a second, so many faults fell on an idle cluster.
+Users now keep submitting until the last fault has begun.
+
+## Results
+
+RESULTS
+
+The bugs are in [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md).
+
+## Deliberate bugs
+
+`bench/sabotage` patches a copy of the source, so the product has no switch that turns a bug on.
+
+SABOTAGE
+
+A live border alone is harmless: the border hashes void the snapshot. The planted bug has to remove that check too.
+
+## False convergence
+
+Two blocks, 300 ms apart, each solve their half against a stale border. The sum of their own residuals falls under
+1e-10, so any stop on local flags would fire. A snapshot called after that moment has a residual of 0.2. The job goes on,
+and certifies below 1e-8.
+
+## The model check
+
+With `stateright`, in two halves (`crates/simulator/tests/model_checking`). One model of both would multiply their
+states. Messages are sets of all that was ever sent, which covers every loss, repeat and reordering.
+
+| Model | States | In CI |
+| --- | --- | --- |
+| Cut: 3 blocks, one with two hosts, 2 crashes; on the real certificate code | 97,690 | yes |
+| Cut: 2 blocks, 2 snapshots, 1 crash | 248,497 | yes |
+| Commit: 2 blocks, 2 machines, 2 coordinators with a snapshot each, cancellation, writes in doubt, collection | 37,163 | yes |
+| Commit: 2 snapshots each | 1,107,693 | no |
+| Commit: 3 coordinators | THREE | no |
+
+It found nothing wrong with the design, and catches all ten mutants. The instructive one is that snapshot numbers
+without border hashes are *not* enough once a block can have two hosts. The commit half is a model written by hand from
+the code, so it checks the design; the simulator checks the code. Its first version, with deletion and wiping as steps of
+their own, had not finished after a minute and more. Deleting at the earliest moment is the worst case, and made it small.
+
+## Not covered
+
+The runtime's own code (sockets, files, etcd), a store that lies or loses data, messages long enough to fill a window,
+the lockstep yardstick, and fleets of more than about two dozen workers.
