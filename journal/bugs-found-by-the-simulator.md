@@ -16,6 +16,7 @@ So each seed below failed on the code just before its fix, and may now take anot
 | 123, 387, 444 | 3 | After its own clock jumped, the coordinator took the run for stuck and threw the set-up away. | A gap in its own observations excuses the run. |
 | 139, 1358 | 4 | A repeated `submit` returned an older record than a client could already have read. The reply was decided while a write was in flight, and released after it. | A reply about a job is brought up to date when it is released. |
 | 3029 | | A `submit` that could never succeed went unanswered for 80 s, not 8. Each refusal went to an earlier try whose client had given up, and the current try began a new draft. | A refusal goes to every waiting copy of the request. |
+| 9217 | | A worker could never finish draining. Every copy of its blocks' rows had rotted, so no new home could become ready. It had those rows in memory all along. | A blob that the disk has lost is written again from memory. Between jobs, a block with no rows moves at once. |
 | 5656 | | A deleted job came back and blocked the queue. A late copy of its `submit` was carried out again. | The coordinator remembers its replies for a minute. A client's *own* earlier try, or one that outlives the coordinator, can still do this. |
 
 ## In the methods
@@ -32,6 +33,7 @@ Each of these flagged a run in which no promise was broken.
 
 - The recomputed residual's rounding bound forgot underflow: 8.4e-323 "differed" from 9e-323 (seed 9440).
 - "Every copy is gone" overlooked a copy that was on its way (10418).
+- An uploaded guess was looked for although the job had ended in its very first record (4056).
 - A worker's rest was measured past the end of the job (1920).
 - "A job that steps down under faults must also do so in peace" first retried it from another guess than its own (699).
   It then missed that a good guess, or one lucky snapshot, can end a job before a bad method shows (4035, 5254). Half of

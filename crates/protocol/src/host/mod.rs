@@ -108,7 +108,7 @@ impl Host {
             Input::Saved(name) => self.shelf.handle_saved(name),
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
-            Input::Lost(name) => self.shelf.handle_lost(name),
+            Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
             Input::Speed(speed) => self.speed.handle_measurement(now, speed),
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
             _ => return,

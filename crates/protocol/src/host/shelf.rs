@@ -80,9 +80,11 @@ impl Shelf {
         self.in_memory.insert(name, bytes);
     }
 
-    pub fn handle_lost(&mut self, name: BlobName) {
+    /// Returns the blob's bytes if the disk has lost them and memory has not. They may be the last that there are.
+    pub fn handle_lost(&mut self, name: BlobName) -> Option<Bytes> {
         self.loading.remove(&name);
-        Arc::make_mut(&mut self.on_disk).remove(&name);
+        let was_on_disk = Arc::make_mut(&mut self.on_disk).remove(&name);
+        self.in_memory.get(&name).filter(|_| was_on_disk).cloned()
     }
 
     /// The blob's bytes if they are in memory. If they are only on disk, starts reading them.

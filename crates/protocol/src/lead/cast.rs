@@ -100,7 +100,9 @@ impl Lead {
             };
             let (rows, rhs) = (blob(run.rows), blob(run.rhs));
             let lacks = |worker, name: &BlobName| !self.census.holders(*name).any(|holder| holder == worker);
-            let home_is_ready = !rows.iter().any(|rows| lacks(home, rows));
+            // Rows with no copy left will never get there. Between jobs they must not keep a worker from draining.
+            let is_hopeless = |rows: &BlobName| !orders.work.running && self.census.holders(*rows).next().is_none();
+            let home_is_ready = !rows.iter().any(|rows| lacks(home, rows) && !is_hopeless(rows));
 
             let part = self.cast.parts.get(&unit).copied();
             if part.and_then(|part| part.host).is_none_or(|host| host != home && home_is_ready) {

@@ -54,7 +54,8 @@ impl Auditor {
         let model = self.catalog.models.get(&job.model);
         let model = model.ok_or_else(|| Promise::Durable.broken(format!("job {} has no model", job.id)))?;
         let is_uploaded = matches!(self.orders[&job.key].0.guess, Source::File(_));
-        let mut datasets = [model.rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded));
+        let mut datasets =
+            [model.rows, job.rhs].into_iter().chain(job.guess.filter(|_| is_uploaded && !job.state.has_ended()));
         datasets.try_for_each(|dataset| self.judge_stored(dataset, asked_at, world))
     }
 
