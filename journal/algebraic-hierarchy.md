@@ -18,7 +18,8 @@ of `P` is whatever its owner computed, and one last exchange sends the rows that
 not rest on agreement at all, only neighbours ever talk, and there are at most six exchanges. On the basin of side 512 they
 carry 1.9 bytes an unknown in all.
 
-The exact construction was not built, so there is no measurement against it but the design's own 20 sweeps. This one takes 13.
+The exact construction was not built. The design's model of it took 20 sweeps, but with delays, so the 13 here prove only that
+nothing much was lost.
 
 The price is that continuity is only as good as the overlap is wide. With 73 rows to a coarse point the basin took 41, 16,
 12 and 12 sweeps at overlaps 0, 1, 2 and 4. `contrast` with 650 rows to a point took 18 at overlap 8, and had reached only 4e-6 after 60
@@ -51,7 +52,7 @@ But a faded row no longer follows a change of `u`, and `contrast` then needed ov
 (0af46c9) gave 25 with one shared level, and **diverged** with three, presumably because the block's `P` and the owner's
 differ most at the ring. What stayed is simpler: a faded row moves with the ring, by the weight that it lost.
 
-Sharing two levels would save about a sixth of set-up and a fifth of each sweep. It took 18 sweeps against 13 on the
+Sharing two levels would save, by my estimate, a sixth of set-up and a fifth of each sweep. It took 18 sweeps against 13 on the
 basin of side 512 and 23 against 14 on `wet`, and the same on a cube and a mesh. That is a draw on a first solve and a
 loss on every later one, so the second level is built twice.
 
@@ -72,10 +73,29 @@ keep its column sums. In 12 blocks with overlap 8, and 90,000 unknowns but for `
 | Overlap 8 | 12 | 12 | 18 | 13 | 31 |
 | Overlap 2 | 11 | diverges | diverges | 13 | diverges |
 
-Without symmetry nothing bounds the harm of a jump in `P`, so **a narrow overlap can diverge** where it would only be slow
-for a symmetric matrix. The job then steps down to plain relaxation. That now takes up to ten steps of conjugate residuals a
-sweep, so that a bad cycle cannot spoil it. It certifies `keating` in 942 sweeps and the recirculating flow in 2,820, where the
-tiers took 45 and 33 (through `freewheel solve`, 4 workers).
+A jump in `P` makes a Galerkin matrix stiffer, which is safe. Nothing of the kind holds when `R` jumps differently. Along a
+flow each level doubles the spacing, so five levels outrun an overlap of 8 too: a recirculating flow of 640,000 unknowns
+converged in 12 blocks, with four levels, and diverged in 32, with five.
+
+Adding the energy of `R`'s jumps to the coarse matrix (ee062a3) was no cure. A tenth of it doubled the sweeps of two cases that
+worked, and three tenths rescued only one of the three that did not. **Allowing 1 + log₂(overlap) levels** cured all of them:
+
+| | Upwind | Mild drift | Recirculating | `keating` |
+| --- | --- | --- | --- | --- |
+| Overlap 4, three levels | 11 | 12 | 17 | 26 |
+| Overlap 2, two levels | 9 | 10 | 15 | 16 |
+| Overlap 1, one level | 8 | 7 | 13 | 10 |
+
+The large recirculating flow takes 28 sweeps in 32 blocks and 30 in 64. The price is a large top: one point for every 19 rows
+there, and one for every 2 at overlap 1. On many cores the top will be the limit for such matrices.
+
+That flow also blew up *only* in the real iteration, by 1,000 a sweep, and faster with more smoothing in the top: Gauss-Seidel itself
+diverged on a coarse level. A nonsymmetric row whose positive entries reach 0.4 of its diagonal is now smoothed without them
+(0 to 0.6 all did as well).
+
+Below the tiers, plain relaxation now takes up to ten steps of conjugate residuals a sweep, so that a bad cycle cannot spoil it. It
+certifies `keating` in 942 sweeps and the small recirculating flow in 2,820, where the tiers took 45 and 33 (through `freewheel solve`,
+4 workers).
 
 ## Shuffled patches
 

@@ -32,7 +32,7 @@ strength 0.25, two sweeps on each level).
 | Extended+e, which needs no search of a neighbour's row | 15 | 19 | 22 | 33 | 20 | 11 | 32 |
 | Smoother drops entries under 3% of the largest | 15 | 19 | 23 | 37 | 22 | 17 | 36 |
 
-So the fine levels get one sweep, the small ones three, and extended+e halved the time for weights on the cube. From there:
+So the fine levels get one sweep, the small ones three, and the weights are extended+e. From there:
 
 | | basin | wet | cube | mesh | contrast | norne | rotated |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -43,7 +43,7 @@ So the fine levels get one sweep, the small ones three, and extended+e halved th
 | As landed, each level's correction scaled by 1.05 | 15 | 16 | 13 | 26 | 12 | 10 | 24 |
 | ...by 1.1 | 58 | over 70 | 13 | 36 | 31 | 14 | 49 |
 
-Six entries raise the operator complexity by up to a quarter, and make each of the set-up's products half as long again.
+Six entries raise the operator complexity by 2 to 23%, and put half as many terms again into the set-up's inner loops.
 Set-up is already most of a first solve, so four stayed. Scaling the correction is free, and too near a cliff. Dropping 3% in the smoother
 looked free too, until it stalled `norne` in 12 blocks; it is now 0.5%. Aggressive coarsening was not tried: every step
 toward poorer interpolation above lost more than it saved.
@@ -73,7 +73,8 @@ residuals, and 410 sweeps of the tiers.
 ## Graphs with hubs
 
 PageRank on 300,000 random pages took 25 µs an unknown to set up, as the coarse levels filled in. Now a matrix whose rows or
-columns all leak a seventh gets no coarse level, and any product is abandoned once it has tripled.
+columns all leak a seventh gets no coarse level, any product is abandoned once it has tripled, and a system that
+was given no overlap starts with plain relaxation: in one run each, that took 1.4 s where the tiers took 4.5.
 
 ## Set-up waits for memory
 

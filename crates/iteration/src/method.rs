@@ -55,7 +55,9 @@ impl Method {
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
         let grid = layered::suits(layout).then_some(Method::GridTiers);
-        grid.into_iter().chain([Method::Tiers, Method::Plain, Method::GaussSeidel]).collect()
+        // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in.
+        let algebraic = (layout.overlap > 0).then_some(Method::Tiers);
+        grid.into_iter().chain(algebraic).chain([Method::Plain, Method::GaussSeidel]).collect()
     }
 
     /// Every unit of the method, in order of id.

@@ -30,7 +30,6 @@ pub struct Smoother {
     is_symmetric: bool,
 }
 
-#[derive(Default)]
 struct Pass {
     slices: Vec<Slice>,
     words: Vec<[i32; LANES]>,
@@ -75,12 +74,11 @@ impl Smoother {
         let mut coarse_points = coarse_points.iter().peekable();
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
-            let entries = |a: CsrView| (a.starts[window.end] - a.starts[first]) as usize;
-            words.resize(words.len().max(entries(a) + 1), 0);
+            words.resize(words.len().max((a.starts[window.end] - a.starts[first]) as usize + 1), 0);
             rows.clear();
             let mut end = 0;
             for i in window {
-                let (scale, length) = smoother.pack(a.entries(i), i, height, &mut words[end..]);
+                let (scale, length) = smoother.pack(a, i, &mut words[end..]);
                 let column = |word: &i32| (word & smoother.column_mask) as usize;
                 let taken = words[end..end + length].iter().fold(0, |taken, word| taken | colours[column(word)]);
                 let lowest = if coarse_points.next_if_eq(&&(i as u32)).is_some() { COLOURS / 2 } else { 0 };
@@ -104,26 +102,20 @@ impl Smoother {
 
     /// Writes a row's words, and notes its diagonal. Returns its scale and length.
     #[inline]
-    fn pack(
-        &mut self,
-        entries: impl Iterator<Item = (usize, f64)> + Clone,
-        i: usize,
-        height: usize,
-        words: &mut [i32],
-    ) -> (f32, usize) {
+    fn pack(&mut self, a: CsrView, i: usize, words: &mut [i32]) -> (f32, usize) {
+        let height = a.height();
         let is_coupling = |j: usize| (j != i) & (j < height);
         let (mut sum, mut diagonal, mut largest) = (0.0, 0.0, f64::MIN_POSITIVE.sqrt());
-        for (j, value) in entries.clone() {
+        for (j, value) in a.entries(i) {
             sum += if j < height { value } else { 0.0 };
             diagonal += if j == i { value } else { 0.0 };
             largest = if is_coupling(j) & (value.abs() > largest) { value.abs() } else { largest };
         }
-        let positive =
-            || entries.clone().map(|(j, value)| if is_coupling(j) { value.max(0.0) } else { 0.0 }).sum::<f64>();
+        let positive = || a.entries(i).map(|(j, value)| if is_coupling(j) { value.max(0.0) } else { 0.0 }).sum::<f64>();
         let ceiling = if self.is_symmetric || positive() <= MOST_POSITIVE * diagonal { f64::INFINITY } else { 0.0 };
         let to_word = -f64::from(i32::MAX - 2 * self.column_mask) / largest;
         let (mut length, mut kept) = (0, 0);
-        for (j, value) in entries.clone() {
+        for (j, value) in a.entries(i) {
             let is_kept = is_coupling(j) & (value < ceiling) & (value.abs() >= NEGLIGIBLE * largest);
             // The column's bits are read as part of the weight, so round to the nearest word that ends in them.
             let wanted = ((value * to_word) as i32).wrapping_add(self.column_mask / 2).wrapping_sub(j as i32);

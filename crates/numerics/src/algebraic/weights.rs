@@ -19,6 +19,9 @@ const MOST_WEIGHT: f32 = 1.5;
 impl Interpolation {
     /// Only for points that `strength` leads nowhere is `a` read, and it need not hold their whole rows.
     pub fn new(a: CsrView, strength: &Strength, is_coarse: &[bool]) -> Self {
+        if !is_coarse.contains(&true) {
+            return Self::injection(is_coarse);
+        }
         let (direct, mut unfinished) = Self::direct(strength, is_coarse);
         let (mut p, mut sums) = (direct.clone(), Accumulator::new(direct.width(), SPARE_COLUMNS));
         unfinished.retain(|&i| {

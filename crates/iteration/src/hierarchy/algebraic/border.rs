@@ -49,10 +49,10 @@ impl Border {
             let adjacent = descent.restriction(&neighbour.exports[0]);
             let ring = descent.interpolation(&neighbour.exports[patch.overlap()]);
             let mut used = Numbering::default();
+            let mut places = vec![None; points.len()];
+            let mut place = |j: usize| *places[j].get_or_insert_with(|| used.of(points[j]));
             let mut pack = |p: &Csr| -> Vec<Vec<_>> {
-                (0..p.height())
-                    .map(|i| p.entries(i).map(|(j, weight)| (used.of(points[j]), weight)).collect())
-                    .collect()
+                (0..p.height()).map(|i| p.entries(i).map(|(j, weight)| (place(j), weight)).collect()).collect()
             };
             let couplings = if patch.overlap() == 0 { couplings_to(neighbour, descent) } else { Vec::new() };
             let parcel = Parcel { adjacent: pack(&adjacent), ring: pack(&ring), couplings, points: used.points };

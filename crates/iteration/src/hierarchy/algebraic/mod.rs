@@ -5,8 +5,10 @@
 //! interpolate from the same points with nearly the same matrices, and get nearly the same weights where they meet.
 //!
 //! A row of `P` is, by definition, what its owner computed. One last exchange passes on the few rows that others need
-//! exactly. So the method is right whatever the blocks chose, and only its speed rests on how well they agree. No block
-//! ever talks to any but its patch's neighbours.
+//! exactly. So the solution is a fixed point whatever the blocks chose, and only the way there rests on how well they
+//! agree. No block ever talks to any but its patch's neighbours.
+//!
+//! If A is not symmetric, residuals are restricted by an `R` of their own, and `Pᵀ` should be read as `Rᵀ` throughout.
 
 mod border;
 mod descent;
