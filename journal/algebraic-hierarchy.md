@@ -102,3 +102,33 @@ certifies `keating` in 942 sweeps and the small recirculating flow in 2,820, whe
 On the gallery's shuffled mesh (1.3 million unknowns, 8 blocks, a busy machine) the Galerkin products took 3,070 ns an
 unknown, and the whole process 10,500. With a breadth-first copy of each patch they took 1,320 and 6,800, and sweeps fell from 22 to 16,
 for about 85 more bytes an unknown. Only patches that look shuffled are copied.
+
+## How wide an overlap
+
+Whole runs of `freewheel solve` in 16 blocks, one each, on a machine at a load of 50. The cube has 1.3 million unknowns.
+
+| Overlap on the cube | 2 | 3 | 4 | 7 |
+| --- | --- | --- | --- | --- |
+| Sweeps | 33 | 27 | 28 | 25 |
+| Processor seconds | 16.9 | 16.0 | 18.6 | 22.5 |
+| Peak GB | 1.07 | 1.13 | 1.22 | 1.53 |
+
+So a graph gets layers past the fourth only while they add under 30%.
+
+## Against hypre: no better than level
+
+One core each, run at the same time at a load of 58, once. hypre is under PETSc's CG or GMRES with the rival's tuned options, and its
+time is set-up and solve. Ours is the whole process, with reading, cutting and the certificate, in blocks of 256,000 rows.
+Processor nanoseconds an unknown:
+
+| | hypre (iterations) | Ours, in the program + in the kernel (sweeps) |
+| --- | --- | --- |
+| Basin of side 512, as a plain matrix | 3,770 (14) | 3,470 + 1,910 (18) |
+| Cube, with the wide overlap of a grid | 4,210 (11) | 5,890 + 2,640 (18) |
+| Shuffled mesh | 12,190 (31) | 5,170 + 2,950 (35; rounding barred a certificate at 1e-8) |
+| Upwind transport | 4,430 (23) | 2,640 + 1,750 (12) |
+
+We win where the order is bad, draw on transport, and **lose on well-ordered symmetric matrices**, where hypre's aggressive coarsening
+under CG does far less set-up. Our kernel time is mostly first touches of memory, which were very slow on this virtual machine: the
+process peaks at 570 bytes an unknown on the basin and 900 or more in three dimensions, against an aim of 400. The largest part that could go
+is the second level, which is set up twice and kept in double precision.

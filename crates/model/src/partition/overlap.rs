@@ -41,5 +41,8 @@ pub(crate) fn for_graph(partitioned: Partitioned, threads: usize) -> u32 {
     });
     let entries = |overlap: u32| entries_within.iter().map(|totals| totals.get(overlap as usize)).sum::<Option<u64>>();
     let budget = budget(entries(0).unwrap_or(0), entries_within.len());
-    (1..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap).is_some_and(|entries| entries <= budget)).unwrap_or(0)
+    // Layers past the fourth save few sweeps, so they must fit in half the allowance.
+    let allowed = |overlap| if overlap <= 4 { budget } else { budget.midpoint(entries(0).unwrap_or(0)) };
+    let is_affordable = |&overlap: &u32| entries(overlap).is_some_and(|entries| entries <= allowed(overlap));
+    (1..=DEFAULT_OVERLAP).rev().find(is_affordable).unwrap_or(0)
 }
