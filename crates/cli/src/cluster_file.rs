@@ -164,15 +164,15 @@ fn choose<'a, T>(choices: impl Iterator<Item = (&'a str, &'a str, T)>, named: Op
 mod tests {
     use super::*;
 
-    /// 192.0.2.0/24 is reserved for examples, so only `here` is this computer.
+    /// 203.0.113.0/24 is reserved for examples, so only `here` is this computer.
     const FILE: &str = r#"
         credentials = "keys"
         data = "/var/data"
         [sites.east]
-        etcd = "192.0.2.1"
-        machines = { far = "192.0.2.2" }
+        etcd = "203.0.113.1"
+        machines = { far = "203.0.113.2" }
         [sites.west]
-        etcd = "192.0.2.3"
+        etcd = "203.0.113.3"
         machines = { here = "127.0.0.1" }
     "#;
 
@@ -186,11 +186,11 @@ mod tests {
             data: "/var/data/here/3".into(),
             listen: at("127.0.0.1:7706"),
             api_listen: at("127.0.0.1:7707"),
-            etcd: vec![at("192.0.2.3:2379"), at("192.0.2.1:2379")],
+            etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
             credentials: "/etc/keys".into(),
         };
         assert_eq!(file.seat(None, 3).unwrap(), expected);
-        assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://192.0.2.2:7701"]);
+        assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://203.0.113.2:7701"]);
         assert!(
             file.seat(Some("nowhere"), 0).is_err() && file.seat(None, 40_000).is_err() && file.member(None).is_err()
         );
@@ -199,7 +199,7 @@ mod tests {
     #[test]
     fn one_machine_under_two_names_or_a_misspelt_key_is_refused() {
         for (from, to, mention) in
-            [("192.0.2.2", "127.0.0.1", "here"), ("far", "here", "here"), ("data =", "date =", "date")]
+            [("203.0.113.2", "127.0.0.1", "here"), ("far", "here", "here"), ("data =", "date =", "date")]
         {
             assert!(ClusterFile::parse(&FILE.replace(from, to), Path::new("")).unwrap_err().contains(mention));
         }
