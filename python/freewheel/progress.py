@@ -17,13 +17,16 @@ class Descent:
     def __init__(self, shown: bool | None, tolerance: float = 1e-8) -> None:
         self.shown = _someone_is_looking() if shown is None else shown
         self._tolerance, self._said = tolerance, ""
-        look = "{desc} {bar:20} {percentage:3.0f}%  {elapsed}"
+        look = "{desc:36} {bar} {percentage:3.0f}%  {elapsed}"
         self._bar = tqdm(desc="setting up", total=1.0, bar_format=look, leave=False, disable=not self.shown)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, error: object, *_: object) -> None:
+        # A notebook keeps an unfinished bar, in red.
+        if error is None:
+            self._bar.n = 1.0
         self._bar.close()
 
     def show(self, text: str, residual: float) -> None:

@@ -1,0 +1,118 @@
+"""Steps through a simulation's periods, and writes the heads as MODFLOW would."""
+
+import os
+import struct
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import flopy
+import numpy as np
+
+from ..cluster import Cluster
+from ..errors import BadInput
+from ..groundwater import Flow, Picard, State
+from ..records import Vector
+from . import periods, support
+from .grid import Grid
+
+INACTIVE_HEAD, DRY_HEAD = 1e30, -1e30
+"""What a head file has in place of NaN."""
+
+
+@dataclass(frozen=True, eq=False)
+class Step(State):
+    """The end of a time step. `heads` has MODFLOW's shape. `period` and `step` count from 0, as in FloPy."""
+
+    period: int
+    step: int
+    period_time: float
+    time: float
+
+
+@dataclass(frozen=True, eq=False)
+class Run:
+    steps: list[Step]
+    set_aside: list[str]
+    """The packages and options that concern only MODFLOW's own solver and output files."""
+    model: Any = field(repr=False)
+    """FloPy's model, for plotting."""
+
+    @property
+    def heads(self) -> Vector:
+        """At the end of the last step, with NaN where a cell is inactive or dry."""
+        return self.steps[-1].heads
+
+    @property
+    def budget(self) -> dict[str, Flow]:
+        """That of the last step, by kind of boundary."""
+        return self.steps[-1].budget
+
+
+def run(
+    simulation: str | os.PathLike[str] | flopy.mf6.MFSimulation,
+    *,
+    hds: str | os.PathLike[str] | None = None,
+    rtol: float = 1e-8,
+    max_iterations: int = 100,
+    cluster: Cluster | None = None,
+    progress: bool | None = None,
+) -> Run:
+    """Finds the heads and the water budget of every time step.
+
+    Args:
+        simulation: A folder with `mfsim.nam`, or FloPy's simulation. Nothing is written there.
+        hds: Where to write every step's heads, for `flopy.utils.HeadFile`, once all have been found.
+        rtol: Each step ends when its `relative_residual` is at most this, or as small as float64 heads allow.
+        max_iterations: The most linear solves for one step.
+        cluster: Where to do the linear solves. The default is this machine.
+        progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
+
+    Raises:
+        BadInput: The model is wrong, or has packages or options that are not supported. The message names them.
+        NotCertified: A linear solve was not certified, or the heads did not settle.
+    """
+    picard = Picard(rtol, max_iterations, cluster, progress)
+    if hds is not None and not Path(hds).parent.is_dir():
+        raise BadInput(f"cannot write {hds}: there is no such folder")
+    loaded: Any = _load(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
+    set_aside, model = support.check(loaded), loaded.get_model()
+    grid = Grid(model)
+    heads, time = grid.start, 0.0
+    steps: list[Step] = []
+    for period, durations in enumerate(periods.time_steps(loaded)):
+        stresses, is_transient = periods.stresses(model, grid, period), periods.is_transient(model, period)
+        if is_transient and not all(duration > 0 for duration in durations):
+            raise BadInput(f"period {period + 1} is transient, so its length must be positive")
+        period_time = 0.0
+        for step, duration in enumerate(durations):
+            state = picard.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
+            heads, period_time, time = state.heads, period_time + duration, time + duration
+            shaped: dict[str, Any] = vars(state) | {"heads": grid.shaped(heads)}
+            steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
+    if hds is not None:
+        _write_heads(Path(hds), steps, grid)
+    return Run(steps, set_aside, model)
+
+
+def _load(path: Path) -> Any:
+    folder = path.parent if path.name == "mfsim.nam" else path
+    if not (folder / "mfsim.nam").is_file():
+        raise BadInput(f"{folder} has no mfsim.nam")
+    try:
+        return flopy.mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0)
+    except Exception as error:
+        raise BadInput(f"FloPy cannot read {folder}: {error}") from error
+
+
+def _write_heads(path: Path, steps: list[Step], grid: Grid) -> None:
+    """A record for each layer of each step. A layer of DISV, and the whole of DISU, is one row."""
+    missing = grid.shaped(np.where(grid.aquifer.active, DRY_HEAD, INACTIVE_HEAD))
+    rows, columns = grid.shape[1:] if grid.kind == "dis" else (1, grid.shape[-1])
+    with path.open("wb") as file:
+        for step in steps:
+            when = step.step + 1, step.period + 1, step.period_time, step.time
+            layers = np.where(np.isnan(step.heads), missing, step.heads).reshape(-1, rows * columns)
+            for layer, heads in enumerate(layers, 1):
+                file.write(struct.pack("<2i2d16s3i", *when, b"HEAD".ljust(16), columns, rows, layer))
+                file.write(heads.astype("<f8").tobytes())

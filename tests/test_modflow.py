@@ -1,0 +1,215 @@
+"""MODFLOW 6 simulations, judged by MODFLOW's own heads and by solutions in closed form."""
+
+import flopy
+import numpy as np
+import pytest
+from flopy import mf6
+from scipy.special import erfc
+
+from freewheel import BadInput, NotCertified, modflow
+
+
+@pytest.fixture
+def build(tmp_path):
+    """Makes a model from packages, given by name with FloPy's arguments, and writes it to a folder."""
+
+    def build(periods=((1.0, 1, 1.0),), model={}, **packages):
+        simulation = mf6.MFSimulation(sim_ws=tmp_path, verbosity_level=0)
+        mf6.ModflowTdis(simulation, nper=len(periods), perioddata=list(periods))
+        mf6.ModflowIms(simulation)
+        flow = mf6.ModflowGwf(simulation, modelname="flow", **model)
+        for kind, arguments in (packages | {"ic": {"strt": 10.0}, "npf": packages.get("npf", {"k": 2.0})}).items():
+            arguments = arguments if isinstance(arguments, dict) else {"stress_period_data": arguments}
+            getattr(mf6, f"ModflowGwf{kind}")(flow, **arguments)
+        simulation.write_simulation(silent=True)
+        return simulation
+
+    return build
+
+
+def strip(columns, **options):
+    """A row of cells, 10 long, 3 wide and 20 thick. At the usual conductivity, neighbours have a conductance of 12."""
+    return dict(nlay=1, nrow=1, ncol=columns, delr=10.0, delc=3.0, top=20.0, botm=0.0) | options
+
+
+def at(column, *values):
+    return ((0, 0, column), *values)
+
+
+def heads(simulation, **options):
+    return modflow.run(simulation.sim_path, rtol=1e-11, **options).heads.ravel()
+
+
+# Freyberg's closure is 1e-8 between iterations, which leaves MODFLOW's heads 4e-8 from the exact solution of its
+# own last linear system. The other two limits are the models' OUTER_DVCLOSE.
+@pytest.mark.parametrize(("name", "closure_error"), [("nested_disu", 1e-8), ("freyberg", 1e-7), ("twri_hfb", 1e-3)])
+def test_the_head_file_matches_modflows_own_heads(shared, tmp_path, name, closure_error):
+    folder = shared / "real/modflow6" / name
+    run = modflow.run(folder, hds=tmp_path / "out.hds")
+    theirs = np.load(folder / "heads.npy")
+    with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
+        assert abs(file.get_data().reshape(theirs.shape) - theirs).max() <= closure_error
+    assert np.array_equal(np.isnan(run.heads), theirs == 1e30)
+    inflow, outflow = np.sum(list(run.budget.values()), axis=0)
+    assert inflow == pytest.approx(outflow, rel=1e-7)
+
+
+def test_a_water_table_under_recharge_is_dupuits_ellipse(build):
+    chd, npf = [at(0, 10.0), at(100, 10.0)], {"k": 2.0, "icelltype": 1}
+    run = modflow.run(build(dis=strip(101), npf=npf, chd=chd, rcha={"recharge": 1e-3}))
+    x = 10.0 * np.arange(101)
+    assert run.heads.ravel() == pytest.approx(np.sqrt(100 + 1e-3 / 2 * x * (1000 - x)), abs=5e-3)
+    assert run.budget["recharge"] == pytest.approx((99 * 30 * 1e-3, 0))
+    assert run.budget["fixed heads"] == pytest.approx((0, 99 * 30 * 1e-3))
+    assert run.steps[0].relative_residual <= 1e-8 and len(run.steps[0].certificates) > 2
+
+
+@pytest.mark.parametrize(
+    ("package", "values", "head"),
+    [
+        ("wel", [-24.0], 8.0),
+        ("ghb", [4.0, 6.0], 8.0),
+        ("drn", [4.0, 6.0], 8.0),
+        ("drn", [11.0, 6.0], 10.0),
+        ("riv", [16.0, 6.0, 9.0], 12.0),
+        ("riv", [16.0, 6.0, 14.0], 11.0),
+        ("rch", [0.4], 11.0),
+    ],
+)
+def test_a_boundary_next_to_a_fixed_head_gives_the_head_worked_out_by_hand(build, package, values, head):
+    assert heads(build(dis=strip(2), chd=[at(0, 10.0)], **{package: [at(1, *values)]})) == pytest.approx([10, head])
+
+
+@pytest.mark.parametrize(("characteristic", "head"), [(0.2, 8.0), (-0.25, 6.0)])
+def test_a_barrier_adds_its_resistance_or_scales_the_conductance(build, characteristic, head):
+    hfb = [((0, 0, 1), (0, 0, 0), characteristic)]
+    assert heads(build(dis=strip(2), chd=[at(0, 10.0)], wel=[at(1, -12.0)], hfb=hfb)) == pytest.approx([10, head])
+
+
+def test_perched_water_falls_at_a_rate_that_the_head_below_does_not_change(build):
+    dis, npf = strip(1, nlay=2, botm=[10.0, 0.0]), {"k": 1.0, "icelltype": [0, 1], "perched": True}
+    run = modflow.run(build(dis=dis, npf=npf, chd=[at(0, 12.0)], ghb=[((1, 0, 0), 2.0, 2.0)]))
+    assert run.heads.ravel() == pytest.approx([12, 2 + 3 * (12 - 10) / 2])
+
+
+def test_a_dry_cell_is_marked_and_passes_its_recharge_down(build, tmp_path):
+    dis, npf = strip(1, nlay=2, botm=[8.0, 0.0]), {"k": 1.0, "icelltype": [1, 0]}
+    with pytest.warns(RuntimeWarning, match="dry.*layer 1, row 1, column 1"):
+        found = heads(build(dis=dis, npf=npf, rcha={"recharge": 0.1}, ghb=[((1, 0, 0), 2, 1)]), hds=tmp_path / "h")
+    assert found == pytest.approx([np.nan, 5], nan_ok=True)
+    with flopy.utils.HeadFile(tmp_path / "h") as file:
+        assert file.get_data()[0, 0, 0] == -1e30
+
+
+def test_recharge_arrays_are_read_with_their_factor_and_layer(build):
+    rcha = {"recharge": {0: {"data": [[0.1, 0.1]], "factor": 2.0}}, "irch": {0: [[0, 1]]}}
+    dis, npf = strip(2, nlay=2, botm=[10.0, 0.0], idomain=[[[0, 0]], [[1, 1]]]), {"k": 2.0}
+    found = heads(build(dis=dis, npf=npf, rcha=rcha, ghb=[((1, 0, 0), 10.0, 3.0)]))
+    assert found == pytest.approx([np.nan, np.nan, 12, 13], nan_ok=True)
+
+
+def test_a_sudden_rise_spreads_as_the_error_function(build):
+    sto = {"ss": 1e-3, "transient": {0: True}}
+    found = heads(build([(20.0, 25, 1.0)], dis=strip(120), sto=sto, chd=[at(0, 11.0)]))
+    assert found == pytest.approx(10 + erfc(10.0 * np.arange(120) / np.sqrt(4 * 2 / 1e-3 * 20)), abs=0.01)
+
+
+@pytest.mark.parametrize("in_memory", [False, True])
+def test_a_period_holds_until_the_next_block_even_an_empty_one(build, tmp_path, in_memory):
+    sto = {"iconvert": 1, "ss": 0.0, "sy": 0.2, "steady_state": {0: True}, "transient": {1: True}}
+    wel, chd = {1: [at(0, -3.0)], 3: []}, {0: [at(0, 7.0)], 1: []}
+    periods = [(1.0, 1, 1.0), (3.0, 2, 2.0), (2.0, 1, 1.0), (1.0, 1, 1.0)]
+    simulation = build(periods, dis=strip(1), sto=sto, wel={"stress_period_data": wel}, chd={"stress_period_data": chd})
+    run = modflow.run(simulation if in_memory else tmp_path, hds=tmp_path / "out.hds")
+    with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
+        assert file.get_times() == [1, 2, 4, 6, 7]
+        assert file.get_kstpkper() == [(step.step, step.period) for step in run.steps]
+        assert file.get_alldata().ravel() == pytest.approx([7, 6.5, 5.5, 4.5, 4.5])
+    assert run.steps[1].budget == {"wells": (0, 3), "storage": pytest.approx((3, 0))}
+
+
+def test_the_three_kinds_of_grid_agree_on_the_same_ground(build):
+    random, shape = np.random.default_rng(1), (2, 4, 5)
+    delr, delc, k = random.uniform(5, 20, 5), random.uniform(5, 20, 4), random.lognormal(size=shape)
+    sizes = dict(zip(("nlay", "nrow", "ncol"), shape), delr=delr, delc=delc)
+
+    def solve(id_of, shape, **grid):
+        npf = {"k": k.reshape(shape), "k33": 0.1, "k33overk": True}
+        return heads(build(**grid, npf=npf, chd=[(id_of(0, 0, 0), 10.0)], wel=[(id_of(1, 2, 3), -5.0)]))
+
+    expected = solve(lambda *cell: cell, shape, dis=sizes | {"top": 20.0, "botm": [12.0, 0.0]})
+    xs, ys = np.r_[0, delr.cumsum()], np.r_[0, -delc.cumsum()]
+    vertices = [(6 * y + x, xs[x], ys[y]) for y, x in np.ndindex(5, 6)]
+    cell2d = [
+        (5 * y + x, xs[x : x + 2].mean(), ys[y : y + 2].mean(), 4, *(6 * y + x + np.array([0, 1, 7, 6])))
+        for y, x in np.ndindex(4, 5)
+    ]
+    disv = dict(nlay=2, ncpl=20, nvert=30, top=20.0, botm=[12.0, 0.0], vertices=vertices, cell2d=cell2d)
+    disu = flopy.utils.gridutil.get_disu_kwargs(**sizes, tp=20.0, botm=np.array([12.0, 0.0]))
+    assert solve(lambda z, y, x: (z, 5 * y + x), (2, 20), disv=disv) == pytest.approx(expected, abs=1e-6)
+    assert solve(lambda z, y, x: (20 * z + 5 * y + x,), 40, disu=disu) == pytest.approx(expected, abs=1e-6)
+    assert np.ptp(expected) > 0.1
+
+
+def test_a_triangle_beside_a_square_has_its_own_area_and_distance(build):
+    vertices = [(0, 0.0, 0.0), (1, 0.0, 6.0), (2, 6.0, 6.0), (3, 6.0, 0.0), (4, 12.0, 0.0)]
+    cell2d = [(0, 3.0, 3.0, 5, 0, 1, 2, 3, 0), (1, 8.0, 2.0, 3, 3, 2, 4)]
+    disv = dict(nlay=1, ncpl=2, nvert=5, top=20.0, botm=0.0, vertices=vertices, cell2d=cell2d)
+    found = heads(build(disv=disv, chd=[((0, 0), 10.0)], rcha={"recharge": 1.0}))
+    assert found == pytest.approx([10, 10 + 18 / (2 * 20 * 6 / (3 + 2))])
+
+
+def test_k22_acts_along_columns(build):
+    dis, npf = strip(1, nrow=2), {"k": 100.0, "k22": 0.3}
+    assert heads(build(dis=dis, npf=npf, chd=[at(0, 10.0)], wel=[((0, 1, 0), -20.0)])) == pytest.approx([10, 9])
+
+
+def test_a_cluster_gives_the_same_heads(build, connected):
+    simulation = build(dis=strip(30), npf={"icelltype": 1}, chd=[at(0, 10.0)], rcha={"recharge": 1e-4})
+    assert heads(simulation, cluster=connected) == pytest.approx(heads(simulation), abs=1e-8)
+
+
+def test_heads_that_have_not_settled_are_not_returned_or_written(build, tmp_path):
+    simulation = build(dis=strip(30), npf={"icelltype": 1}, chd=[at(0, 10.0)], rcha={"recharge": 1e-3})
+    with pytest.raises(NotCertified, match="not settled in 2 iterations"):
+        heads(simulation, max_iterations=2, hds=tmp_path / "out.hds")
+    assert not (tmp_path / "out.hds").exists()
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"evta": {}}, "package EVTA"),
+        ({"model": {"newtonoptions": "NEWTON"}}, "NEWTON in NAM"),
+        ({"npf": {"xt3doptions": True}}, "XT3D in NPF"),
+        ({"npf": {"angle1": 30.0, "thickstrt": True}}, "THICKSTRT in NPF.*ANGLE1 in NPF"),
+        ({"wel": {"stress_period_data": [at(1, -1.0)], "auto_flow_reduce": 0.1}}, "AUTO_FLOW_REDUCE in WEL"),
+        (
+            {"ghb": {"stress_period_data": [at(1, 1.0, 1.0)], "observations": {"o.csv": [("o", "ghb", (0, 0, 1))]}}},
+            "OBS",
+        ),
+        ({"dis": strip(3, idomain=[[[1, 1, -1]]])}, "IDOMAIN -1.*column 3"),
+        ({"npf": {"k": [[[1.0, 0.0, 1.0]]]}}, "column 2 must have a positive conductivity"),
+        ({"chd": [at(3, 1.0)]}, r"flow.chd names the cell \[1, 1, 4\]"),
+        ({"hfb": [((0, 0, 0), (0, 0, 2), 1.0)]}, "do not lie side by side"),
+        ({"dis": strip(3, idomain=[[[1, 0, 1]]]), "wel": [at(2, -1.0)]}, "column 3 is joined to nothing"),
+    ],
+)
+def test_what_is_wrong_or_not_supported_is_refused_by_name(build, changes, message):
+    with pytest.raises(BadInput, match=message):
+        heads(build(**{"dis": strip(3), "chd": [at(0, 10.0)]} | changes))
+
+
+@pytest.mark.parametrize(
+    ("file", "after", "added"),
+    [
+        ("flow.npf", "BEGIN options", "NEW_PHYSICS 3"),
+        ("flow.npf", "BEGIN griddata", "K44\n CONSTANT 3"),
+        ("flow.nam", "BEGIN packages", "NEW6 flow.ic new"),
+    ],
+)
+def test_what_even_flopy_does_not_know_is_refused(build, tmp_path, file, after, added):
+    simulation, path = build(dis=strip(3), chd=[at(0, 10.0)]), tmp_path / file
+    path.write_text(path.read_text().replace(after, f"{after}\n  {added}"))
+    with pytest.raises(BadInput, match=added[:3]):
+        heads(simulation)
