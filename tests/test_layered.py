@@ -1,0 +1,122 @@
+"""Layered models in xarray, judged by the same model in MODFLOW's files and by sums worked out by hand."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from flopy import mf6
+
+from freewheel import BadInput, layered, modflow
+
+CELL = ("layer", "y", "x")
+SHAPE = (2, 6, 8)
+
+
+def where(place, value):
+    values = np.full(SHAPE, np.nan)
+    values[place] = value
+    return CELL, values
+
+
+@pytest.fixture
+def valley():
+    """Has one of everything, and a y that falls, as in most rasters."""
+    active = np.ones(SHAPE, bool)
+    active[0, 0, 5:] = False
+    k = np.where(active, np.random.default_rng(1).lognormal(1, size=SHAPE), np.nan)
+    variables = {
+        "top": 30.0,
+        "bottom": ("layer", [5.0, -20.0]),
+        "k": (CELL, k),
+        "k_vertical": 0.1,
+        "active": (CELL, active),
+        "convertible": ("layer", [True, False]),
+        "fixed_head": where(np.s_[0, :, 0], 20.0),
+        "recharge": 2e-3,
+        "river_stage": where(np.s_[0, 1:, 7], 22.0),
+        "river_conductance": 30.0,
+        "river_bottom": 21.5,
+        "drain_elevation": where(np.s_[0, 5, 3], 19.0),
+        "drain_conductance": 10.0,
+        "general_head": where(np.s_[1, 0, 2], 25.0),
+        "general_head_conductance": 4.0,
+        "barrier_x": where(np.s_[:, 2, 3], 1e-3),
+        "barrier_y": where(np.s_[1, 3, 4], 0.0),
+        "well_layer": ("well", [2]),
+        "well_y": ("well", [120.0]),
+        "well_x": ("well", [401.0]),
+        "well_rate": ("well", [-300.0]),
+    }
+    return xr.Dataset(variables, {"layer": [1, 2], "y": 275.0 - 50 * np.arange(6), "x": 50.0 + 100 * np.arange(8)})
+
+
+def test_a_dataset_gives_the_heads_and_budget_of_the_same_model_in_modflows_terms(valley, tmp_path):
+    simulation = mf6.MFSimulation(sim_ws=tmp_path)
+    mf6.ModflowTdis(simulation)
+    flow, active = mf6.ModflowGwf(simulation), valley.active.values.astype(int)
+    mf6.ModflowGwfdis(flow, nlay=2, nrow=6, ncol=8, delr=100.0, delc=50.0, top=30.0, botm=[5.0, -20.0], idomain=active)
+    mf6.ModflowGwfnpf(flow, k=valley.k.fillna(1).values, k33=0.1, icelltype=[1, 0])
+    mf6.ModflowGwfic(flow, strt=30.0)
+    mf6.ModflowGwfchd(flow, stress_period_data=[((0, row, 0), 20.0) for row in range(6)])
+    mf6.ModflowGwfrcha(flow, recharge=2e-3, irch={0: 1 - active[0]})
+    mf6.ModflowGwfriv(flow, stress_period_data=[((0, row, 7), 22.0, 30.0, 21.5) for row in range(1, 6)])
+    mf6.ModflowGwfdrn(flow, stress_period_data=[((0, 5, 3), 19.0, 10.0)])
+    mf6.ModflowGwfghb(flow, stress_period_data=[((1, 0, 2), 25.0, 4.0)])
+    mf6.ModflowGwfwel(flow, stress_period_data=[((1, 3, 4), -300.0)])
+    walls = [((0, 2, 3), (0, 2, 4), 1e-3), ((1, 2, 3), (1, 2, 4), 1e-3), ((1, 3, 4), (1, 4, 4), 0.0)]
+    mf6.ModflowGwfhfb(flow, stress_period_data=walls)
+
+    result, expected = layered.solve(valley), modflow.run(simulation)
+    assert result["head"].values == pytest.approx(expected.heads, abs=1e-6, nan_ok=True)
+    assert result.inflow.sel(boundary="recharge") == pytest.approx(2e-3 * 5000 * 42)
+    assert set(result.boundary.values) == set(expected.budget)
+    for kind, budget in expected.budget.items():
+        assert (result.inflow.sel(boundary=kind), result.outflow.sel(boundary=kind)) == pytest.approx(budget, rel=1e-6)
+
+    found = layered.at_wells(result, x=[401, 0], y=[120, 299], layer=[2, 1], names=["pump", "lake"])
+    assert found.sel(well=["pump", "lake"]).values == pytest.approx([expected.heads[1, 3, 4], 20])
+    assert result["head"].sel(layer=2, x=slice(200, 500), y=slice(150, 0)).shape == (3, 3)
+
+
+@pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:numpy.ndarray size changed")
+@pytest.mark.parametrize(("name", "write"), [("m.zarr", xr.Dataset.to_zarr), ("m.nc", xr.Dataset.to_netcdf)])
+def test_a_file_on_a_cluster_gives_the_same_heads_and_they_can_be_saved(valley, connected, tmp_path, name, write):
+    write(valley, tmp_path / name)
+    result = layered.solve(tmp_path / name, cluster=connected)
+    xr.testing.assert_allclose(result["head"], layered.solve(valley)["head"], rtol=1e-7)
+    write(result, tmp_path / f"heads-{name}")
+
+
+def test_a_closed_basin_rises_by_its_recharge_over_its_yield(valley):
+    basin = valley[["top", "bottom", "k", "convertible"]].fillna(1.0).assign_coords(time=[10, 30])
+    basin = basin.assign(initial_head=20, specific_storage=0, specific_yield=0.1, recharge=("time", [0.01, 0.02]))
+    result = layered.solve(basin)
+    assert result["head"].mean(CELL).values == pytest.approx([21, 25])
+    assert result.outflow.sel(boundary="storage").values == pytest.approx([2400, 4800])
+
+
+def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, monkeypatch):
+    from freewheel.groundwater import picard
+
+    def solve_as_grid(*system, solve=picard.solve, **options):
+        return solve(*system, **options, method="grid-tiers")
+
+    monkeypatch.setattr(picard, "solve", solve_as_grid)
+    assert layered.solve(valley).relative_residual <= 1e-8
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"evaporation": 1.0}, "not supported: the variables evaporation"),
+        ({"active": True}, "layer 1, y 275.0, x 550.0 must have a positive conductivity"),
+        ({"bottom": ("layer", [5.0, 6.0])}, "layer 2.* top above its bottom"),
+        ({"top": ("layer", [30.0, 5.0])}, "top may vary along y, x, but not along layer"),
+        ({"river_bottom": 23.0}, "wrong values for its rivers"),
+        ({"well_x": ("well", [801.0])}, "x 801.0 is outside the grid"),
+        ({"x": np.arange(8.0) ** 2}, "coordinate dx"),
+        ({"time": [1.0]}, "needs a specific_storage"),
+    ],
+)
+def test_a_wrong_model_is_refused_by_name_and_place(valley, changes, message):
+    with pytest.raises(BadInput, match=message):
+        layered.solve(valley.assign(changes))
