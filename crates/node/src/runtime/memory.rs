@@ -1,12 +1,12 @@
 //! Keeping page faults off the job's clock.
 //!
-//! Touching a megabyte of new memory costs about 0.8 ms in small pages, 0.09 ms in huge ones, and up to 3 ms when a
-//! virtual machine must first get it from its host. So large arrays come from mimalloc, which asks for huge pages and
-//! keeps what is freed for a while. Small things stay with the system: in huge pages they double an idle worker's size.
+//! Touching a megabyte of new memory costs about 0.8 ms, and ten times that when a virtual machine must first get it
+//! from its host. So large arrays come from mimalloc, which keeps what is freed for a while. It asks for no huge pages:
+//! those are just what a guest hands back to its host. Small things stay with the system, to keep an idle worker small.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 
-use libmimalloc_sys::{mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{mi_option_allow_thp, mi_option_purge_delay, mi_option_set_default};
 use mimalloc::MiMalloc;
 
 /// Up to this size, mimalloc would set 4 MiB aside for each size and thread.
@@ -64,6 +64,7 @@ pub fn tune_allocator() {
     // SAFETY: these calls only store numbers, and take any value.
     unsafe {
         mi_option_set_default(mi_option_purge_delay, KEEP_FREED_MS);
+        mi_option_set_default(mi_option_allow_thp, 0);
         #[cfg(all(target_os = "linux", target_env = "gnu"))]
         {
             libc::mallopt(libc::M_MMAP_THRESHOLD, 2 * SMALL_BYTES as i32);

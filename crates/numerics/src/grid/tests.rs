@@ -4,7 +4,7 @@ use super::{
     coarsening::{Interpolation, RingLines, galerkin, weights},
     cycle::{Level, Smoothing},
     kernels::Number,
-    storage::{BELOW, DIAGONAL, EAST, FACES, Field, Pages, SOUTH, Stencil},
+    storage::{BELOW, DIAGONAL, EAST, FACES, Field, SOUTH, Stencil},
     *,
 };
 use crate::{Csr, algebraic};
@@ -55,7 +55,7 @@ impl Aquifer {
     }
 
     fn stencil(&self) -> Stencil<f64> {
-        let mut a = Stencil::zeros(self.extent, FACES, &mut pages());
+        let mut a = Stencil::zeros(self.extent, FACES);
         for ((row, column), line) in self.extent.places().zip(self.cells.chunks(self.extent.layers)) {
             for (layer, &Cell { diagonal, below, east, south }) in line.iter().enumerate() {
                 for (plane, value) in [(DIAGONAL, diagonal), (BELOW, below), (EAST, east), (SOUTH, south)] {
@@ -131,16 +131,12 @@ fn window(extent: Extent, rows: std::ops::Range<usize>, columns: std::ops::Range
     rows.flat_map(|row| extent.index(row, columns.start, 0)..extent.index(row, columns.end, 0)).collect()
 }
 
-fn pages() -> Pages {
-    Pages::expecting(0)
-}
-
 fn natural<T: Number>(field: &Field<T>) -> Vec<f64> {
     field.extent.places().flat_map(|(row, column)| field.line(row, column)).map(T::into).collect()
 }
 
 fn field<T: Number>(extent: Extent, natural: &[f64]) -> Field<T> {
-    let mut field = Field::zeros(extent, 1, &mut pages());
+    let mut field = Field::zeros(extent, 1);
     field.load(natural.iter().copied().map(T::rounded));
     field
 }
@@ -177,8 +173,8 @@ fn for_each_level(mut check: impl FnMut(&Stencil<f64>, &Interpolation, &Stencil<
     for (rows, columns, layers) in [(9, 13, 4), (12, 14, 3), (1, 30, 2), (7, 1, 5), (10, 141, 1), (5, 29, 8)] {
         let mut a = Aquifer::layered(rows, columns, layers).stencil();
         for _ in 0..3 {
-            let p = weights::interpolation(&a, &RingLines::default(), &mut pages());
-            let coarse = galerkin::coarser(&a, &p, &mut pages());
+            let p = weights::interpolation(&a, &RingLines::default());
+            let coarse = galerkin::coarser(&a, &p);
             check(&a, &p, &coarse);
             a = coarse;
         }
@@ -238,7 +234,7 @@ fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
                 }
             }
         }
-        let mut level = Level::new(a.rounded(&mut pages()), &RingLines::default(), &mut pages());
+        let mut level = Level::new(a.rounded(), &RingLines::default());
         let mut residual = field::<f32>(extent, &[]);
         level.b = field(extent, &b);
         let smoothing = Smoothing { sweeps: 2, omega: 1.0 };
@@ -252,7 +248,7 @@ fn a_pass_is_gauss_seidel_on_lines_one_colour_after_another() {
 #[test]
 fn weights_sum_to_exactly_one_away_from_any_leak() {
     let a = Aquifer::layered(21, 40, 5).stencil();
-    let p = sparse_interpolation(&weights::interpolation(&a, &RingLines::default(), &mut pages()));
+    let p = sparse_interpolation(&weights::interpolation(&a, &RingLines::default()));
     let sums = product(&p, &vec![1.0; p.width]);
     assert!(window(a.extent(), 0..21, 2..40).into_iter().all(|cell| sums[cell] == 1.0));
 }

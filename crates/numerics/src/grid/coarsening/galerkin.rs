@@ -14,12 +14,12 @@ use arrayvec::ArrayVec;
 use crate::grid::{
     coarsening::{Interpolation, corner},
     kernels::{self, Term, vectorised},
-    storage::{BELOW, DIAGONAL, FORWARD, LANES, Offset, Pages, Stencil, plane_of},
+    storage::{BELOW, DIAGONAL, FORWARD, LANES, Offset, Stencil, plane_of},
 };
 
-pub(crate) fn coarser(a: &Stencil<f64>, p: &Interpolation, pages: &mut Pages) -> Stencil<f64> {
+pub(crate) fn coarser(a: &Stencil<f64>, p: &Interpolation) -> Stencil<f64> {
     let (run, stride, rows) = (a.extent().run(), a.extent().stride(), a.extent().coarser().rows as isize);
-    let mut coarse = Stencil::coarse(a.extent().coarser(), pages);
+    let mut coarse = Stencil::coarse(a.extent().coarser());
     let (mut hats, mut network) =
         (Hats(Rolling::new(3, 9, run, stride)), Network(Rolling::new(4, FORWARD.len(), run, stride)));
     let (mut spread, mut entries) = (vec![0.0; (25 + 9) * run], vec![0.0; run]);

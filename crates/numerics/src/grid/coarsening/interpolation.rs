@@ -5,7 +5,7 @@ use std::array;
 
 use crate::grid::{
     kernels::{self, Number, vectorised},
-    storage::{Extent, Field, LANES, Offset, Pages, Prefetch},
+    storage::{Extent, Field, LANES, Offset, Prefetch},
 };
 
 /// Weights are whole multiples of one over this. They take half the room of single precision, and yet those of a cell
@@ -25,8 +25,8 @@ pub(crate) struct Interpolation {
 }
 
 impl Interpolation {
-    pub fn zeros(fine: Extent, pages: &mut Pages) -> Self {
-        Self { weights: Field::zeros(fine, 4, pages) }
+    pub fn zeros(fine: Extent) -> Self {
+        Self { weights: Field::zeros(fine, 4) }
     }
 
     /// The weights towards one corner of the cells in the run `at`.

@@ -18,7 +18,7 @@ use crate::grid::{
         lines::{NOISE, factor_lines, inverse, solve_negated, upwards},
         vectorised,
     },
-    storage::{BELOW, DIAGONAL, Offset, Pages, Stencil, plus},
+    storage::{BELOW, DIAGONAL, Offset, Stencil, plus},
 };
 
 #[derive(Clone, Copy)]
@@ -51,9 +51,9 @@ pub(crate) struct RingLines {
     pub columns: Vec<usize>,
 }
 
-pub(crate) fn interpolation(a: &Stencil<f64>, ring: &RingLines, pages: &mut Pages) -> Interpolation {
+pub(crate) fn interpolation(a: &Stencil<f64>, ring: &RingLines) -> Interpolation {
     let extent = a.extent();
-    let mut chooser = Chooser { a, p: Interpolation::zeros(extent, pages), scratch: vec![0.0; 6 * extent.run()] };
+    let mut chooser = Chooser { a, p: Interpolation::zeros(extent), scratch: vec![0.0; 6 * extent.run()] };
     for row in (0..=extent.rows).step_by(2) {
         if row < extent.rows {
             chooser.p.weights.run_mut(corner(0, 0), [row as isize, 0, 0]).fill(ONE);

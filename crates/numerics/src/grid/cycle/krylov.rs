@@ -6,7 +6,7 @@
 use crate::grid::{
     cycle::Level,
     kernels::{add_multiple, dot},
-    storage::{Extent, Field, Pages, runs},
+    storage::{Extent, Field, runs},
 };
 
 /// It stops at a step that gains less than this part of the most that any has, in energy...
@@ -25,8 +25,8 @@ pub(crate) struct Krylov {
 }
 
 impl Krylov {
-    pub fn new(extent: Extent, pages: &mut Pages) -> Self {
-        let [x, direction, image] = [(); 3].map(|()| Field::zeros(extent, 1, pages));
+    pub fn new(extent: Extent) -> Self {
+        let [x, direction, image] = [(); 3].map(|()| Field::zeros(extent, 1));
         Self { x, direction, image, curvature: 0.0, steps: 0, largest_gain: 0.0 }
     }
 

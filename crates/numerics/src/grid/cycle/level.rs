@@ -10,7 +10,7 @@ use crate::grid::{
         self, Number,
         lines::{factor_lines, solve_lines},
     },
-    storage::{BELOW, DIAGONAL, Extent, Field, Pages, Prefetch, Stencil, runs},
+    storage::{BELOW, DIAGONAL, Extent, Field, Prefetch, Stencil, runs},
 };
 
 /// Levels with shorter runs tend to stay in the cache.
@@ -35,10 +35,10 @@ pub(crate) type Residuals<'a> = Option<&'a mut dyn FnMut(usize, &[f32])>;
 
 impl Level {
     /// The cells on the `ring` hold boundary values.
-    pub fn new(a: Stencil<f32>, ring: &RingLines, pages: &mut Pages) -> Self {
+    pub fn new(a: Stencil<f32>, ring: &RingLines) -> Self {
         let extent = a.extent();
-        let inverse_pivots = inverse_pivots(&a, ring, pages);
-        Self { a, inverse_pivots, x: Field::zeros(extent, 1, pages), b: Field::zeros(extent, 1, pages) }
+        let inverse_pivots = inverse_pivots(&a, ring);
+        Self { a, inverse_pivots, x: Field::zeros(extent, 1), b: Field::zeros(extent, 1) }
     }
 
     pub fn extent(&self) -> Extent {
@@ -96,9 +96,9 @@ impl Level {
 }
 
 /// Those of each vertical line. Zero for cells that keep their values: inactive ones, the padding, and the `ring`.
-pub(crate) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &RingLines, pages: &mut Pages) -> Field<f32> {
+pub(crate) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &RingLines) -> Field<f32> {
     let extent = a.extent();
-    let mut inverse_pivots = Field::zeros(extent, 1, pages);
+    let mut inverse_pivots = Field::zeros(extent, 1);
     let [mut diagonal, mut below, mut inverse] = [(); 3].map(|()| vec![0.0; extent.run()]);
     for at in runs(extent).filter(|at| !ring.rows.contains(&(at[0] as usize))) {
         kernels::convert(&mut diagonal, a.entries.run(DIAGONAL, at));

@@ -14,9 +14,7 @@ use crate::grid::{
     coarsening::Interpolation,
     cycle::{Smoothing, inverse_pivots},
     kernels::{self, lines::solve_lines, vectorised},
-    storage::{
-        BELOW, DIAGONAL, EAST, FACES, FORWARD, Field, LANES, Offset, Pages, Prefetch, SOUTH, Stencil, plus, runs,
-    },
+    storage::{BELOW, DIAGONAL, EAST, FACES, FORWARD, Field, LANES, Offset, Prefetch, SOUTH, Stencil, plus, runs},
 };
 
 const SMOOTHING: Smoothing = Smoothing { sweeps: 2, omega: 1.4 };
@@ -31,8 +29,8 @@ pub(super) struct Finest {
 }
 
 impl Finest {
-    pub fn new(shape: &Shape, a: &Stencil<f64>, pages: &mut Pages) -> Self {
-        let (extent, mut network) = (a.extent(), Stencil::zeros(a.extent(), FACES, pages));
+    pub fn new(shape: &Shape, a: &Stencil<f64>) -> Self {
+        let (extent, mut network) = (a.extent(), Stencil::zeros(a.extent(), FACES));
         let (ones, mut sums) = (vec![1.0; extent.run()], vec![0.0; extent.run()]);
         for at in runs(extent) {
             kernels::sum_products(&mut sums, &a.terms(at, |_| &ones));
@@ -40,8 +38,8 @@ impl Finest {
             (BELOW..FACES)
                 .for_each(|plane| kernels::convert(network.entries.run_mut(plane, at), a.entries.run(plane, at)));
         }
-        let inverse_pivots = inverse_pivots(a, &shape.ring_lines(0), pages);
-        Self { network, inverse_pivots, x: Field::zeros(extent, 1, pages), r: Field::zeros(extent, 1, pages) }
+        let inverse_pivots = inverse_pivots(a, &shape.ring_lines(0));
+        Self { network, inverse_pivots, x: Field::zeros(extent, 1), r: Field::zeros(extent, 1) }
     }
 
     /// Whether a cell is active, and not on the ring.

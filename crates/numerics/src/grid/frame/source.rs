@@ -3,7 +3,7 @@
 use super::Shape;
 use crate::grid::{
     coarsening::RingLines,
-    storage::{BELOW, DIAGONAL, EAST, FACES, Field, Pages, SOUTH, Stencil},
+    storage::{BELOW, DIAGONAL, EAST, FACES, Field, SOUTH, Stencil},
 };
 
 /// A cell's diagonal entry, which is positive, and its couplings to the three cells after it. All zero if it is
@@ -39,8 +39,8 @@ impl<'a> Reader<'a> {
     }
 
     /// The ring's cells are coupled only inwards, and have no leak.
-    pub fn matrix(mut self, mut read: impl ReadCells, pages: &mut Pages) -> Stencil<f64> {
-        let mut a = Stencil::zeros(self.shape.extent(), FACES, pages);
+    pub fn matrix(mut self, mut read: impl ReadCells) -> Stencil<f64> {
+        let mut a = Stencil::zeros(self.shape.extent(), FACES);
         (0..a.extent().rows).for_each(|row| self.matrix_row(&mut a, row, &mut read));
         for (row, column) in self.shape.ring().into_iter().map(|place| self.shape.local(place)) {
             for layer in 0..self.shape.layers {

@@ -8,9 +8,9 @@
 use std::marker::PhantomData;
 
 use bytemuck::Pod;
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 
-use crate::grid::storage::Pages;
+use super::CACHE_LINE_BYTES;
 
 /// Each layer of a run is a multiple of this long.
 pub(crate) const LANES: usize = 8;
@@ -56,11 +56,6 @@ impl Extent {
         self.stride() * self.layers
     }
 
-    /// How many numbers one plane of a field takes.
-    pub(crate) fn padded(self) -> usize {
-        (self.rows + 2 * GUARD_ROWS) * 2 * self.run()
-    }
-
     /// Where a cell of a column lies in its row's two runs.
     pub(crate) fn in_row(self, column: usize, layer: usize) -> usize {
         column % 2 * self.run() + layer * self.stride() + column / 2
@@ -80,17 +75,20 @@ pub(crate) struct Field<T> {
 }
 
 impl<T: Pod> Field<T> {
-    pub fn zeros(extent: Extent, planes: usize, pages: &mut Pages) -> Self {
+    pub fn zeros(extent: Extent, planes: usize) -> Self {
         let (stride, run) = (extent.stride(), extent.run());
         let plane = (extent.rows + GUARD_ROWS) * 2 * run;
-        let memory = pages.take((planes * plane + GUARD_ROWS * 2 * run) * size_of::<T>());
+        let bytes = (planes * plane + GUARD_ROWS * 2 * run) * size_of::<T>();
+        let mut memory = BytesMut::zeroed(bytes + CACHE_LINE_BYTES);
+        memory.advance(memory.as_ptr().align_offset(CACHE_LINE_BYTES));
+        memory.truncate(bytes);
         Self { extent, stride, run, plane, row_mask: -1, memory, numbers: PhantomData }
     }
 
     /// A field that holds only the last few `rows` that were written. Other rows alias those.
     pub fn rolling(extent: Extent, planes: usize, rows: usize) -> Self {
         let rows = rows.next_power_of_two();
-        let window = Self::zeros(Extent { rows, ..extent }, planes, &mut Pages::expecting(0));
+        let window = Self::zeros(Extent { rows, ..extent }, planes);
         Self { extent, row_mask: rows as isize - 1, ..window }
     }
 

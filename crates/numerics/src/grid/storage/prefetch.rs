@@ -6,7 +6,7 @@
 use arrayvec::ArrayVec;
 use bytemuck::Pod;
 
-const CACHE_LINE_BYTES: usize = 64;
+use super::CACHE_LINE_BYTES;
 
 /// Memory that is yet to be asked for. It holds addresses and no borrows, since a prefetch reads nothing.
 #[derive(Default)]

@@ -5,7 +5,7 @@ use arrayvec::ArrayVec;
 
 use crate::grid::{
     kernels::{self, Number},
-    storage::{Extent, Field, Offset, Pages, plus},
+    storage::{Extent, Field, Offset, plus},
 };
 
 /// The forward offsets, each with a plane of its own. The finest level has only the first [`FACES`].
@@ -29,12 +29,12 @@ pub(crate) struct Stencil<T> {
 }
 
 impl<T: Number> Stencil<T> {
-    pub fn zeros(extent: Extent, planes: usize, pages: &mut Pages) -> Self {
-        Self { entries: Field::zeros(extent, planes, pages), planes }
+    pub fn zeros(extent: Extent, planes: usize) -> Self {
+        Self { entries: Field::zeros(extent, planes), planes }
     }
 
-    pub fn coarse(extent: Extent, pages: &mut Pages) -> Self {
-        Self::zeros(extent, FORWARD.len(), pages)
+    pub fn coarse(extent: Extent) -> Self {
+        Self::zeros(extent, FORWARD.len())
     }
 
     pub fn extent(&self) -> Extent {
@@ -84,8 +84,8 @@ impl<T: Number> Stencil<T> {
 
 impl Stencil<f64> {
     /// In single precision, with diagonals so much larger that rounding cannot make the matrix indefinite.
-    pub fn rounded(&self, pages: &mut Pages) -> Stencil<f32> {
-        let mut rounded = Stencil::zeros(self.extent(), self.planes, pages);
+    pub fn rounded(&self) -> Stencil<f32> {
+        let mut rounded = Stencil::zeros(self.extent(), self.planes);
         kernels::convert(rounded.entries.all_mut(), self.entries.all());
         for row in 0..self.extent().rows {
             kernels::scale(rounded.entries.row_mut(DIAGONAL, row), 1.0 + f64::from(f32::EPSILON) * 2.0);
