@@ -34,6 +34,7 @@ Each of these flagged a run in which no promise was broken.
 - The recomputed residual's rounding bound forgot underflow: 8.4e-323 "differed" from 9e-323 (seed 9440).
 - "Every copy is gone" overlooked a copy that was on its way (10418).
 - An uploaded guess was looked for although the job had ended in its very first record (4056).
+- A drained worker was ended by a crash, which let an unconfirmed write count as a copy that it had left with (24607).
 - A worker's rest was measured past the end of the job (1920).
 - "A job that steps down under faults must also do so in peace" first retried it from another guess than its own (699).
   It then missed that a good guess, or one lucky snapshot, can end a job before a bad method shows (4035, 5254). Half of

@@ -206,8 +206,8 @@ impl World {
             Output::Drained => {
                 let asked_at = process.draining_since.expect("only a worker that was asked to drain says that it has");
                 tracing::info!("drained");
-                slot.retired = true;
-                self.crash(node, Death::Killed);
+                (slot.process, slot.retired, slot.refuses) = (None, true, true);
+                self.story_can_go_on = true; // its callers are disconnected
                 self.sightings.push(Sighting::Drained { node, asked_at });
             }
         }
