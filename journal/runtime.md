@@ -26,10 +26,11 @@ Allocators, on the algebraic set-up of 1.5 million unknowns in one process, two 
 With mimalloc for everything (17894e0) an idle worker took 22 MB, half of it barely used huge pages. With only arrays over
 512 KiB there, it takes 13 MB, of which 11 are the program's file.
 
-**Whether huge pages pay is not settled.** With `MIMALLOC_ALLOW_THP=0`, real workers used *less* system time in four
+**Whether huge pages pay took two tries to settle.** With `MIMALLOC_ALLOW_THP=0`, real workers used *less* system time in four
 comparisons of four: on the main job 19 against 33 CPU-seconds to load, and 8.8 against 11.9 to solve. But the machine then
 had 12 GB free in fragments, which are never handed back, so small pages were warm and huge ones cold. On a machine of its
-own we expect the opposite, and have kept them. It should be measured there.
+own we expected the opposite, and kept them at first. They were no faster there either, and are now off: see
+[layered grids](layered-grids.md).
 
 ## Speed
 
