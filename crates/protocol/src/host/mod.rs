@@ -214,7 +214,11 @@ impl Host {
         }
         if std::mem::take(&mut self.changed) | beat | (lead != self.reported_to) {
             let mut blocks = self.residents.values().filter(|resident| resident.id.block().is_some()).peekable();
-            let has_swept = blocks.peek().is_some() && blocks.all(|resident| resident.progress.blocks > 0);
+            let has_blocks = blocks.peek().is_some();
+            let has_swept = has_blocks && blocks.all(|resident| resident.progress.sweeps > 1);
+            if self.is_busy() && has_blocks && !has_swept {
+                self.speed.handle_set_up();
+            }
             self.speed.review(now, has_swept.then(|| self.sweep()));
             self.tend_storage(now, out);
             self.reported_to = lead;

@@ -10,8 +10,7 @@ use crate::Time;
 /// The lead plans anew for every change, so a speed must change by this factor to be mentioned.
 const NOTABLE_CHANGE: f64 = 1.2;
 const SWEEPS_PER_MOVE: u32 = 10;
-/// Set-up takes fresh memory, which stalls virtual machines, and there is no sweep to go by yet.
-const PATIENCE_IN_SET_UP: Duration = Duration::from_secs(3);
+const PATIENCE_WITHOUT_SWEEPS: Duration = Duration::from_secs(3);
 
 pub(super) struct Speed {
     pub reported: f64,
@@ -31,6 +30,11 @@ impl Speed {
         self.fell_at = (speed * NOTABLE_CHANGE < self.reported).then(|| self.fell_at.unwrap_or(now));
     }
 
+    /// Set-up takes fresh memory, which can stall a virtual machine for seconds, so what is measured then is ignored.
+    pub fn handle_set_up(&mut self) {
+        (self.measured, self.fell_at) = (self.reported, None);
+    }
+
     pub fn handle_new_run(&mut self) {
         self.quickest_sweep = None;
     }
@@ -38,7 +42,7 @@ impl Speed {
     /// `sweep` is known once all the worker's blocks have swept.
     pub fn review(&mut self, now: Time, sweep: Option<Duration>) {
         self.quickest_sweep = self.quickest_sweep.into_iter().chain(sweep).min();
-        let patience = self.quickest_sweep.map_or(PATIENCE_IN_SET_UP, |sweep| sweep * SWEEPS_PER_MOVE);
+        let patience = self.quickest_sweep.map_or(PATIENCE_WITHOUT_SWEEPS, |sweep| sweep * SWEEPS_PER_MOVE);
         if self.measured > self.reported * NOTABLE_CHANGE || self.fell_at.is_some_and(|when| now >= when + patience) {
             (self.reported, self.fell_at) = (self.measured, None);
         }

@@ -39,7 +39,7 @@ use crate::{
 /// How long a new lead waits for the last one's members to follow it, before it gives their units away.
 const MUSTER: Duration = Duration::from_millis(600);
 /// Planning takes time in proportion to the site's copies, and is spaced so that it stays a small part of the lead's.
-const PAUSE_PER_COPY: Duration = Duration::from_micros(3);
+const PAUSE_PER_COPY: Duration = Duration::from_micros(12);
 /// Plans are also made anew this often while something is short of copies.
 const REVIEW: Duration = Duration::from_millis(250);
 

@@ -13,6 +13,11 @@ use crate::WorkerId;
 
 /// A move must shorten the slowest worker's sweep to this share.
 const WORTH_MOVING: f64 = 0.8;
+/// A worker that is within this factor of an even share gives work only to one that has none. Measured speeds are never
+/// so exact that evening out a whole site would pay.
+const EVEN_ENOUGH: f64 = 1.5;
+/// An upper unit leaves a worker that is slower than this share of a brisk one.
+const CRAWL: f64 = 0.25;
 /// How much better a worker must be to be chosen over one that has the rows already.
 const COPY_PENALTY: f64 = 1.1;
 
@@ -80,8 +85,10 @@ impl Placement {
     pub fn propose(&self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) -> Proposal {
         let (mut loads, mut moves) = (self.loads(members, lead), BTreeMap::new());
         let (sweep_before, idle_before) = (loads.sweep(), loads.idle());
+        let even = loads.0.values().map(|load| load.weight).sum::<f64>()
+            / loads.0.values().map(|load| load.speed).sum::<f64>();
         // However light an upper unit is, every block waits for it.
-        let crawl = SLUGGISH * SLUGGISH.sqrt() * members.brisk_speed();
+        let crawl = CRAWL * members.brisk_speed();
         let mut is_urgent = false;
         for (&unit, place) in self.units.iter().filter(|(unit, _)| unit.block().is_none()) {
             if let Some(from) = place.home.filter(|home| loads.0[home].speed < crawl)
@@ -95,9 +102,10 @@ impl Placement {
         for _ in 0..self.units.len() {
             let slowest = loads.0.iter().max_by(|(_, a), (_, b)| a.finish(0.0).total_cmp(&b.finish(0.0)));
             let Some((&from, load)) = slowest else { break };
+            let may_take = |id| id != from && (load.finish(0.0) > EVEN_ENOUGH * even || loads.0[&id].units.is_empty());
             let options = load.units.iter().filter_map(|&unit| {
                 let (weight, holders) = (self.units[&unit].weight, holders(unit));
-                let penalty = |id| (id != from).then(|| if holders.contains(&id) { 1.0 } else { COPY_PENALTY });
+                let penalty = |id| may_take(id).then(|| if holders.contains(&id) { 1.0 } else { COPY_PENALTY });
                 let (to, finish) = loads.soonest(unit, weight, penalty)?;
                 (finish < WORTH_MOVING * load.finish(0.0)).then(|| (unit, to, finish.max(load.finish(-weight)), finish))
             });

@@ -11,13 +11,14 @@ use crate::Time;
 const LEAST_PAUSE_PER_MEMBER: Duration = Duration::from_millis(15);
 const MOST_PAUSE: Duration = Duration::from_secs(60);
 /// How long a lead must be sluggish before it abdicates. A site's first lead was chosen by a race, and goes at once.
-const SLUGGISH_FOR: Duration = Duration::from_secs(5);
+const SLUGGISH_FOR: Duration = Duration::from_secs(30);
 
 /// A move costs a copy, a set-up, some accuracy and the snapshot under way. It is made at once only for a great gain.
-const GREAT_GAIN: f64 = 2.2;
-/// A smaller one must have been on offer for a while.
+const GREAT_GAIN: f64 = 2.8;
+/// A smaller one must have been on offer for longer than most jobs take, unless it puts an idle worker to use.
 const FAIR_GAIN: f64 = 1.4;
 const FAIR_GAIN_FOR: Duration = Duration::from_secs(3);
+const FAIR_GAIN_FOR_PER_MEMBER: Duration = Duration::from_millis(500);
 
 /// If moves keep following one another, each round waits twice as long as the last.
 #[derive(Default)]
@@ -38,7 +39,9 @@ impl Balancing {
     pub fn accepts(&mut self, now: Time, members: usize, proposal: &Proposal) -> bool {
         let is_tempting = proposal.gain >= FAIR_GAIN || proposal.employs_the_idle;
         let since = self.tempted_since.unwrap_or(now);
-        let accepts = proposal.gain >= GREAT_GAIN || (is_tempting && now >= since + FAIR_GAIN_FOR);
+        let patience =
+            FAIR_GAIN_FOR + FAIR_GAIN_FOR_PER_MEMBER * if proposal.employs_the_idle { 0 } else { members as u32 };
+        let accepts = proposal.gain >= GREAT_GAIN || (is_tempting && now >= since + patience);
         self.tempted_since = (is_tempting && !accepts).then_some(since);
 
         let least = LEAST_PAUSE_PER_MEMBER * members as u32;

@@ -13,12 +13,15 @@ const FIRST_BYTES: f64 = 512e3;
 const LEAST_BYTES: f64 = 24e3;
 const MOST_BYTES: f64 = 16e6;
 const TARGET_DELAY_S: f64 = 0.010;
+/// A busy machine at either end delays frames too, but now and then lets one through at once. A queue lets none.
+const STANDING_QUEUE: Duration = Duration::from_millis(400);
 /// The least delay is taken over two periods of this length, so that drifting clocks are forgotten.
 const PERIOD: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
 pub(super) struct Window {
     bytes: f64,
+    delayed_since: Option<Time>,
     least_delay_s: [f64; 2],
     period_ends: Time,
     pub least_round_trip: Option<Duration>,
@@ -29,6 +32,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             bytes: FIRST_BYTES,
+            delayed_since: None,
             least_delay_s: [f64::INFINITY; 2],
             period_ends: Time::ZERO,
             least_round_trip: None,
@@ -42,7 +46,7 @@ impl Window {
         self.bytes as usize
     }
 
-    /// `was_full` says whether the window held anything back. If not, a short delay is no reason to widen it.
+    /// `was_full` says whether the window held anything back. If not, the delay says nothing about its size.
     pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, was_full: bool) {
         let round_trip = now.saturating_sub(ack.sent_at);
         self.latest_round_trip = round_trip;
@@ -59,7 +63,8 @@ impl Window {
         // otherwise goes half way to the size that would give the target.
         let excess = (queueing_s - TARGET_DELAY_S) / round_trip.as_secs_f64().max(2.0 * TARGET_DELAY_S);
         let gain = if queueing_s < TARGET_DELAY_S / 4.0 { 1.0 } else { (-0.5 * excess).max(-0.5) };
-        if was_full || gain < 0.0 {
+        self.delayed_since = (gain < 0.0).then(|| self.delayed_since.unwrap_or(now));
+        if was_full && self.delayed_since.is_none_or(|since| now >= since + STANDING_QUEUE) {
             self.bytes = (self.bytes + gain * bytes as f64).clamp(LEAST_BYTES, MOST_BYTES);
         }
     }
