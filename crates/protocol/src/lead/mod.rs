@@ -38,7 +38,8 @@ use crate::{
 
 /// How long a new lead waits for the last one's members to follow it, before it gives their units away.
 const MUSTER: Duration = Duration::from_millis(600);
-/// Planning takes time in proportion to the site's copies, and is spaced so that it stays a small part of the lead's.
+const MUSTER_PER_MEMBER: Duration = Duration::from_millis(15);
+/// Planning takes time in proportion to the site's copies and units, and is spaced so that it stays a small part of the lead's.
 const PAUSE_PER_COPY: Duration = Duration::from_micros(12);
 /// Plans are also made anew this often while something is short of copies.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -88,8 +89,8 @@ impl Lead {
             term,
             copies: config.copies,
             mustering: known.clone(),
+            muster_ends: now + MUSTER + MUSTER_PER_MEMBER * known.len() as u32,
             members: Members { known, ..Members::default() },
-            muster_ends: now + MUSTER,
             census: Census::default(),
             placements: BTreeMap::new(),
             cast: Cast::default(),
@@ -154,7 +155,8 @@ impl Lead {
         if self.plan_is_stale && now >= self.next_plan {
             self.plan_is_stale = false;
             self.plan(now, directory, post);
-            self.next_plan = now + PAUSE_PER_COPY * self.census.len() as u32;
+            let units: usize = self.placements.values().map(|placement| placement.units.len()).sum();
+            self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + 2 * units) as u32;
         } else if beat.is_none() {
             return;
         }

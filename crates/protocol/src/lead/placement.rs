@@ -78,7 +78,7 @@ impl Placement {
             place.home = among_holders.or_else(|| loads.soonest(unit, place.weight, |_| Some(1.0))).map(|(id, _)| id);
             place.home.into_iter().for_each(|home| loads.add(home, unit, place.weight));
         }
-        self.choose_mirrors(members, holders);
+        self.choose_mirrors(members, lead, holders);
     }
 
     /// The moves that would follow from taking units off the slowest worker for as long as that helps.
@@ -126,7 +126,7 @@ impl Placement {
     }
 
     /// A worker's blocks are mirrored on many others, so that when it fails they share its work.
-    fn choose_mirrors(&mut self, members: &Members, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
+    fn choose_mirrors(&mut self, members: &Members, lead: WorkerId, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
         let suits = |home: WorkerId, mirror: WorkerId| {
             let usable = members.usable_profile(mirror).filter(|profile| profile.trouble.is_none());
             usable.is_some_and(|profile| Some(profile.machine.as_str()) != members.machine_of(home))
@@ -152,7 +152,8 @@ impl Placement {
                 (all + mean * (of_home + 1.0)) / speed
             };
             let candidates = members.usable().filter(|&(id, _)| suits(home, id));
-            let burdens = candidates.map(|(id, profile)| (id, burden(id, profile.speed)));
+            let burdens =
+                candidates.map(|(id, profile)| (id, burden(id, profile.speed * spare_share(id == lead, members))));
             place.mirror = burdens.min_by(|a, b| a.1.total_cmp(&b.1)).map(|(id, _)| id);
             if let Some(mirror) = place.mirror {
                 *mirrored.entry(mirror).or_default() += 1.0;
@@ -162,8 +163,7 @@ impl Placement {
     }
 
     fn loads(&self, members: &Members, lead: WorkerId) -> Loads {
-        // The lead spends some of its time relaying.
-        let speed = |id, speed: f64| if id == lead { 0.9 * speed } else { speed };
+        let speed = |id, speed: f64| speed * spare_share(id == lead, members);
         let idle = |(id, profile): (_, &crate::notice::Profile)| {
             (id, Load { speed: speed(id, profile.speed), weight: 0.0, units: Vec::new() })
         };
@@ -173,6 +173,11 @@ impl Placement {
         }
         loads
     }
+}
+
+/// How much of its time a worker has for units and copies. A lead of a few workers has most, and of hundreds none.
+fn spare_share(is_lead: bool, members: &Members) -> f64 {
+    if is_lead { 0.9 / (1.0 + (members.alive.len() as f64 / 50.0).powi(2)) } else { 1.0 }
 }
 
 impl Load {

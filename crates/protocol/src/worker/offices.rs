@@ -10,6 +10,9 @@ use crate::{
 
 /// Between one candidate's turn to claim a seat and the next's: time for a claim and for word of it to spread.
 const TURN: Duration = Duration::from_millis(500);
+/// How much longer a worker waits while an heir is there to claim the seat, and does not.
+const DEFERENCE: Duration = Duration::from_secs(5);
+const MEMBERS_PER_PATIENCE: u32 = 100;
 /// How often a lead reads the seats, in case it has been deposed by someone who does not know of it.
 const SEAT_CHECK: Duration = Duration::from_secs(3);
 
@@ -29,6 +32,11 @@ impl Running {
         if self.lead.is_some() {
             self.watch_other_leads(now);
         }
+    }
+
+    /// A large site's lead has bursts of work, such as telling every member a new layout, and is costly to replace.
+    fn patience(&self) -> u32 {
+        1 + self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32) / MEMBERS_PER_PATIENCE
     }
 
     fn update_directory(&mut self) {
@@ -54,7 +62,8 @@ impl Running {
         let mut in_office = false;
         if let Some(Holder { term, worker }) = holder {
             self.post.watch(now, worker, false, self.beat);
-            in_office = self.post.office_of(worker).lead == Some(term) && !self.post.is_silent(now, worker, 1);
+            in_office =
+                self.post.office_of(worker).lead == Some(term) && !self.post.is_silent(now, worker, self.patience());
             let bulletin = self.post.heard(worker).and_then(|heard| heard.bulletin.clone());
             self.bulletin = bulletin.filter(|bulletin| bulletin.term == term).or(self.bulletin.take());
         }
@@ -62,9 +71,17 @@ impl Running {
             self.bulletin.as_ref().filter(|bulletin| Some(bulletin.term) == holder.map(|holder| holder.term));
         let rank = bulletin.and_then(|bulletin| bulletin.heirs.iter().position(|&heir| heir == me));
         in_office &= !(rank == Some(0) && bulletin.is_some_and(|bulletin| bulletin.abdicating));
+        let heirs =
+            bulletin.filter(|_| rank.is_none() && !in_office).map_or(Vec::new(), |bulletin| bulletin.heirs.clone());
+        // Among hundreds of workers, some one always has a bad path to the lead. It leaves the judgement to any heir that
+        // it can reach.
+        heirs.iter().for_each(|&heir| self.post.watch(now, heir, false, TURN));
+        let defers = heirs.iter().any(|&heir| !self.post.is_silent(now, heir, self.patience()));
         // The rest come after the heirs, spread out so that they do not all ask the store at once.
         let turns = rank.map_or(2.0 + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
-        if self.lead_seat.is_due(now, me, holder, in_office, TURN.mul_f64(turns)) {
+        let delay =
+            (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
+        if self.lead_seat.is_due(now, me, holder, in_office, delay) {
             self.out.transact(|id| self.lead_seat.claim(id, me, None));
         }
     }
@@ -76,7 +93,7 @@ impl Running {
             self.post.tell(lead.worker, Notice::Greeting(self.directory.clone()));
         }
         let in_office = holder.is_some_and(|Holder { term, worker }| {
-            self.post.office_of(worker).coordinator == Some(term) && !self.post.is_silent(now, worker, 1)
+            self.post.office_of(worker).coordinator == Some(term) && !self.post.is_silent(now, worker, self.patience())
         });
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
