@@ -12,8 +12,10 @@ use crate::{
 };
 
 const HEIRS: usize = 3;
-/// A worker slower than this share of a brisk one should hold no post that others wait for.
+/// A worker slower than this share of a brisk one should be given no post that others wait for.
 pub(super) const SLUGGISH: f64 = 0.45;
+/// One that holds such a post already gives it up only below this share. Sharing a core halves a worker's speed.
+pub(super) const CRAWL: f64 = 0.28;
 
 #[derive(Default)]
 pub(super) struct Members {
@@ -99,7 +101,7 @@ impl Members {
             (is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
         });
         let abdicating = heirs.first().is_some_and(|(_, heir)| match self.usable_profile(lead) {
-            Some(own) => should_go(own.speed < SLUGGISH * brisk.min(heir.speed)),
+            Some(own) => should_go(own.speed < CRAWL * brisk.min(heir.speed)),
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();

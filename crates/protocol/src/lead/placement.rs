@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use freewheel_iteration::{Method, Role, UnitId};
 use freewheel_model::Layout;
 
-use super::members::{Members, SLUGGISH};
+use super::members::{CRAWL, Members, SLUGGISH};
 use crate::WorkerId;
 
 /// A move must shorten the slowest worker's sweep to this share.
@@ -16,8 +16,6 @@ const WORTH_MOVING: f64 = 0.8;
 /// A worker that is within this factor of an even share gives work only to one that has none. Measured speeds are never
 /// so exact that evening out a whole site would pay.
 const EVEN_ENOUGH: f64 = 1.5;
-/// An upper unit leaves a worker that is slower than this share of a brisk one.
-const CRAWL: f64 = 0.25;
 /// How much better a worker must be to be chosen over one that has the rows already.
 const COPY_PENALTY: f64 = 1.1;
 
