@@ -74,7 +74,8 @@ failed round it repeats the call that opened it and compares the answers.
 A test that pauses a worker in mid-upload passed, but took 19 to 65 s. We first blamed the client for sending more blocks
 to the paused worker, and stopped that. The larger cause was on the *healthy* workers: each held back its answer until
 its mirror had taken the block, or for 5 s if the mirror was the paused one. They now wait half a second, which still
-keeps a fast client from filling their memory. What remains is the 8.7 s for which a block's transfer may be silent.
+keeps a fast client from filling their memory. The test now takes 14 to 15 s on two cores, of which 8.7 s is how long a
+block's transfer may be silent.
 
 ## The page
 

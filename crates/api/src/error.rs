@@ -1,5 +1,7 @@
 //! One error for both ends: what the server sends is what the client returns.
 
+use std::io::ErrorKind::StorageFull;
+
 use axum::{
     Json,
     http::StatusCode,
@@ -81,7 +83,8 @@ impl From<Refusal> for Error {
 
 impl From<freewheel_model::Error> for Error {
     fn from(error: freewheel_model::Error) -> Self {
-        Self::invalid(error)
+        let is_full = matches!(&error, freewheel_model::Error::Io { cause, .. } if cause.kind() == StorageFull);
+        Self::new(if is_full { ErrorKind::Storage } else { ErrorKind::Invalid }, error)
     }
 }
 

@@ -47,7 +47,7 @@ impl From<freewheel_api::Error> for Failure {
 
 impl From<freewheel_model::Error> for Failure {
     fn from(error: freewheel_model::Error) -> Self {
-        Self::bad_input(error)
+        freewheel_api::Error::from(error).into()
     }
 }
 
