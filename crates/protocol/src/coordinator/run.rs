@@ -135,7 +135,7 @@ impl Coordinator {
             refined_from: f64::INFINITY,
         };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
-        let order = inherited.unwrap_or_else(|| self.new_order(id, method, false));
+        let order = inherited.unwrap_or_else(|| self.new_order(id, method, false, so_far.clock.1));
         self.begin(now, order, layout, so_far);
         if let (Some(run), true) = (&mut self.run, was_running) {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
@@ -147,17 +147,17 @@ impl Coordinator {
     /// A new run from the best stored vector, by this method or else the same one.
     fn restart(&mut self, now: Time, method: Option<Method>, set_up_anew: bool) {
         let run = self.run.take().expect("only a run is restarted");
-        let order = self.new_order(run.order.job, method.unwrap_or(run.order.method), set_up_anew);
+        let order = self.new_order(run.order.job, method.unwrap_or(run.order.method), set_up_anew, run.elapsed_s(now));
         self.begin(now, order, run.layout, run.job);
     }
 
-    fn new_order(&mut self, id: JobId, method: Method, set_up_anew: bool) -> RunOrder {
+    fn new_order(&mut self, id: JobId, method: Method, set_up_anew: bool, began_s: f64) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let guess = job.checkpoint.map(|checkpoint| checkpoint.vector).or(job.guess).map(|guess| guess.id);
         let kept = self.latest_run.filter(|last| (last.model, last.method) == (model, method) && !set_up_anew);
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
-        RunOrder { job: id, model, method, setup, run: RunId(self.ledger.take_number()), rows, rhs, guess }
+        RunOrder { job: id, model, method, setup, run: RunId(self.ledger.take_number()), rows, rhs, guess, began_s }
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
@@ -182,6 +182,11 @@ impl Coordinator {
     fn observe(&mut self, now: Time, sites: &Sites) {
         let Some(run) = &mut self.run else { return };
         run.progress = sites.progress(run.order.run);
+        // The record knows nothing of the time since the last coordinator's last write.
+        let witnessed_s = run.order.began_s + run.progress.age_s;
+        if witnessed_s.is_finite() && witnessed_s > run.elapsed_s(now) {
+            run.job.clock = (now, witnessed_s);
+        }
         if run.all_have_swept() {
             run.timing.observe(now, &run.progress);
         }

@@ -46,6 +46,8 @@ pub(crate) struct Host {
     credit_s: f64,
     /// The fields that belong to the worker and not to any block.
     effort: Progress,
+    /// When it last added to the run's age.
+    aged_at: Option<Time>,
     steps: u64,
     /// The lead that it last reported to, and whether there is more to report.
     reported_to: Option<Holder>,
@@ -82,6 +84,7 @@ impl Host {
             computing: None,
             credit_s: 0.0,
             effort: Progress::default(),
+            aged_at: None,
             steps: 0,
             reported_to: None,
             changed: true,
@@ -133,6 +136,7 @@ impl Host {
             }
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);
+                self.aged_at = None;
                 self.speed.handle_new_run();
             }
         }
@@ -219,6 +223,7 @@ impl Host {
             if self.is_busy() && has_blocks && !has_swept {
                 self.speed.handle_set_up();
             }
+            self.age(now);
             self.speed.review(now, has_swept.then(|| self.sweep()));
             self.tend_storage(now, out);
             self.reported_to = lead;
@@ -240,6 +245,11 @@ impl Host {
                 None => self.wake = self.is_busy().then_some(now + schedule::STALE_PAUSE),
             }
         }
+    }
+
+    fn age(&mut self, now: Time) {
+        let since = std::mem::replace(&mut self.aged_at, self.briefing.work.running.then_some(now));
+        self.effort.age_s += since.map_or(0.0, |since| (now - since).as_secs_f64());
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {

@@ -43,6 +43,8 @@ pub(crate) struct RunOrder {
     pub rows: DatasetId,
     pub rhs: DatasetId,
     pub guess: Option<DatasetId>,
+    /// How long the job had been running when this run began.
+    pub began_s: f64,
 }
 
 impl RunOrder {
