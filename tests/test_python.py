@@ -15,6 +15,7 @@ from scipy.sparse.linalg import aslinearoperator
 
 import freewheel
 from lab.build import ROOT
+from local_cluster import LocalCluster
 from support import aquifer, relative_residual
 
 
@@ -114,6 +115,28 @@ def test_solving_on_a_cluster_leaves_nothing_behind(connected):
     with pytest.raises(freewheel.NotCertified):
         connected.solve(a, b, rtol=1e-30, time_limit_s=1)
     assert (connected.models(), connected.jobs()) == before
+
+
+def test_a_result_outlives_the_worker_that_python_was_talking_to(tmp_path):
+    a, b = aquifer(seed=3)
+    with LocalCluster(tmp_path, "--workers", 9) as local:
+        cluster = freewheel.connect(local.apis, local.authority.parent)
+        model = cluster.load("valley", a, b, blocks=6)
+        earlier, later = cluster.watch(cluster.submit(model)), cluster.submit(model, b[::-1])
+        local.kill("worker0")
+        assert relative_residual(a, b, cluster.fetch(earlier)) <= 1e-8
+        assert relative_residual(a, b[::-1], cluster.fetch(cluster.watch(later))) <= 1e-8
+
+
+def test_a_job_that_waits_for_a_site_says_so_even_with_no_bar(tmp_path, capsys):
+    with LocalCluster(tmp_path) as local:
+        cluster = freewheel.connect(local.apis[::-1], local.authority.parent)
+        model = cluster.load("basin", "basin:side=100", blocks=6)
+        job = cluster.submit(model, method="plain", rtol=1e-12, time_limit_s=60)
+        local.kill("worker0"), local.kill("worker1")
+        with pytest.raises(freewheel.NotCertified, match="cancelled"):
+            cluster.watch(job, on_change=lambda now: "site0" in (now.message or "") and cluster.cancel(now))
+    assert "site0" in capsys.readouterr().err
 
 
 def test_a_cluster_that_is_not_there_is_unavailable(connected):

@@ -13,7 +13,7 @@ from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
-from .records import Job, Model, Result, Vector, read
+from .records import UNENDED, Job, Model, Result, Vector, read
 
 
 def connect(
@@ -155,7 +155,7 @@ class Cluster:
         # A cluster that cannot tidy up just now must not cost the caller a result, or hide why there is none.
         with contextlib.suppress(Error):
             for job in (job for job in self.jobs() if job.json["model"] == model.id):
-                if job.state in ("queued", "running", "paused"):
+                if job.state in UNENDED:
                     with contextlib.suppress(BadInput):
                         self.cancel(job)
                 self.delete(job)

@@ -5,6 +5,8 @@ import sys
 import warnings
 from typing import Any, Self
 
+from .records import UNENDED
+
 with warnings.catch_warnings():
     # In a notebook without widgets it falls back on text, which needs no apology.
     warnings.simplefilter("ignore")
@@ -43,10 +45,10 @@ class Descent:
         self._tolerance = max(news["rtol"], news["atol"] / (news.get("rhs_norm") or 1.0))
         if (residual := news.get("relative_residual")) is not None:
             self.show(f"{news['state']}, snapshot", residual)
-        # Also where no bar is shown: a paused job must say what to do.
-        if news["state"] == "paused" and news["message"] != self._said:
+        # Also where no bar is shown: a job that is paused, or is waiting for a machine, must say what to do.
+        if news["state"] in UNENDED and news["message"] not in (None, self._said):
             self._said = news["message"]
-            tqdm.write(f"job {news['id']} is paused: {self._said}", file=sys.stderr)
+            tqdm.write(f"job {news['id']} is {news['state']}: {self._said}", file=sys.stderr)
 
 
 def _someone_is_looking() -> bool:

@@ -10,6 +10,7 @@ from .errors import NotCertified
 
 Vector = NDArray[np.float64]
 Record = TypeVar("Record", "Certificate", "Model")
+UNENDED = ("queued", "running", "paused")
 
 
 def read(kind: type[Record], json: dict[str, Any]) -> Record:
