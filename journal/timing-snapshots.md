@@ -1,0 +1,38 @@
+# When to call a snapshot, and what to conclude from it
+
+## The problem
+
+A snapshot costs about as much as two to four sweeps, and three crossings of the slow link. One that is called too early fails
+and delays the next. One that is called too late wastes the difference. The blocks' live residuals are free, so we extrapolate
+them and call the snapshot that is expected to pass.
+
+## The wrong guess
+
+We assumed that the live residual is within a small factor of the true one, and allowed for 20. On six virtual machines the
+true one was **70 to 130 times** larger, from the first sweep to the last, and a job of 31 million unknowns called seven or eight
+snapshots in vain. At 250 million each of those took 1.2 s.
+
+The cause is not in the blocks. Each site's coarse values are one crossing older than the other's, so the frozen vector has
+a small step along the border between sites, and a step has a large residual. In rehearsal the border held 30 to 50 times the
+residual of all the interior. It depends on when each site freezes, so no unit can know it.
+
+| Option | Verdict |
+| --- | --- |
+| Snapshots back to back near the end | Simple, but each takes the processor from the iteration that would make it pass. |
+| Add a border term to the live residual | A block cannot see the step: it has only its own site's coarse values. |
+| **Assume 100 between sites and 4 within one; measure it once, three digits from the end; remember it for the next job** | Chosen. |
+| Agree on the coarse values at the border before freezing | Would gain about a digit and a half, and cost one crossing. Not tried. |
+
+The coordinator's own site hears of a snapshot half a round trip late on purpose. Frozen at once, its values would be the
+oldest, and would set the residual.
+
+## Supervision
+
+A method is judged by *rounds*: sweeps made with news from every source. They stop passing when anything is paused or cut off,
+so no fault can look like a stall. Any takeover or silence also restarts the stretch being judged.
+
+The fault runs found that a job could step down with no fault at all. Both tiered methods had a floor, between 1e-10 and 1e-8,
+and the supervisor read the jitter on it as divergence. The floor is fixed
+([successors-guesses-and-rounding.md](successors-guesses-and-rounding.md)). The supervisor now also stores a vector before it
+passes judgement, so that the next method does not start from zero, and lets a method that has gained many digits start again
+from there.
