@@ -3,6 +3,7 @@
 //! A frame counts as lost only once a frame sent well after it is acknowledged (as in RACK, RFC 8985). A stalled peer is
 //! therefore sent nothing twice: the window fills, and only small pings follow.
 
+mod capacity;
 mod difference;
 mod frame;
 mod inbox;

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use super::frame::Ack;
+use super::{capacity::Capacity, frame::Ack};
 use crate::Time;
 
 const FIRST_BYTES: f64 = 512e3;
@@ -21,6 +21,7 @@ const PERIOD: Duration = Duration::from_secs(20);
 #[derive(Debug)]
 pub(super) struct Window {
     bytes: f64,
+    capacity: Capacity,
     delayed_since: Option<Time>,
     least_delay_s: [f64; 2],
     period_ends: Time,
@@ -32,6 +33,7 @@ impl Default for Window {
     fn default() -> Self {
         Self {
             bytes: FIRST_BYTES,
+            capacity: Capacity::default(),
             delayed_since: None,
             least_delay_s: [f64::INFINITY; 2],
             period_ends: Time::ZERO,
@@ -64,8 +66,11 @@ impl Window {
         let excess = (queueing_s - TARGET_DELAY_S) / round_trip.as_secs_f64().max(2.0 * TARGET_DELAY_S);
         let gain = if queueing_s < TARGET_DELAY_S / 4.0 { 1.0 } else { (-0.5 * excess).max(-0.5) };
         self.delayed_since = (gain < 0.0).then(|| self.delayed_since.unwrap_or(now));
+        self.capacity.handle_delivery(now, bytes, was_full);
         if was_full && self.delayed_since.is_none_or(|since| now >= since + STANDING_QUEUE) {
-            self.bytes = (self.bytes + gain * bytes as f64).clamp(LEAST_BYTES, MOST_BYTES);
+            let harmless = self.capacity.bytes_per_s()
+                * (self.least_round_trip.unwrap_or_default().as_secs_f64() + TARGET_DELAY_S);
+            self.bytes = (self.bytes + gain * bytes as f64).max(harmless).clamp(LEAST_BYTES, MOST_BYTES);
         }
     }
 }
