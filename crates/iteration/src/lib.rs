@@ -8,6 +8,7 @@ pub mod hierarchy;
 mod lockstep;
 mod method;
 mod plain;
+mod remedied;
 mod tiers;
 mod unit;
 

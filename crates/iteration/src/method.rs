@@ -10,6 +10,7 @@ use crate::{
     hierarchy::{algebraic, layered},
     lockstep::{LockstepBlock, LockstepUpper},
     plain::{PlainBlock, Sweep},
+    remedied::Remedied,
     tiers::{TieredBlock, Tree, UpperUnit},
 };
 
@@ -55,8 +56,9 @@ impl Method {
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
         let grid = layered::suits(layout).then_some(Method::GridTiers);
-        // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in.
-        let algebraic = (layout.overlap > 0).then_some(Method::Tiers);
+        // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
+        // unless those steps all lead through a few dense rows.
+        let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
         grid.into_iter().chain(algebraic).chain([Method::Plain, Method::GaussSeidel]).collect()
     }
 
@@ -70,6 +72,16 @@ impl Method {
 
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        match patch {
+            // Gauss-Seidel does the same in any units, and the last resort should rest on no advice.
+            Some(patch) if self != Method::GaussSeidel => {
+                Remedied::wrap(patch, self.is_tiered(), |patch| self.bare_unit(layout, id, Some(patch)))
+            }
+            patch => self.bare_unit(layout, id, patch),
+        }
+    }
+
+    fn bare_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         let tree = || Tree::new(&layout);
         let parent = || tree().parent(id).expect("a block has a parent");
         match (self, patch) {

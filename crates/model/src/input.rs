@@ -9,12 +9,14 @@ use crate::{
     parallel,
     partition::{GridCut, Groups, Owners, overlap},
     patch::{GrownPoints, Partitioned, TilePoints},
+    remedy::Prescription,
 };
 
 /// Makes blocks for any number of threads at once. The same system and [`Cutting`] always give the same bytes.
 pub struct Input {
     system: System,
     layout: Layout,
+    prescription: Prescription,
     /// Absent if the blocks are tiles, whose points follow from the layout.
     irregular: Option<Irregular>,
 }
@@ -42,9 +44,9 @@ impl System {
         match self.survey.grid.map(|grid| (grid, GridCut::choose(grid, blocks))) {
             Some((grid, GridCut::Tiles)) => {
                 let tiled = Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?;
-                let tiled = Layout { nonzeros: self.survey.nonzeros, symmetric: self.survey.symmetric, ..tiled };
+                let (tiled, prescription) = self.describe(tiled);
                 let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
-                Ok(Input { system: self.clone(), layout, irregular: None })
+                Ok(Input { system: self.clone(), layout, prescription, irregular: None })
             }
             Some((grid, GridCut::Turned)) => self.cut_among(
                 Owners::of_turned_grid(grid, sites, blocks, threads)?,
@@ -76,6 +78,19 @@ impl System {
         self.cut_among(Owners::given(owners.to_vec(), sites)?, self.graph(threads)?, Some(overlap), threads)
     }
 
+    /// Fills in what a layout says of the matrix.
+    fn describe(&self, layout: Layout) -> (Layout, Prescription) {
+        let (survey, prescription) = (&self.survey, Prescription::of(&self.matrix, &self.survey));
+        let layout = Layout {
+            nonzeros: survey.nonzeros,
+            symmetric: prescription.symmetric,
+            closed: survey.symmetric && prescription.is_singular(),
+            has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
+            ..layout
+        };
+        (layout, prescription)
+    }
+
     fn graph(&self, threads: usize) -> Result<Matrix> {
         if self.survey.symmetric_pattern { Ok(self.matrix.clone()) } else { self.matrix.symmetrised(threads) }
     }
@@ -87,19 +102,18 @@ impl System {
             let span = rows.first().zip(rows.last()).map_or(0..0, |(&first, &last)| first.into()..u64::from(last) + 1);
             BlockInfo { site, rows: rows.len() as u32, span, tile: None }
         };
-        let layout = Layout {
+        let (layout, prescription) = self.describe(Layout {
             unknowns: self.unknowns(),
-            nonzeros: self.survey.nonzeros,
-            symmetric: self.survey.symmetric,
             grid: None,
             overlap: overlap
                 .unwrap_or_else(|| overlap::for_graph(Partitioned { graph: &graph, blocks: &blocks }, threads)),
             sites: owners.sites,
             blocks: owners.site_of_block.iter().enumerate().map(info).collect(),
-        };
+            ..Layout::default()
+        });
         layout.validate()?;
         let points = layout.block_ids().map(|_| OnceLock::new()).collect();
-        Ok(Input { system: self.clone(), layout, irregular: Some(Irregular { graph, blocks, points }) })
+        Ok(Input { system: self.clone(), layout, prescription, irregular: Some(Irregular { graph, blocks, points }) })
     }
 }
 
@@ -113,6 +127,11 @@ impl Input {
     }
 
     pub fn patch(&self, block: BlockId) -> Result<Patch> {
+        let patch = self.rows(block)?;
+        Ok(Patch { remedy: self.prescription.remedy(&patch), ..patch })
+    }
+
+    fn rows(&self, block: BlockId) -> Result<Patch> {
         let matrix = &self.system.matrix;
         if let Some(irregular) = &self.irregular {
             return irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap));

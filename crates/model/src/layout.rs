@@ -25,13 +25,17 @@ impl fmt::Display for BlockId {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
     pub unknowns: u64,
     /// For a gallery model with inactive cells or a mesh, an upper bound.
     pub nonzeros: u64,
-    /// Whether A equals its transpose, to rounding.
+    /// Whether A equals its transpose, to rounding, once it is scaled by any [`Remedy`](crate::Remedy).
     pub symmetric: bool,
+    /// Whether A is symmetric as given and every row sums to zero, so that no `x` changes the sum of the residuals.
+    pub closed: bool,
+    /// Whether some row involves a quarter of all the unknowns.
+    pub has_dense_rows: bool,
     /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it.
     pub grid: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.

@@ -198,6 +198,8 @@ impl Source for Mesh {
             // A planar graph has fewer than six edges a vertex.
             nonzeros: 9 * unknowns,
             symmetric: true,
+            closed: false,
+            has_dense_rows: false,
             grid: None,
             overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
             sites: names,

@@ -16,6 +16,7 @@ use crate::{
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Survey {
     pub nonzeros: u64,
+    pub longest_row: u64,
     pub symmetric: bool,
     pub symmetric_pattern: bool,
     /// Present only if the matrix keeps a [`Grid`]'s contract exactly.
@@ -25,6 +26,7 @@ pub(crate) struct Survey {
 #[derive(Default)]
 struct Tally {
     nonzeros: u64,
+    longest_row: u64,
     pattern_imbalance: u64,
     value_imbalance: u64,
     /// The first four distinct distances from the diagonal, then zeros. A grid has three at most.
@@ -37,12 +39,14 @@ impl Survey {
         for tally in parallel::try_map(threads, parallel::pieces(matrix.rows(), CHUNK), |rows| Tally::of(matrix, rows))?
         {
             all.nonzeros += tally.nonzeros;
+            all.longest_row = all.longest_row.max(tally.longest_row);
             all.pattern_imbalance = all.pattern_imbalance.wrapping_add(tally.pattern_imbalance);
             all.value_imbalance = all.value_imbalance.wrapping_add(tally.value_imbalance);
             tally.offsets.into_iter().for_each(|offset| all.note(offset));
         }
         Ok(Self {
             nonzeros: all.nonzeros,
+            longest_row: all.longest_row,
             symmetric: all.value_imbalance == 0 || is_nearly_symmetric(matrix, threads),
             symmetric_pattern: all.pattern_imbalance == 0,
             grid: grid_with(all.offsets, matrix.rows() as u32).filter(|&grid| never_wraps(matrix, grid, threads)),
@@ -55,6 +59,7 @@ impl Tally {
         let mut tally = Self::default();
         for row in rows.start as u32..rows.end as u32 {
             let mut has_diagonal = false;
+            tally.longest_row = tally.longest_row.max(matrix.entries(row as usize).len() as u64);
             for (column, value) in matrix.row(row) {
                 ensure!(
                     value.is_finite(),

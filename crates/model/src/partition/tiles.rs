@@ -12,7 +12,7 @@ use crate::{BlockInfo, Grid, Layout, Result, Tile, error::ensure};
 impl Layout {
     /// Cuts a grid into `blocks` near-square tiles, or into as many as it has room for.
     ///
-    /// The matrix is taken to be symmetric with every face open. Correct those two fields if it is not.
+    /// The matrix is taken to be symmetric and not closed, with every face open. Correct those fields if not.
     pub fn tiled(grid: Grid, sites: &[SiteShare], blocks: u32, overlap: u32) -> Result<Self> {
         let unknowns = grid.cells();
         ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a grid cannot have {unknowns} cells");
@@ -23,7 +23,17 @@ impl Layout {
         };
         let blocks = tiles.into_iter().map(block).collect();
         let nonzeros = grid.full_nonzeros();
-        let layout = Self { unknowns, nonzeros, symmetric: true, grid: Some(grid), overlap, sites, blocks };
+        let layout = Self {
+            unknowns,
+            nonzeros,
+            symmetric: true,
+            closed: false,
+            has_dense_rows: false,
+            grid: Some(grid),
+            overlap,
+            sites,
+            blocks,
+        };
         layout.validate().map(|()| layout)
     }
 }

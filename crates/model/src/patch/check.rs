@@ -1,7 +1,7 @@
 //! Everything that a patch promises, checked, so that its users may index without looking.
 
 use super::TilePoints;
-use crate::{Layout, Patch, Result, error::ensure};
+use crate::{Layout, Patch, Remedy, Result, error::ensure};
 
 impl Patch {
     /// Checks that a decoded patch is one of this valid layout's.
@@ -47,7 +47,19 @@ impl Patch {
     pub(super) fn check(&self) -> Result<()> {
         self.check_points()?;
         self.check_rows()?;
+        self.check_remedy()?;
         self.check_neighbours()
+    }
+
+    fn check_remedy(&self) -> Result<()> {
+        let Some(Remedy { row_scales, column_scales, pins }) = &self.remedy else { return Ok(()) };
+        ensure!(
+            (row_scales.len(), column_scales.len()) == (self.stored_rows(), self.ids.len())
+                && row_scales.iter().chain(column_scales.iter()).all(|scale| scale.is_normal())
+                && ascends(pins),
+            "its remedy does not fit it"
+        );
+        Ok(())
     }
 
     fn check_points(&self) -> Result<()> {

@@ -2,13 +2,13 @@
 //!
 //! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
 //! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `starts`, `columns`, `values`,
-//! and then each neighbour's imports and exports. Equal patches have equal bytes.
+//! then each neighbour's imports and exports, and any remedy's three arrays. Equal patches have equal bytes.
 
 use bytemuck::Pod;
 use bytes::Bytes;
 
 use crate::{
-    BlockId, Layout, Neighbour, Patch, Result, Slab,
+    BlockId, Layout, Neighbour, Patch, Remedy, Result, Slab,
     error::{ensure, invalid},
 };
 
@@ -26,6 +26,9 @@ impl Patch {
         arrays.extend([array(&self.columns), array(&self.values)]);
         for neighbour in &self.neighbours {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
+        }
+        if let Some(Remedy { row_scales, column_scales, pins }) = &self.remedy {
+            arrays.extend([array(row_scales), array(column_scales), array(pins)]);
         }
 
         let mut bytes = Vec::with_capacity(8 + arrays.iter().map(|(_, bytes)| 16 + bytes.len()).sum::<usize>());
@@ -65,7 +68,12 @@ impl Arrays {
         let mut shells = || (0..=overlap).map(|_| self.next()).collect::<Option<Vec<_>>>();
         let neighbour = |&block| Some(Neighbour { block: BlockId(block), imports: shells()?, exports: shells()? });
         let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
-        let patch = Patch { block: BlockId(block), within: within.to_vec(), ids, starts, columns, values, neighbours };
+        let remedy = match self.0.is_empty() {
+            true => None,
+            false => Some(Remedy { row_scales: self.next()?, column_scales: self.next()?, pins: self.next()? }),
+        };
+        let patch =
+            Patch { block: BlockId(block), within: within.to_vec(), ids, starts, columns, values, neighbours, remedy };
         self.0.is_empty().then_some(patch)
     }
 

@@ -8,7 +8,7 @@ mod tiled;
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub(crate) use tiled::TilePoints;
 
-use crate::{BlockId, Slab};
+use crate::{BlockId, Remedy, Slab};
 
 /// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
 ///
@@ -32,6 +32,8 @@ pub struct Patch {
     pub values: Slab<f64>,
     /// Every block that owns one of the points, in order of id. The relation is mutual.
     pub neighbours: Vec<Neighbour>,
+    /// Present in all of a system's patches, or in none.
+    pub remedy: Option<Remedy>,
 }
 
 /// What two nearby blocks hold of each other. One's `exports` are the other's `imports`, in the same order.

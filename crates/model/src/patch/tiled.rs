@@ -105,6 +105,7 @@ impl<'a> TilePoints<'a> {
             columns: columns.into(),
             values: values.into(),
             neighbours: self.neighbours(),
+            remedy: None,
         }
     }
 

@@ -6,6 +6,7 @@
 mod accumulator;
 mod coarsen;
 mod dense;
+mod dominance;
 mod interpolation;
 mod level;
 mod multigrid;
@@ -15,6 +16,7 @@ mod transfer;
 mod weights;
 
 pub use coarsen::coarsen;
+pub use dominance::dominating_scales;
 pub use interpolation::Interpolation;
 pub use level::Level;
 pub use multigrid::Multigrid;

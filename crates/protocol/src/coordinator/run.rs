@@ -161,7 +161,8 @@ impl Coordinator {
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
-        let supervisor = Supervisor::new(Patience::with_methods_left(self.methods_after(order, &layout).len()));
+        let patience = Patience::with_methods_left(self.methods_after(order, &layout).len());
+        let supervisor = Supervisor::new(patience, layout.closed);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
             (Progress::of(order.run), Timing::new(now, bias, layout.sites.len()), Vigil::new(now));

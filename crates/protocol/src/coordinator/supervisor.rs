@@ -11,6 +11,8 @@ const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
 const ROUNDS_TO_DIVERGE: u64 = 8;
+/// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
+const RUNAWAY_ROUNDING: f64 = 1e-2;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Verdict {
@@ -45,6 +47,8 @@ impl Patience {
 
 pub(super) struct Supervisor {
     patience: Patience,
+    /// See [`Layout::closed`](freewheel_model::Layout::closed).
+    is_closed: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
     upset: bool,
@@ -57,8 +61,8 @@ struct Anchor {
 }
 
 impl Supervisor {
-    pub fn new(patience: Patience) -> Self {
-        Self { patience, anchor: None, upset: false }
+    pub fn new(patience: Patience, is_closed: bool) -> Self {
+        Self { patience, is_closed, anchor: None, upset: false }
     }
 
     pub fn handle_upset(&mut self) {
@@ -82,7 +86,18 @@ impl Supervisor {
         if !residual.is_finite() {
             return Verdict::Failed("diverged");
         }
+        let least_norm = residual.imbalance.abs() / (residual.rows as f64).sqrt() - 2.0 * residual.rounding_bound;
+        if self.is_closed && least_norm > limit {
+            return Verdict::Hopeless(format!(
+                "the system is singular and inconsistent: every column sums to 0 but b sums to {:.3e}, so no residual can \
+                 be below {least_norm:.1e}; balance the sources, or fix a value somewhere",
+                residual.imbalance
+            ));
+        }
         if residual.rounding_bound > limit && norm <= residual.rounding_bound {
+            if residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm {
+                return Verdict::Failed("diverged");
+            }
             let least = 2.0 * residual.rounding_bound / if residual.rhs_norm > 0.0 { residual.rhs_norm } else { 1.0 };
             return Verdict::Hopeless(format!(
                 "rounding in float64 alone may exceed the tolerance; a relative tolerance of {least:.0e} or more can be certified"

@@ -1,0 +1,69 @@
+//! A block of any method, run on the scaled and pinned system that its patch's [`Remedy`] describes.
+//!
+//! Its neighbours are wrapped alike, so all that they exchange is in the scaled units. Only what enters and leaves is
+//! converted.
+
+use std::sync::Arc;
+
+use freewheel_model::{Patch, Remedy, Slab};
+
+use crate::{Readiness, Start, Step, Unit, Update};
+
+pub(crate) struct Remedied {
+    block: Box<dyn Unit>,
+    remedy: Remedy,
+    /// About how much larger the squared residual is in the given units.
+    residual_factor: f64,
+}
+
+impl Remedied {
+    /// Wraps the block that `make` builds, if the patch has a remedy. Only a method with a coarse level wants pins.
+    pub fn wrap(patch: Arc<Patch>, pins: bool, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
+        let Some(remedy) = patch.remedy.clone() else { return make(patch) };
+        let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.values.len()), 0.0, 0.0);
+        for (i, &row_scale) in remedy.row_scales.iter().enumerate() {
+            let (columns, given) = patch.row(i);
+            for (&j, value) in columns.iter().zip(given) {
+                let mut value = row_scale * value * remedy.column_scales[j as usize];
+                if j as usize == i {
+                    scaled_size += value.abs();
+                    given_size += value.abs() / (row_scale * row_scale);
+                    value *= if pins && remedy.pins.binary_search(&j).is_ok() { 2.0 } else { 1.0 };
+                }
+                values.push(value);
+            }
+        }
+        let block = make(Arc::new(Patch { values: values.into(), remedy: None, ..Patch::clone(&patch) }));
+        Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
+    }
+}
+
+impl Unit for Remedied {
+    fn begin(&mut self, start: Start) {
+        let Remedy { row_scales, column_scales, .. } = &self.remedy;
+        let scale = |b: Slab<f64>| b.iter().zip(row_scales.iter()).map(|(b, scale)| b * scale).collect();
+        let unscale = |x: Slab<f64>| x.iter().zip(column_scales.iter()).map(|(x, scale)| x / scale).collect();
+        self.block.begin(Start { rhs: start.rhs.map(scale), guess: start.guess.map(unscale), late: start.late });
+    }
+
+    fn receive(&mut self, update: Update) {
+        self.block.receive(update);
+    }
+
+    fn readiness(&self) -> Readiness {
+        self.block.readiness()
+    }
+
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step {
+        match self.block.step(publish) {
+            Step::Swept { residual_squared } => {
+                Step::Swept { residual_squared: residual_squared * self.residual_factor }
+            }
+            step => step,
+        }
+    }
+
+    fn values(&mut self) -> Vec<f64> {
+        self.block.values().into_iter().zip(self.remedy.column_scales.iter()).map(|(y, scale)| y * scale).collect()
+    }
+}
