@@ -14,7 +14,7 @@ use super::{
     vigil::{HoldUp, STUCK, Vigil},
 };
 use crate::{
-    Activity, Event, JobId, JobRecord, JobState, RunId, SetupId, Time,
+    Activity, Event, JobId, JobRecord, JobState, Report, RunId, SetupId, Time,
     notice::{Progress, RunOrder},
 };
 
@@ -243,21 +243,29 @@ impl Coordinator {
             }
             (Verdict::Failed(how), None) => {
                 let advice = "the system may be singular, inconsistent, or far from diagonally dominant";
-                self.end(
-                    now,
-                    JobState::NotCertified,
-                    Some(format!("the {method} method {how}, and none is left to try; {advice}")),
-                );
+                self.give_up(now, format!("the {method} method {how}, and none is left to try; {advice}"));
             }
-            (Verdict::Hopeless(why), _) => self.end(now, JobState::NotCertified, Some(why)),
+            (Verdict::Hopeless(why), _) => self.give_up(now, why),
         }
+    }
+
+    /// The latest report may be of a vector that has diverged, so the message tells of the best.
+    fn give_up(&mut self, now: Time, why: String) {
+        let best = self.edit_running_job(now).best.map(|Report { residual, .. }| {
+            format!(
+                ". The best relative residual was {:.1e}, largest in row {}",
+                residual.relative(),
+                residual.worst_row
+            )
+        });
+        self.end(now, JobState::NotCertified, Some(why + &best.unwrap_or_default()));
     }
 
     fn keep_record(&mut self, now: Time) {
         let Some(run) = &mut self.run else { return };
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
-            return self.end(now, JobState::NotCertified, Some(format!("the time limit of {limit} s ran out")));
+            return self.give_up(now, format!("the time limit of {limit} s ran out"));
         }
         if run.progress.unsuited {
             return self.follow(now, Verdict::Failed("does not suit this system"));
