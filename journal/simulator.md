@@ -53,7 +53,19 @@ The bugs are in [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md)
 
 `bench/sabotage` patches a copy of the source, so the product has no switch that turns a bug on.
 
-SABOTAGE
+| Bug | Caught as | First seed |
+| --- | --- | --- |
+| A live border in a snapshot | a report whose vector has another residual | 1 |
+| A receipt before the sync | a block confirmed on one machine | 6 |
+| An unfenced coordinator | a record's version written twice | 6 |
+| A block counted twice | a report whose vector has another residual | 0 |
+| A tolerance twice too lax | a converged result over its tolerance | 5 |
+| One copy | a block confirmed on one machine | 1 |
+| Blocks that wait for each snapshot | a worker standing still | 17 |
+| A job that never pauses | a job running with no copy of a block | 3 |
+| Garbage that is kept | a dead blob on a disk | 0 |
+
+The seeds are from the first run, and shift as the protocol changes.
 
 A live border alone is harmless: the border hashes void the snapshot. The planted bug has to remove that check too.
 
@@ -74,7 +86,7 @@ states. Messages are sets of all that was ever sent, which covers every loss, re
 | Cut: 2 blocks, 2 snapshots, 1 crash | 248,497 | yes |
 | Commit: 2 blocks, 2 machines, 2 coordinators with a snapshot each, cancellation, writes in doubt, collection | 37,163 | yes |
 | Commit: 2 snapshots each | 1,107,693 | no |
-| Commit: 3 coordinators | THREE | no |
+| Commit: 3 coordinators | not finished after three minutes on a shared machine | no |
 
 It found nothing wrong with the design, and catches all ten mutants. The instructive one is that snapshot numbers
 without border hashes are *not* enough once a block can have two hosts. The commit half is a model written by hand from

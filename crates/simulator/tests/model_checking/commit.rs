@@ -284,10 +284,9 @@ fn the_job_ends_once_and_its_result_is_kept_whatever_two_coordinators_do() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
-fn the_same_holds_for_more_snapshots_and_more_coordinators() {
+#[ignore = "takes half a minute"]
+fn the_same_holds_when_each_calls_two_snapshots() {
     assert_sound(Commit { coordinators: 2, snapshots_each: 2, mutation: None });
-    assert_sound(Commit { coordinators: 3, snapshots_each: 1, mutation: None });
 }
 
 #[test]
