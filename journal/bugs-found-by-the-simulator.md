@@ -8,6 +8,8 @@ So each seed below failed on the code just before its fix, and may now take anot
 | --- | --- | --- | --- |
 | 173, 1392, 1487 | 2 | A model or job was acknowledged with a block on **one** machine. The other copy had been destroyed just *before* the request, and its worker was not yet suspected. | A receipt counts a holder only if it has answered something sent after the lead saw the request. The briefing's own acknowledgement serves, so no message is added. |
 | 15639 | 2 | A draining worker was released with one of two copies. A new lead had heard its profile and not yet its holdings, and took its disk for empty. | Holdings name the lead's term, and a worker is a member only once both have come. |
+| 37844 | 2 | The same as the first, for a drain: a worker was released on the strength of a copy destroyed 10 ms before it was asked to leave. | A release needs the same signs of life as a receipt. |
+| 41357 | 3 | A snapshot never reached the coordinator's own site. It is held back there by half a round trip, and the only one timed so far had included a jump of the clock. | A round trip is believed up to 2 s. |
 | 41, 1196 | 3 | Two tops waited for each other until the 30 s watchdog set everything up anew. A block had been taken from a live host and given back. What it had said once, "I am under way", stayed outranked by its stand-in's "I am waiting". | A unit that gets a new tenure says again what it said once. |
 | 9505 | 3 | A successor never settled. It was urgent, but urgency counted only while the worker had credit, which only blocks' steps earn; the top beside it, which always had news, went first for ever. (The first guess was that *stale* blocks starve. That fix changed nothing, and was removed.) | An urgent block needs no credit. |
 | 16569, 34718 | 3 | A job had no snapshot for a minute. A worker had been paused in mid-tally, the pause was taken for the cost of a snapshot, and the next was put off by 80 times that. | The cost is capped at four sweeps. These seeds first passed, as slow; 45 s without news is now a breach. |

@@ -52,7 +52,10 @@ impl Sites {
     }
 
     pub fn longest_round_trip(&self, layout: &Layout) -> Duration {
-        layout.sites.iter().filter_map(|site| self.0.get(site)).map(|site| site.round_trip).max().unwrap_or_default()
+        // The only round trip timed so far may have included a pause, and a snapshot is held back by half of it.
+        const BELIEVABLE: Duration = Duration::from_secs(2);
+        let round_trips = layout.sites.iter().filter_map(|site| self.0.get(site)).map(|site| site.round_trip);
+        round_trips.max().unwrap_or_default().min(BELIEVABLE)
     }
 
     pub fn progress(&self, run: RunId) -> Progress {

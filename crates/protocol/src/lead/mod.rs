@@ -73,6 +73,8 @@ pub(crate) struct Lead {
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
+    /// The members that were draining at the last plan. A new one calls the roll too.
+    leaving: BTreeSet<WorkerId>,
     short_since: BTreeMap<BlobName, Time>,
     tallied: Option<Tallied>,
 
@@ -107,6 +109,7 @@ impl Lead {
             storage: Storage::default(),
             roll_called_at: now,
             awaits_roll_call: false,
+            leaving: BTreeSet::new(),
             short_since: BTreeMap::new(),
             tallied: None,
             upsets: 0,
@@ -231,7 +234,10 @@ impl Lead {
                 post.tell(worker, Notice::Layout(model, layout.clone()));
             }
             let own = plan.briefings.remove(&worker).unwrap_or_default();
-            let released = member.profile.draining && own.duties.is_empty() && self.storage.short_of_copies == 0;
+            let released = member.profile.draining
+                && own.duties.is_empty()
+                && self.storage.short_of_copies == 0
+                && !self.awaits_roll_call;
             let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
             post.tell(worker, Notice::Routes(routes.clone()));
             post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));

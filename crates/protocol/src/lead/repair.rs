@@ -18,7 +18,10 @@ const GRACE: Duration = Duration::from_millis(1500);
 
 impl Lead {
     pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
-        if orders.live.horizon != self.storage.horizon {
+        let leaving =
+            self.members.alive.iter().filter(|(_, member)| member.profile.draining).map(|(&id, _)| id).collect();
+        if std::mem::replace(&mut self.leaving, leaving) != self.leaving || orders.live.horizon != self.storage.horizon
+        {
             self.roll_called_at = now;
         }
         self.awaits_roll_call = false;
@@ -46,7 +49,7 @@ impl Lead {
                     continue;
                 };
                 if self.members.machines(self.census.holders(name)).len() >= self.copies {
-                    let is_confirmed = !order.awaited || self.is_confirmed(name, post);
+                    let is_confirmed = (!order.awaited && self.leaving.is_empty()) || self.is_confirmed(name, post);
                     self.awaits_roll_call |= !is_confirmed;
                     receipts.take_if(|_| !is_confirmed);
                     receipts.iter_mut().for_each(|receipts| receipts.push(name.hash));
@@ -68,7 +71,7 @@ impl Lead {
         storage
     }
 
-    /// A worker that died before the orders were given may not be suspected yet, so a receipt needs a sign of life.
+    /// A worker that died just before may not be suspected yet, so a receipt or a release needs a sign of life.
     fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
         let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));
         self.members.machines(present).len() >= self.copies
