@@ -20,6 +20,15 @@ in a row have failed to cut its squared residual by a fifth.
 Set-up is charged here at the cost of a few sweeps, which is too little. With the top lost, its site's healthy blocks have
 nothing new to work on, and the successors settle at the joint rate of blocks and top, so it costs twice as much.
 
+That rule alone was too patient. While the surroundings are still converging, a successor's residual keeps falling with
+them, so it joined only once they had finished, and then they had to converge again. A block now also joins as soon as
+its rings change less than its neighbours' have been seen to (6db374e).
+
+| Side 640, 96 blocks, seeds 1 and 2; undisturbed 0.85 and 0.97 s | Until flat | Or as still as the neighbours |
+| --- | --- | --- |
+| A worker is lost | 1.26, 1.26 | 1.16, 1.10 |
+| The top's worker is lost | 1.52, 1.60 | 1.43, 1.47 |
+
 A successor ignores its checkpoint. From nothing it needs some twenty sweeps of its own, and a checkpoint could save only
 part of those, at the price of fetching the overlap from every neighbour.
 

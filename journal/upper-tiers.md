@@ -92,13 +92,32 @@ jump away at the freeze would gain a digit, about 80 ms. It is untried.
 
 ## Scaling
 
-SCALING
+A parent takes at most 64 blocks or 8 middle blocks, grouped by bisection so that borders are short. At 8,100 blocks that
+makes three tiers above them, of 165 units in all. Here a block's sweep is charged 4 ms, there are 2.7 blocks to a worker,
+and the upper units are timed (`--time-upper`). Blocks are smaller than Riverbend's, to fit one machine.
+
+| Tiles | Blocks | Sweeps | Seconds |
+| --- | --- | --- | --- |
+| 16 cells wide | 96, two seeds | 46.2, 31.5 | 0.85, 0.62 |
+| | 8,100 | 35.2 | 0.91 |
+| 32 cells wide | 96, two seeds | 32.3, 31.0 | 0.68, 0.64 |
+| | 1,600 | 41.2 | 1.16 |
+
+These blocks have an eighth of the coarse points of Riverbend's, which flatters the upper tiers. **Their latency matters.** With
+their steps charged at their whole weight, 95 ms at the top against a sweep of 25, the run of 8,100 blocks of width 32 stood at 2e-2
+after 84 sweeps. The upper units must be on quick workers, and a fleet whose sweep is much shorter than the trip up and down the tree gains nothing more.
+
+Letting a middle block cycle on its children's news without waiting for its parent's answer took five times the cycles and 45.8
+sweeps for 41.2. So it waits. Its blocks do not.
 
 ## Against lockstep
 
 `--method lockstep` runs the same units as the preconditioner of flexible conjugate gradients.
 
-LOCKSTEP
+| Side 866, 24 blocks | Sweeps | Seconds | Bytes on the busiest link |
+| --- | --- | --- | --- |
+| Asynchronous | 37.1 | 0.71 | 1.2 MB |
+| Lockstep | 16 | 3.08 | 17.3 MB |
 
 Ours crosses the link three times an iteration and sends the overlap in double precision. A better one might need two
 crossings, so read its seconds as up to half too many.

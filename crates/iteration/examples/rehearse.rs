@@ -41,6 +41,9 @@ struct Options {
     /// Charge this for each row in a step, instead of timing it. Runs are then repeatable.
     #[arg(long)]
     row_ns: Option<f64>,
+    /// Time the middle blocks and tops even so.
+    #[arg(long)]
+    time_upper: bool,
     #[arg(long, default_value_t = 1e-8)]
     tolerance: f64,
     /// In simulated seconds.
@@ -85,6 +88,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         stall_s: options.stall_ms / 1e3,
         delay_s: options.delay_ms / 1e3,
         mbit_s: options.mbit,
+        times_upper: options.time_upper,
         row_s: options.row_ns.map(|ns| ns / 1e9),
     };
     let mut rehearsal = Rehearsal::new(&parts, method, fleet);

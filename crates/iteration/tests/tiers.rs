@@ -8,8 +8,15 @@ use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
 /// A sweep of a worker takes about a quarter of the delay between sites, as it does in the nightly solve.
-const FLEET: Fleet =
-    Fleet { workers_a_site: 2, slowdown: 1.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(2e-6) };
+const FLEET: Fleet = Fleet {
+    workers_a_site: 2,
+    slowdown: 1.0,
+    stall_s: 0.0,
+    delay_s: 0.04,
+    mbit_s: 200.0,
+    row_s: Some(2e-6),
+    times_upper: false,
+};
 
 fn parts() -> Parts {
     basin(80, 12)

@@ -36,11 +36,21 @@ pub struct Fleet {
     pub mbit_s: f64,
     /// What a step costs for each row of its unit's weight. `None` times each step, and so is not repeatable.
     pub row_s: Option<f64>,
+    /// Times the upper units' steps even so. Their weights, which cover several cycles, overstate a step.
+    pub times_upper: bool,
 }
 
 impl Default for Fleet {
     fn default() -> Self {
-        Self { workers_a_site: 8, slowdown: 5.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(200e-9) }
+        Self {
+            workers_a_site: 8,
+            slowdown: 5.0,
+            stall_s: 0.0,
+            delay_s: 0.04,
+            mbit_s: 200.0,
+            row_s: Some(200e-9),
+            times_upper: false,
+        }
     }
 }
 
@@ -325,7 +335,7 @@ impl Rehearsal {
         worker.units.push(id);
         let member = self.members.get_mut(&id).unwrap();
         member.owed_since = Some(now);
-        let seconds = if let Some(row_s) = self.fleet.row_s {
+        let seconds = if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
             row_s * member.role.weight
         } else {
