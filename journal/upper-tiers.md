@@ -102,6 +102,11 @@ and the upper units are timed (`--time-upper`). Blocks are smaller than Riverben
 | | 8,100 | 35.2 | 0.91 |
 | 32 cells wide | 96, two seeds | 32.3, 31.0 | 0.68, 0.64 |
 | | 1,600 | 41.2 | 1.16 |
+| | 8,100 | 71.7 | 1.85 |
+
+**The aim of at most 1.3 times the sweeps is met by the narrow tiles and missed by the wider ones, at 2.3 times.** These are single
+runs, with the upper units timed on a machine at load 90. In the last the top took 9.5 ms a cycle against a sweep of 15, and was
+busy nearly all the time. We did not separate that from the greater chance that a larger basin holds a slow spot.
 
 These blocks have an eighth of the coarse points of Riverbend's, which flatters the upper tiers. **Their latency matters.** With
 their steps charged at their whole weight, 95 ms at the top against a sweep of 25, the run of 8,100 blocks of width 32 stood at 2e-2

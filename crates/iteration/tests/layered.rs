@@ -6,8 +6,15 @@ use freewheel_iteration::Method;
 use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
 use rehearsal::{Fleet, Rehearsal};
 
-const FLEET: Fleet =
-    Fleet { workers_a_site: 2, slowdown: 1.0, stall_s: 0.0, delay_s: 0.04, mbit_s: 200.0, row_s: Some(1e-6) };
+const FLEET: Fleet = Fleet {
+    workers_a_site: 2,
+    slowdown: 1.0,
+    stall_s: 0.0,
+    delay_s: 0.04,
+    mbit_s: 200.0,
+    row_s: Some(1e-6),
+    times_upper: false,
+};
 
 fn sites() -> Vec<SiteShare> {
     SiteShare::equal(["north", "south"])
