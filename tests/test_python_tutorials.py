@@ -25,6 +25,7 @@ def script(page):
         ("tutorials/scipy.md", "the job is not certified", []),
         ("tutorials/modflow.md", "5200.0 out", ["valley.hds", "heads.png"]),
         ("python.md", "north", ["heads.nc"]),
+        ("../README.md", "relative_residual", []),
     ],
 )
 def test_the_page_runs_as_written(tmp_path, page, printed, written):
