@@ -16,12 +16,14 @@ const LEAST_INTERVAL_S: f64 = 0.1;
 const MARGIN: f64 = 2.5;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
 /// the seams between them can make its residual a hundred times what any block sees.
-const BIAS: std::ops::Range<f64> = 0.05..3000.0;
+const BIAS: std::ops::Range<f64> = 0.05..300.0;
 /// What to expect before any snapshot has shown it. Between sites the values differ in age by a crossing.
 const BIAS_AT_ONE_SITE: f64 = 4.0;
 const BIAS_BETWEEN_SITES: f64 = 100.0;
 /// There it varies tenfold from model to model, so it is measured when this much is left to gain.
 const CALIBRATION_LEAD: f64 = 1e3;
+/// A live residual that falls by less than this over its trend has levelled off.
+const LEVELLED: f64 = 0.7;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
 
@@ -76,8 +78,7 @@ impl Timing {
         if self.estimates.back().is_none_or(|&(_, last)| last.to_bits() != estimate.to_bits()) {
             self.estimates.push_back((now, estimate));
         }
-        let span_s = (4.0 * progress.sweep_s).max(0.25);
-        while self.estimates.get(1).is_some_and(|&(when, _)| (now - when).as_secs_f64() > span_s) {
+        while self.estimates.get(1).is_some_and(|&(when, _)| (now - when).as_secs_f64() > trend_s(progress)) {
             self.estimates.pop_front();
         }
         self.least_estimate = self.least_estimate.min(estimate);
@@ -100,7 +101,9 @@ impl Timing {
         let interval_s = (cost_s / DETECTION_SHARE).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
         let idle_s = (now - self.last_ended).as_secs_f64();
 
-        let would_pass = |after_s| self.predict(now, after_s) * self.bias * MARGIN <= limit;
+        // An estimate that has met its own floor will never fall by the bias, whatever the true residual does.
+        let has_levelled = estimate <= limit && self.predict(now, trend_s(progress)) > LEVELLED * estimate;
+        let would_pass = |after_s| has_levelled || self.predict(now, after_s) * self.bias * MARGIN <= limit;
         let backoff_s = (0.02 * (f64::from(self.failed_finishes).exp2() - 2.0)).min(interval_s);
         if would_pass(lead_s) && idle_s >= backoff_s {
             return Some(Purpose::Finish);
@@ -146,4 +149,9 @@ impl Timing {
             self.bias = (norm / self.predicted).clamp(BIAS.start, BIAS.end);
         }
     }
+}
+
+/// How far back the live residual's trend is taken.
+fn trend_s(progress: &Progress) -> f64 {
+    (4.0 * progress.sweep_s).max(0.25)
 }
