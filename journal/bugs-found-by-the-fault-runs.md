@@ -16,7 +16,9 @@ its author had read any of the solver. All runs here shared a 32-core machine wh
 was wrong. In the lab, with no faults, `--rtol 1e-10` did not certify in 3 s in any of 9 tries, by either method. Snapshots
 wandered between 3e-10 and 4e-9 at side 99, between 3e-10 and 3e-8 at side 61, and up to 6e-10 at side 200. The second
 guess was rounding in the tops' products `A u`. Writing those as flows between heads, with exact row sums, left the
-floor where it was (8 of 9 tries failed), and was not kept.
+floor where it was (8 of 9 tries failed). What cured it was that together with a dead band in the upper tiers
+(`upper/dead_band.rs`) and one order of summation at every top. Then 8 of 9 tries certified, and the ninth had made only
+55 sweeps in its 3 s.
 
 ## In the test
 
@@ -25,7 +27,20 @@ floor where it was (8 of 9 tries failed), and was not kept.
 - **The lab starved etcd.** Four runs (seeds 11, 18, 26, 27) lost etcd for over a minute with no fault in play. It looked
   like a storm of reconnections, but etcd logged only about ten abandoned handshakes a second. Each worker had a
   control group, while etcd's members, the clients and the recorder shared one group's time, against workers that
-  iterate flat out while they wait. Now every machine has a group. No check or limit was changed.
+  iterate flat out while they wait. With every machine spinning on four cores, a worker got 0.30 to 0.39 of a core and the others
+  0.05 each. Now every machine has a group, and all get 0.20 to 0.25. No check or limit was changed.
 - Three runs (seeds 6, 7, 8) reported hung commands when another program exhausted the machine's memory and everything
   stood still for 148 s. The limit of 90 s stays. All their jobs certified afterwards, and the answers were right.
 - A `watch` that the recorder itself stopped with SIGTERM exits with 130, and was taken for a crash. It is now killed.
+
+## The runs
+
+| Commit | Seeds | Clean | The others |
+| --- | --- | --- | --- |
+| Several, before the cures above | 0 to 27, some twice | 20 of 34 | All are described above |
+| f8f6a6e | 0 to 28 | 26 of 29 | 17 to 19: other programs filled the machine's disk, so etcd or the recorder could not write |
+| ca8fe1b | 17 to 19, 29 to 52 | 27 of 27 | |
+
+The last row had 217 faults, 195 of them with a job certainly under way, and 694 converged jobs. 756 fetched results and
+212 reports were recomputed, 16 jobs were seen paused, and 83 pairs of sweep counts were compared during stalls. A run
+took 39 to 77 s. No run showed a wrong answer, a lost job or an inconsistent report.
