@@ -2,7 +2,7 @@
 
 import numpy as np
 import pytest
-from scipy import sparse
+from scipy import ndimage, sparse
 
 from support import NOT_CERTIFIED, aquifer, freewheel, relative_residual, save_system
 
@@ -88,3 +88,15 @@ def test_a_dense_row_does_not_cost_the_coarse_level(tmp_path):
 @pytest.mark.parametrize("diagonal", [[3.0], [1e-3, -2.0, 1e3] * 50], ids=["one", "many"])
 def test_a_diagonal_matrix_certifies_in_more_blocks_than_it_needs(tmp_path, diagonal):
     certifies(tmp_path, sparse.diags(diagonal).tocsr(), noise(len(diagonal)), "--blocks", 12)
+
+
+def test_lenses_a_million_times_more_conductive_certify_near_the_floor(tmp_path):
+    side, random = 200, np.random.default_rng(4)
+    field = ndimage.gaussian_filter(random.standard_normal((side, side)), 4)
+    conductivity = np.where(field > 0.7 * field.std(), 1e6, 1.0).ravel()
+    step = sparse.diags([-1.0, 1.0], [0, 1], shape=(side - 1, side))
+    gradient = sparse.vstack([sparse.kron(step, sparse.eye(side)), sparse.kron(sparse.eye(side), step)])
+    a = gradient.T @ sparse.diags(2 / (abs(gradient) @ (1 / conductivity))) @ gradient
+    a, b = (a + sparse.diags((np.arange(side**2) < side).astype(float))).tocsr(), np.ones(side**2)
+    assert solve(tmp_path, a, b, "--blocks", 12, "--rtol", 2e-4).json()["method"] == "tiers"
+    assert relative_residual(a, b, np.load(tmp_path / "x.npy")) <= 2e-4

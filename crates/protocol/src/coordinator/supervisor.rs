@@ -10,6 +10,8 @@ use freewheel_certificate::{Residual, Tolerance};
 const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
+/// A residual within this factor of its rounding bound is of a vector whose bound will change no more.
+const NEAR_THE_FLOOR: f64 = 10.0;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
 const RUNAWAY_ROUNDING: f64 = 1e-2;
@@ -51,6 +53,8 @@ pub(super) struct Supervisor {
     is_closed: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
+    /// The round since which every snapshot has shown ruinous growth.
+    grown_at: Option<u64>,
     upset: bool,
 }
 
@@ -62,7 +66,7 @@ struct Anchor {
 
 impl Supervisor {
     pub fn new(patience: Patience, is_closed: bool) -> Self {
-        Self { patience, is_closed, anchor: None, upset: false }
+        Self { patience, is_closed, anchor: None, grown_at: None, upset: false }
     }
 
     pub fn handle_upset(&mut self) {
@@ -80,6 +84,7 @@ impl Supervisor {
         let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
         let here = Anchor { norm, rounds };
         if std::mem::take(&mut self.upset) {
+            self.grown_at = None;
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
         }
@@ -94,7 +99,7 @@ impl Supervisor {
                 residual.imbalance
             ));
         }
-        if residual.rounding_bound > limit && norm <= residual.rounding_bound {
+        if residual.rounding_bound > limit && norm <= NEAR_THE_FLOOR * residual.rounding_bound {
             if residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm {
                 return Verdict::Failed("diverged");
             }
@@ -105,11 +110,15 @@ impl Supervisor {
         }
         let anchor = *self.anchor.get_or_insert(here);
         let passed = rounds.saturating_sub(anchor.rounds);
+        // Near the floor a dead band that lets a change through makes a brief spike. Only growth that lasts is divergence.
+        self.grown_at = has_grown_from(anchor.norm).then(|| self.grown_at.unwrap_or(rounds));
+        let grown_for =
+            self.grown_at.map(|at| if norm > residual.rhs_norm { passed } else { rounds.saturating_sub(at) });
         if norm < self.patience.factor * anchor.norm || rounds < anchor.rounds {
             self.anchor = Some(here);
-        } else if has_grown_from(anchor.norm) && passed >= ROUNDS_TO_DIVERGE {
+        } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Failed("diverged");
-        } else if passed >= self.patience.rounds {
+        } else if passed >= self.patience.rounds && grown_for.is_none() {
             return if norm > JITTER * anchor.norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
         }
         Verdict::CarryOn

@@ -61,9 +61,18 @@ impl Condensation {
         (Self { a: Balance::new(a), levels, pinned, kept }, coarse)
     }
 
+    /// Whether no point is shared with another unit.
+    pub fn is_whole(&self) -> bool {
+        self.pinned[0].is_empty()
+    }
+
+    pub fn diagonals(&self, points: usize) -> Vec<f64> {
+        (0..points).map(|i| self.a.diagonal(i)).collect()
+    }
+
     /// For each kept point, the root of the sum of the squared diagonals that it gathers from.
     pub fn gathered_diagonals(&mut self, points: usize) -> Vec<f64> {
-        let squares: Vec<f64> = (0..points).map(|i| self.a.diagonal(i).powi(2)).collect();
+        let squares: Vec<f64> = self.diagonals(points).iter().map(|diagonal| diagonal.powi(2)).collect();
         self.descend(&squares, &vec![0.0; points]).0.into_iter().map(|sum| sum.abs().sqrt()).collect()
     }
 

@@ -18,6 +18,9 @@ pub(super) struct Solver {
     /// A value for each of the children's points.
     pub u: Vec<f64>,
     dead_band: DeadBand,
+    /// On the children's shares, for a top that is alone. Its free points magnify their rounding too, and two blocks
+    /// that share a lens of gravel seldom hold the same draw.
+    inner_band: Option<DeadBand>,
 }
 
 impl Solver {
@@ -25,17 +28,23 @@ impl Solver {
         let (sketch, points) = (std::slice::from_ref(sketch), children.points.len());
         let sketch = Balance::new(Union::of(sketch).matrix(sketch, |_| false));
         let dead_band = DeadBand::new(condensation.gathered_diagonals(points));
-        Self { u: vec![0.0; points], dead_band, children, condensation, sketch }
+        let inner_band = condensation.is_whole().then(|| DeadBand::new(condensation.diagonals(points)));
+        Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch }
     }
 
     pub fn begin(&mut self) {
         self.u.fill(0.0);
         self.dead_band.begin();
+        self.inner_band.iter_mut().for_each(DeadBand::begin);
     }
 
     /// Returns this unit's share, and the squared residual on its free points.
     pub fn descend(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Slab<f64>, f64) {
-        let (residual, residual_squared) = self.condensation.descend(&self.children.sum(shares), &self.u);
+        let mut b = Slab::from(self.children.sum(shares));
+        if let Some(band) = &mut self.inner_band {
+            b = band.pass(b, &self.u);
+        }
+        let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
         let kept = self.condensation.at_kept(&self.u);
         let share = residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, &kept)).collect();
         (self.dead_band.pass(share, &kept), residual_squared)
