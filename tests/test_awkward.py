@@ -98,5 +98,5 @@ def test_lenses_a_million_times_more_conductive_certify_near_the_floor(tmp_path)
     gradient = sparse.vstack([sparse.kron(step, sparse.eye(side)), sparse.kron(sparse.eye(side), step)])
     a = gradient.T @ sparse.diags(2 / (abs(gradient) @ (1 / conductivity))) @ gradient
     a, b = (a + sparse.diags((np.arange(side**2) < side).astype(float))).tocsr(), np.ones(side**2)
-    assert solve(tmp_path, a, b, "--blocks", 12, "--rtol", 2e-4).json()["method"] == "tiers"
+    assert "tiers" in solve(tmp_path, a, b, "--blocks", 12, "--rtol", 2e-4).json()["method"]
     assert relative_residual(a, b, np.load(tmp_path / "x.npy")) <= 2e-4

@@ -12,34 +12,34 @@ use freewheel_model::Slab;
 
 /// The band is this many times the largest recent step...
 const MARGIN: f64 = 3.0;
-/// ...whose memory fades by this much a cycle, slowly because some blocks round in bursts...
-const FADING: f64 = 0.997;
 /// ...but no more than this many roundings of the terms that the share gathers.
 const MOST_ROUNDINGS: f64 = 1000.0;
 
 pub(super) struct DeadBand {
     /// Each value sums terms of about this times the head.
     conductances: Vec<f64>,
+    /// The memory of a step fades by this much a cycle.
+    fading: f64,
     width: f64,
     latest: Slab<f64>,
     held: Slab<f64>,
 }
 
 impl DeadBand {
-    pub fn new(conductances: Vec<f64>) -> Self {
+    pub fn new(conductances: Vec<f64>, fading: f64) -> Self {
         let zeros = Slab::from(vec![0.0; conductances.len()]);
-        Self { conductances, width: 0.0, latest: zeros.clone(), held: zeros }
+        Self { conductances, fading, width: 0.0, latest: zeros.clone(), held: zeros }
     }
 
     pub fn begin(&mut self) {
-        *self = Self::new(std::mem::take(&mut self.conductances));
+        *self = Self::new(std::mem::take(&mut self.conductances), self.fading);
     }
 
     /// Returns the share to publish.
     pub fn pass(&mut self, share: Slab<f64>, heads: &[f64]) -> Slab<f64> {
         let distance = |other: &[f64]| norm(share.iter().zip(other).map(|(a, b)| a - b));
         let rounding = f64::EPSILON * norm(self.conductances.iter().zip(heads).map(|(c, head)| c * head));
-        self.width = (FADING * self.width).max(MARGIN * distance(&self.latest)).min(MOST_ROUNDINGS * rounding);
+        self.width = (self.fading * self.width).max(MARGIN * distance(&self.latest)).min(MOST_ROUNDINGS * rounding);
         if !(distance(&self.held) <= self.width) {
             self.held = share.clone();
         }

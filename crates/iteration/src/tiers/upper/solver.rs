@@ -11,6 +11,11 @@ use freewheel_numerics::algebraic::Multigrid;
 use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, union::Union};
 use crate::hierarchy::CoarsePart;
 
+/// A band narrows slowly, because some blocks round in bursts...
+const FADING: f64 = 0.997;
+/// ...but within one site a spike soon passes, and a band that stays wide holds up the last digits.
+const INNER_FADING: f64 = 0.95;
+
 pub(super) struct Solver {
     pub children: Union,
     pub condensation: Condensation,
@@ -27,8 +32,8 @@ impl Solver {
     pub fn new(children: Union, mut condensation: Condensation, sketch: &CoarsePart) -> Self {
         let (sketch, points) = (std::slice::from_ref(sketch), children.points.len());
         let sketch = Balance::new(Union::of(sketch).matrix(sketch, |_| false));
-        let dead_band = DeadBand::new(condensation.gathered_diagonals(points));
-        let inner_band = condensation.is_whole().then(|| DeadBand::new(condensation.diagonals(points)));
+        let dead_band = DeadBand::new(condensation.gathered_diagonals(points), FADING);
+        let inner_band = condensation.is_whole().then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
         Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch }
     }
 
