@@ -29,6 +29,8 @@ class Cluster:
         for worker in self.workers:
             self.start_worker(worker)
         self.wait_for_workers(seconds=60 + len(self.workers) // 5)
+        if lab.is_thronged:
+            lab.ease_throng(computing_thread="compute", leads=self.leads())
 
     def start_worker(self, machine):
         """Also for a machine that is added later, with `lab.add_machine`."""
@@ -57,6 +59,10 @@ class Cluster:
 
     def coordinator(self):
         return self.machine(self.client("workers")["coordinator_machine"])
+
+    def leads(self):
+        ids = {site["lead"] for site in self.client("workers")["sites"]}
+        return [worker for worker in self.workers if f"{worker.address}:{WORKER_PORT}" in ids]
 
     def check_for_crashes(self):
         """Raises if a service has ended that nobody killed."""

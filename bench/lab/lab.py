@@ -7,6 +7,7 @@ import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from itertools import count
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from .janitor import Janitor
 from .links import Traffic
 from .machine import Machine
 from .network import Loopback, Sites, Unavailable, why_no_namespaces
-from .processor import Cgroup, cgroup_root, deal_cores
+from .processor import V1, Cgroup, cgroup_root, deal_cores, is_throng
 
 
 class Lab:
@@ -42,6 +43,7 @@ class Lab:
         for part in ("data", "logs"):
             (self.folder / part).mkdir()
         core_of, self.spare_cores = deal_cores(self.fleet)
+        self._lead_cores = [self.spare_cores.pop() for _ in range(SITES)] if is_throng(self.fleet.workers) else []
         if reason := why_no_namespaces():
             self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
         else:
@@ -58,6 +60,28 @@ class Lab:
         if self.can_throttle and self.fleet.is_slow(number):
             worker.throttle()
         return worker
+
+    def ease_throng(self, computing_thread, leads):
+        """Where many workers share each core, lets all their threads but the computing one go first.
+
+        On a machine of its own a worker answers at once, however busy. Here it would wait for thirty others' sweeps.
+        Those of the `leads` also get a core each.
+        """
+        if self._cgroup_root != V1:
+            return
+        prompt = Cgroup(V1 / f"{self.folder.name}-prompt")
+        prompt.go_first()
+        for worker in self.workers:
+            for thread in [thread for thread, name in worker.threads().items() if name != computing_thread]:
+                with suppress(ProcessLookupError):
+                    prompt.adopt(thread)
+                    if worker in leads:
+                        os.sched_setaffinity(int(thread), [self._lead_cores[worker.site]])
+        self._fall_short("so many workers share each core that only their computing is slowed, not their messages")
+
+    @property
+    def is_thronged(self):
+        return bool(self._lead_cores)
 
     def _fall_short(self, how):
         self.shortcomings.append(how)

@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from .fleet import SLOW_DOWN
@@ -95,14 +96,29 @@ class Machine:
 
     def peak_bytes(self):
         """The most memory that any run of the service has had resident."""
-        if self.alive and (peak := re.search(r"VmHWM:\s*(\d+) kB", self._proc("status"))):
-            self._peak_bytes = max(self._peak_bytes, 1024 * int(peak[1]))
+        self._peak_bytes = max(self._peak_bytes, self.resident_bytes("VmHWM"))
         return self._peak_bytes
+
+    def resident_bytes(self, kind="VmRSS"):
+        """`kind` is a line of /proc/PID/status: "RssAnon" leaves out the program's code, which workers share."""
+        found = self.alive and re.search(rf"{kind}:\s*(\d+) kB", self._proc("status"))
+        return 1024 * int(found[1]) if found else 0
+
+    def sockets(self):
+        """How many the service has open: its connections in either direction, and a few of its own."""
+        with suppress(OSError):
+            files = Path(f"/proc/{self.process.pid}/fd").iterdir() if self.alive else []
+            return sum(file.is_socket() for file in files)
+        return 0
+
+    def threads(self):
+        """The names of the service's threads, by id."""
+        tasks = Path(f"/proc/{self.process.pid}/task").iterdir() if self.alive else []
+        return {task.name: self._proc(f"task/{task.name}/comm").strip() for task in tasks}
 
     def cpu_seconds(self):
         """The processor time of the service's present run, over its living threads."""
-        threads = Path(f"/proc/{self.process.pid}/task").iterdir() if self.alive else []
-        return sum(int((self._proc(f"task/{thread.name}/schedstat") or "0").split()[0]) for thread in threads) / 1e9
+        return sum(int((self._proc(f"task/{thread}/schedstat") or "0").split()[0]) for thread in self.threads()) / 1e9
 
     def _proc(self, name):
         try:

@@ -8,6 +8,8 @@ import os
 import time
 from pathlib import Path
 
+from .fleet import SITES
+
 QUOTA_MICROSECONDS = 1000
 V1, V2 = Path("/sys/fs/cgroup/cpu"), Path("/sys/fs/cgroup")
 
@@ -37,16 +39,30 @@ class Cgroup:
         for name, value in settings.items():
             (self.path / name).write_text(str(value))
 
+    def adopt(self, thread):
+        """Takes one thread out of its process's group. Only version 1 of control groups can."""
+        (self.path / "tasks").write_text(str(thread))
+
+    def go_first(self):
+        (self.path / "cpu.shares").write_text("262144")
+
     def joining(self, command):
         """The command, run in this group from its first instruction."""
         return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.path / "cgroup.procs", *command]
+
+
+def is_throng(workers):
+    """Whether there are so many workers to a core that none could lead a site from its share of one."""
+    cores = len(os.sched_getaffinity(0))
+    return cores >= 16 and workers > 8 * cores
 
 
 def deal_cores(fleet):
     """A core for each worker, and the cores left for the emulator, etcd and clients."""
     cores = _idlest_first(os.sched_getaffinity(0))
     crowded = fleet.workers > len(cores)
-    taken = cores[: len(cores) - len(cores) // 16] if crowded else cores[: fleet.workers]
+    spare = len(cores) // 16 + (SITES if is_throng(fleet.workers) else 0)
+    taken = cores[: len(cores) - spare] if crowded else cores[: fleet.workers]
     # Dealing the fast workers first and then the slow ones gives every shared core the same mix.
     order = sorted(range(fleet.workers), key=fleet.is_slow) if crowded else range(fleet.workers)
     core_of = {worker: taken[turn % len(taken)] for turn, worker in enumerate(order)}
