@@ -292,7 +292,7 @@ impl Lead {
     /// Not while a snapshot is being stored, which is likely to be the job's last.
     fn may_balance(&self, now: Time, orders: &Orders) -> bool {
         let is_storing = orders.work.snapshot.is_some_and(|snapshot| snapshot.keep);
-        self.stage.is_some() && self.balancing.is_due(now) && !is_storing
+        self.stage.is_some() && self.balancing.is_due(now) && !is_storing && self.members.are_speeds_settled()
     }
 
     /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.
