@@ -28,6 +28,6 @@ pub use driver::*;
 pub use host::{Computed, Task};
 pub use ids::*;
 pub use memory_store::MemoryStore;
-pub use post::MAX_FRAME_BYTES;
+pub use post::{Freshness, MAX_FRAME_BYTES};
 pub use request::*;
 pub use worker::Worker;

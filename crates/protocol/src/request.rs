@@ -9,7 +9,7 @@ use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
+use crate::{DatasetId, Freshness, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
 pub const MAX_BLOCKS: usize = 12_000;
@@ -72,6 +72,8 @@ pub struct JobSpec {
 pub struct JobOptions {
     pub tolerance: Tolerance,
     pub time_limit_s: Option<f64>,
+    /// The share of each worker's time for snapshots that are not expected to end the job, if not the usual.
+    pub status_share: Option<f64>,
     /// Use this method and no other.
     pub method: Option<Method>,
     /// Store every reported snapshot, so that the reports can be checked too.
@@ -200,6 +202,7 @@ pub struct LinkView {
     pub waiting_messages: u32,
     /// The latest, or the time for which an answer has been owed if that is longer.
     pub round_trip_s: f64,
+    pub updates: Freshness,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

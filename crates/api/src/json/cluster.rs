@@ -1,6 +1,6 @@
 //! The cluster as it is right now. None of this is agreed or committed.
 
-use freewheel_protocol::{Activity, BlockView, ClusterView, LinkView, SiteView, WorkerView};
+use freewheel_protocol::{Activity, BlockView, ClusterView, Freshness, LinkView, SiteView, WorkerView};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -74,6 +74,12 @@ pub struct Link {
     pub waiting_messages: u32,
     /// The latest, or the time for which an answer has been owed if that is longer.
     pub round_trip_s: f64,
+    /// Live values that a newer one replaced while they waited.
+    pub replaced_updates: u64,
+    /// The bytes of those that crossed.
+    pub update_bytes: u64,
+    /// Entry `k` counts those that arrived between `2^((k−1)/8)` and `2^(k/8)` ms after they were given to the link.
+    pub update_ages: Vec<u64>,
 }
 
 /// What the running job seems to be doing, from live values. Never a report, and never certified.
@@ -137,8 +143,21 @@ impl From<BlockView> for BlockProgress {
 }
 
 impl Link {
-    pub(crate) fn new(from: &str, LinkView { to, sent_bytes, waiting_messages, round_trip_s }: LinkView) -> Self {
-        Self { from: from.into(), to, sent_bytes, waiting_messages, round_trip_s }
+    pub(crate) fn new(
+        from: &str,
+        LinkView { to, sent_bytes, waiting_messages, round_trip_s, updates }: LinkView,
+    ) -> Self {
+        let Freshness { replaced: replaced_updates, delivered_bytes: update_bytes, ages: update_ages } = updates;
+        Self {
+            from: from.into(),
+            to,
+            sent_bytes,
+            waiting_messages,
+            round_trip_s,
+            replaced_updates,
+            update_bytes,
+            update_ages,
+        }
     }
 }
 

@@ -32,6 +32,9 @@ pub struct Submission {
     /// The default is 0.
     pub atol: Option<f64>,
     pub time_limit_s: Option<f64>,
+    /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
+    /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
+    pub status_share: Option<f64>,
     /// Use this method and no other.
     #[schema(value_type = Option<String>)]
     pub method: Option<Method>,

@@ -109,7 +109,7 @@ fn spec(submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
         (None, Some(upload)) => Guess::Uploaded(upload.into()),
         _ => return Err(Error::invalid("give only one of from_job and x0")),
     };
-    let options = JobOptions { tolerance, time_limit_s, method, audit };
+    let options = JobOptions { tolerance, time_limit_s, status_share: submission.status_share, method, audit };
     Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options })
 }
 

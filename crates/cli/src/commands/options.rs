@@ -70,6 +70,9 @@ pub struct JobOptions {
     /// End as not certified after running this long
     #[arg(long, value_name = "SECONDS", allow_hyphen_values = true)]
     time_limit: Option<f64>,
+    /// The share of compute for status reports, checkpoints and noticing a stall [default: 0.0125]
+    #[arg(long, value_name = "SHARE")]
+    status_share: Option<f64>,
     /// Use this method and no other [default: the boldest that works]
     #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
@@ -78,7 +81,7 @@ pub struct JobOptions {
 impl JobOptions {
     /// Checked here as well as by the server, so that a slip shows before any work is done.
     pub fn submission(&self, model: &str) -> Result<Submission> {
-        let Self { rtol, atol, time_limit, method, .. } = *self;
+        let Self { rtol, atol, time_limit, status_share, method, .. } = *self;
         Tolerance { relative: rtol, absolute: atol }.validate().map_err(Failure::bad_input)?;
         if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
             return Err(Failure::bad_input(format!(
@@ -86,6 +89,14 @@ impl JobOptions {
             )));
         }
         let (rtol, atol) = (Some(rtol), Some(atol));
-        Ok(Submission { model: model.into(), rtol, atol, time_limit_s: time_limit, method, ..Submission::default() })
+        Ok(Submission {
+            model: model.into(),
+            rtol,
+            atol,
+            time_limit_s: time_limit,
+            status_share,
+            method,
+            ..Submission::default()
+        })
     }
 }

@@ -59,6 +59,9 @@ impl Coordinator {
         check_name("a job's key", &spec.key)?;
         let (model, options) = (self.model(spec.model)?, spec.options);
         options.tolerance.validate().map_err(Refusal::Invalid)?;
+        if let Some(share) = options.status_share.filter(|share| !(0.0..=1.0).contains(share)) {
+            return Err(Refusal::Invalid(format!("the status share is {share}, but must be from 0 to 1")));
+        }
         if let Some(limit) = options.time_limit_s.filter(|limit| !(limit.is_finite() && *limit > 0.0)) {
             return Err(Refusal::Invalid(format!(
                 "the time limit is {limit}, but must be a positive number of seconds"

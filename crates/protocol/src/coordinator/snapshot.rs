@@ -43,7 +43,8 @@ impl Coordinator {
         let round_trip = sites.longest_round_trip(&run.layout);
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let limit = options.tolerance.limit(run.progress.rhs_squared.sqrt());
-        let purpose = run.timing.purpose(now, &run.progress, limit, lead_s, self.checkpoint_interval)?;
+        let purpose =
+            run.timing.purpose(now, &run.progress, limit, lead_s, options.status_share, self.checkpoint_interval)?;
         // One that is expected to pass replaces one that is not, unless that one has passed after all.
         let yields = |snapshot: &Snapshot| {
             let has_passed =

@@ -6,8 +6,10 @@ use std::{collections::VecDeque, time::Duration};
 
 use crate::{Time, notice::Progress};
 
-/// Snapshots for status keep within this share of each worker's time.
-const DETECTION_SHARE: f64 = 0.0125;
+/// Snapshots for status keep within this share of each worker's time, unless the job names another.
+const STATUS_SHARE: f64 = 0.0125;
+/// And within this share of a slow link's, on which their borders are exact and go first.
+const LINK_SHARE: f64 = 0.1;
 /// What a snapshot costs until one has been timed.
 const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
 const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
@@ -24,6 +26,8 @@ const BIAS_BETWEEN_SITES: f64 = 100.0;
 const CALIBRATION_LEAD: f64 = 1e3;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
+/// A snapshot that fails by this factor was not merely early.
+const WIDE_MISS: f64 = 100.0;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
 
@@ -48,6 +52,8 @@ pub(super) struct Timing {
     last_checkpoint: Time,
     snapshot_s: Option<f64>,
     failed_finishes: u32,
+    last_norm: f64,
+    snapshot_link_s: f64,
 }
 
 impl Timing {
@@ -66,6 +72,8 @@ impl Timing {
             last_checkpoint,
             snapshot_s: None,
             failed_finishes: 0,
+            last_norm: 0.0,
+            snapshot_link_s: 0.0,
         }
     }
 
@@ -91,6 +99,7 @@ impl Timing {
         progress: &Progress,
         limit: f64,
         lead_s: f64,
+        status_share: Option<f64>,
         checkpoint_interval: Duration,
     ) -> Option<Purpose> {
         let &(_, estimate) = self.estimates.back()?;
@@ -98,21 +107,29 @@ impl Timing {
         // A worker that was paused in mid-snapshot would otherwise put off the next by eighty times its pause.
         let cost_s = cost_s.min(MOST_SWEEPS_PER_SNAPSHOT * progress.sweep_s);
         let age_s = (now - self.began).as_secs_f64();
-        let interval_s = (cost_s / DETECTION_SHARE).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
+        let link_rest_s = self.snapshot_link_s / LINK_SHARE;
+        let compute_rest_s = cost_s / status_share.unwrap_or(STATUS_SHARE);
+        let interval_s = compute_rest_s.max(link_rest_s).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
         let idle_s = (now - self.last_ended).as_secs_f64();
 
         // An estimate that has met its own floor will never fall by the bias, whatever the true residual does.
         let has_levelled = estimate <= limit && self.predict(now, trend_s(progress)) > LEVELLED * estimate;
         let would_pass = |after_s| has_levelled || self.predict(now, after_s) * self.bias * MARGIN <= limit;
         let backoff_s = (0.02 * (f64::from(self.failed_finishes).exp2() - 2.0)).min(interval_s);
+        // Blocks that outrun a flooded link solve their own rows exactly, and then their estimates say nothing.
+        let backoff_s = if self.failed_finishes > 0 && self.last_norm > WIDE_MISS * limit {
+            backoff_s.max(link_rest_s)
+        } else {
+            backoff_s
+        };
         if would_pass(lead_s) && idle_s >= backoff_s {
             return Some(Purpose::Finish);
         }
         if self.wants_calibration && self.predict(now, lead_s) * self.bias <= CALIBRATION_LEAD * limit {
             return Some(Purpose::Status);
         }
-        let alarming =
-            !(estimate < ALARMING_GROWTH * self.least_estimate) && idle_s >= LEAST_INTERVAL_S.max(4.0 * cost_s);
+        let alarming = !(estimate < ALARMING_GROWTH * self.least_estimate)
+            && idle_s >= LEAST_INTERVAL_S.max(4.0 * cost_s).max(link_rest_s);
         // One that is called just before the end would only be in the last one's way.
         let due = idle_s >= interval_s && (idle_s >= 2.0 * interval_s || !would_pass(3.0 * lead_s + 2.0 * cost_s));
         // Storing costs about as much again as tallying, so only one in a few is kept.
@@ -143,6 +160,7 @@ impl Timing {
         self.last_ended = now;
         let Some(norm) = norm else { return };
         self.snapshot_s = Some(progress.snapshot_s).filter(|&seconds| seconds > 0.0).or(self.snapshot_s);
+        (self.last_norm, self.snapshot_link_s) = (norm, progress.snapshot_link_s);
         self.failed_finishes += u32::from(purpose == Purpose::Finish);
         self.least_estimate = self.estimates.back().map_or(f64::INFINITY, |&(_, estimate)| estimate);
         if (norm / self.predicted).is_finite() {

@@ -67,7 +67,7 @@ impl Lead {
 
     pub(super) fn report_progress(&self, coordinator: WorkerId, post: &mut Post) {
         let Some(run) = self.planned.as_ref().and_then(|orders| orders.work.run) else { return };
-        let mut progress = Progress::of(run.run);
+        let mut progress = Progress { snapshot_link_s: post.snapshot_link_s(), ..Progress::of(run.run) };
         let pulses = self.members.alive.keys().filter_map(|&worker| post.heard(worker)?.pulse.as_ref());
         pulses.for_each(|pulse| progress.include(&pulse.progress));
         post.tell(coordinator, Notice::SitePulse(progress));

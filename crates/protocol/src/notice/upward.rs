@@ -60,6 +60,8 @@ pub(crate) struct Progress {
     pub sweep_s: f64,
     /// The longest that any worker spent on its latest snapshot.
     pub snapshot_s: f64,
+    /// The longest that it kept a slow link busy.
+    pub snapshot_link_s: f64,
     /// The longest that any worker has known of the run. A new coordinator sets the job's clock by it.
     pub age_s: f64,
     pub busy_s: f64,
@@ -87,6 +89,7 @@ impl Progress {
         self.rhs_squared += other.rhs_squared;
         self.sweep_s = self.sweep_s.max(other.sweep_s);
         self.snapshot_s = self.snapshot_s.max(other.snapshot_s);
+        self.snapshot_link_s = self.snapshot_link_s.max(other.snapshot_link_s);
         self.age_s = self.age_s.max(other.age_s);
         self.busy_s += other.busy_s;
         self.detection_s += other.detection_s;

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 
 use freewheel_iteration::UnitId;
 
-use super::{Lane, Letter, Message, Post};
-use crate::{SetupId, WorkerId};
+use super::{Lane, Letter, Post};
+use crate::{SetupId, Time, WorkerId};
 
 type Key = (UnitId, UnitId, Lane);
 
@@ -82,7 +82,13 @@ impl Mailbox {
     }
 
     /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers.
-    pub fn dispatch(&mut self, post: &mut Post, relaying: bool, next_hop: impl Fn(&Letter) -> Option<WorkerId>) {
+    pub fn dispatch(
+        &mut self,
+        now: Time,
+        post: &mut Post,
+        relaying: bool,
+        next_hop: impl Fn(&Letter) -> Option<WorkerId>,
+    ) {
         for (to, from, lane) in std::mem::take(&mut self.unsent) {
             let Some(kept) = self.letters.get_mut(&to).and_then(|letters| letters.get_mut(&(from, lane))) else {
                 continue;
@@ -96,7 +102,7 @@ impl Mailbox {
                 post.withdraw(former, kept.letter.slot());
             }
             if let Some((hop, _)) = hop {
-                post.send(hop, Message::Letter(kept.letter.clone()));
+                post.send_letter(now, hop, kept.letter.clone());
             }
         }
     }

@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 pub(crate) use letter::{Lane, Letter, Stamp};
-pub use link::MAX_FRAME_BYTES;
 pub(crate) use link::Office;
 use link::{Frame, Link, Sender};
+pub use link::{Freshness, MAX_FRAME_BYTES};
 pub(crate) use mailbox::Mailbox;
 pub(crate) use message::{Errand, Message, Slot};
 use suspicion::Suspicion;
@@ -87,6 +87,11 @@ impl Post {
     /// Sends a message until the peer has it, or a newer one for the same slot.
     pub fn send(&mut self, to: WorkerId, message: Message) {
         self.peers.entry(to).or_default().link.put(message);
+        self.stirred.insert(to);
+    }
+
+    pub fn send_letter(&mut self, now: Time, to: WorkerId, letter: Letter) {
+        self.peers.entry(to).or_default().link.put_letter(now, letter);
         self.stirred.insert(to);
     }
 
@@ -227,6 +232,11 @@ impl Post {
 
     pub fn link_view(&self, now: Time, id: WorkerId, site: &str) -> Option<LinkView> {
         Some(self.peers.get(&id)?.link.view(now, site))
+    }
+
+    /// The longest that the latest snapshot kept a slow link busy.
+    pub fn snapshot_link_s(&self) -> f64 {
+        self.peers.values().filter(|peer| peer.link.far).map(|peer| peer.link.snapshot_s()).fold(0.0, f64::max)
     }
 
     pub fn round_trip(&self, id: WorkerId) -> Time {

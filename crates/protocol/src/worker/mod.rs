@@ -26,6 +26,7 @@ use crate::{
 /// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
 const IDLE_BEAT: Duration = Duration::from_millis(400);
 const BUSY_BEAT: Duration = Duration::from_millis(20);
+const BUSY_BEATS_PER_IDLE: u32 = 9;
 const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Silence is not suspicious before this many busy beats or sweeps: the larger a site, the more of its machines stall
 /// for a moment, and the larger its blocks, the more a takeover costs.
@@ -213,7 +214,7 @@ impl Running {
             self.host.poll(now, beat, lead, &mut self.post, &mut self.mailbox, &mut self.out);
             first = false;
         }
-        self.dispatch_letters();
+        self.dispatch_letters(now);
         self.beat = self.choose_beat();
         self.post.suspect_no_sooner_than(self.busy_beat().max(self.host.sweep()) * LEAST_SILENCE);
         self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
@@ -253,7 +254,7 @@ impl Running {
         }
     }
 
-    fn dispatch_letters(&mut self) {
+    fn dispatch_letters(&mut self, now: Time) {
         let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
         let next_hop = |letter: &Letter| {
             let routes = self.routes.as_ref().filter(|routes| routes.setup == letter.stamp.setup)?;
@@ -262,7 +263,7 @@ impl Running {
                 None => own_lead,
             })
         };
-        self.mailbox.dispatch(&mut self.post, self.lead.is_some(), next_hop);
+        self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop);
     }
 
     fn is_busy(&self) -> bool {
@@ -279,7 +280,7 @@ impl Running {
         match (self.is_busy(), vacancy) {
             (true, _) => self.busy_beat(),
             (false, true) => IDLE_BEAT / 4,
-            (false, false) => IDLE_BEAT,
+            (false, false) => IDLE_BEAT.max(self.busy_beat() * BUSY_BEATS_PER_IDLE),
         }
     }
 

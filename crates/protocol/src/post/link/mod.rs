@@ -3,9 +3,11 @@
 //! A frame counts as lost only once a frame sent well after it is acknowledged (as in RACK, RFC 8985). A stalled peer is
 //! therefore sent nothing twice: the window fills, and only small pings follow.
 
+mod backlog;
 mod capacity;
 mod difference;
 mod frame;
+mod freshness;
 mod inbox;
 mod outbox;
 #[cfg(test)]
@@ -14,16 +16,18 @@ mod window;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use backlog::Backlog;
 use bytes::Bytes;
 use frame::Ack;
 pub use frame::MAX_FRAME_BYTES;
 pub(crate) use frame::Office;
 pub(super) use frame::{Frame, Sender};
+pub use freshness::Freshness;
 use inbox::Inbox;
 use outbox::{Outbox, Stub};
 use window::Window;
 
-use super::{Message, Slot, encode, message::Class};
+use super::{Lane, Letter, Message, Slot, encode, message::Class};
 use crate::{Incarnation, LinkView, Time};
 
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
@@ -47,6 +51,8 @@ pub(super) struct Link {
     outbox: Outbox,
     inbox: Inbox,
     window: Window,
+    freshness: Freshness,
+    borders: Borders,
     frames_sent: u64,
     bytes_sent: u64,
     in_flight: BTreeMap<u64, Flight>,
@@ -57,12 +63,23 @@ pub(super) struct Link {
     /// When it last sent a frame that asks for an answer.
     asked_at: Option<Time>,
     unanswered_since: Option<Time>,
+    /// When the peer's latest frame came, and for how many seconds it had been queued.
+    heard: (Time, f64),
+    inbound: Backlog,
     /// When it sent the latest frame that has been answered.
     pub answered_up_to: Time,
     /// The connection broke. Only pings are sent until one is answered.
     broken: bool,
     /// What the peer's newest frame said of it, and that frame's number.
     peer: Option<(Sender, u64)>,
+}
+
+/// Those of the latest snapshot that have crossed.
+#[derive(Default)]
+struct Borders {
+    snapshot: u64,
+    bytes: usize,
+    longest_wait: Duration,
 }
 
 struct Flight {
@@ -80,7 +97,17 @@ pub(super) struct Arrival {
 
 impl Link {
     pub fn put(&mut self, message: Message) {
-        self.outbox.put(message);
+        self.outbox.put(message, None);
+    }
+
+    pub fn put_letter(&mut self, now: Time, letter: Letter) {
+        if letter.lane == Lane::Border && letter.stamp.occasion > self.borders.snapshot {
+            self.borders = Borders { snapshot: letter.stamp.occasion, ..Borders::default() };
+        }
+        let is_update = self.far && matches!(letter.lane, Lane::Update(channel) if channel.is_live());
+        let is_timed = is_update || (self.far && letter.lane == Lane::Border);
+        let replaces = self.outbox.put(Message::Letter(letter), is_timed.then_some(now));
+        self.freshness.replaced += u64::from(is_update && replaces);
     }
 
     pub fn withdraw(&mut self, slot: Slot) {
@@ -126,6 +153,7 @@ impl Link {
 
     pub fn handle_frame(&mut self, now: Time, me: Incarnation, frame: Frame) -> Arrival {
         let mut arrival = Arrival::default();
+        self.heard = (now, self.inbound.measure(now, frame.sent_at, now));
         if self.peer.is_none_or(|(_, newest)| newest < frame.number) {
             self.peer = Some((frame.sender, frame.number));
         }
@@ -153,8 +181,19 @@ impl Link {
 
     fn handle_ack(&mut self, now: Time, ack: &Ack) {
         let was_full = 2 * self.bytes_in_flight > self.window_bytes();
-        let bytes = self.in_flight.get(&ack.frame).map_or(0, |flight| flight.bytes);
-        self.window.handle_ack(now, ack, bytes, was_full);
+        let flight = self.in_flight.get(&ack.frame);
+        let on_its_way = self.window.handle_ack(now, ack, flight.map_or(0, |flight| flight.bytes), was_full);
+        for stub in flight.filter(|_| ack.accepted).into_iter().flat_map(|flight| &flight.stubs) {
+            let Some(since) = stub.since else { continue };
+            let age = ack.sent_at.saturating_sub(since) + on_its_way;
+            if stub.slot.class() == Class::Snapshot {
+                self.borders.bytes += stub.bytes;
+                self.borders.longest_wait =
+                    self.borders.longest_wait.max(age.saturating_sub(self.least_round_trip() / 2));
+            } else {
+                self.freshness.note_delivery(stub.bytes, stub.last.then_some(age));
+            }
+        }
         self.answered_up_to = self.answered_up_to.max(ack.sent_at);
         self.settle(ack.frame, ack.accepted);
         while let Some((&oldest, flight)) = self.in_flight.first_key_value()
@@ -208,8 +247,12 @@ impl Link {
         (silence / 4).clamp(PROBE_INTERVAL.start, PROBE_INTERVAL.end)
     }
 
+    /// While a far peer's frames keep coming late, its answer is queued behind them, and so was the question.
     pub fn is_silent(&self, now: Time, timeout: Duration) -> bool {
-        self.broken || self.unanswered_since.is_some_and(|since| now > since + timeout)
+        let (heard_at, queued_s) = self.heard;
+        let excuse_s = if self.far && now < heard_at + timeout { 2.0 * queued_s } else { 0.0 };
+        let overdue_s = |since: Time| now.saturating_sub(since + timeout).as_secs_f64();
+        self.broken || self.unanswered_since.is_some_and(|since| overdue_s(since) > excuse_s)
     }
 
     pub fn forgive_silence(&mut self, lapse: Duration) {
@@ -228,10 +271,21 @@ impl Link {
         self.window.least_round_trip.unwrap_or_default()
     }
 
+    /// How long the latest snapshot kept this link busy. A pause or a partition does not count.
+    pub fn snapshot_s(&self) -> f64 {
+        self.borders.longest_wait.min(self.window.longest_to_send(self.borders.bytes)).as_secs_f64()
+    }
+
     pub fn view(&self, now: Time, to: &str) -> LinkView {
         let round_trip = self.window.latest_round_trip.max(now.saturating_sub(self.unanswered_since.unwrap_or(now)));
         let (sent_bytes, waiting_messages) = (self.bytes_sent, self.outbox.waiting_messages() as u32);
-        LinkView { to: to.into(), sent_bytes, waiting_messages, round_trip_s: round_trip.as_secs_f64() }
+        LinkView {
+            to: to.into(),
+            sent_bytes,
+            waiting_messages,
+            round_trip_s: round_trip.as_secs_f64(),
+            updates: self.freshness.clone(),
+        }
     }
 
     fn window_bytes(&self) -> usize {

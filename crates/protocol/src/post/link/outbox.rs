@@ -5,11 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 
 use super::{difference::Bases, frame::Piece};
-use crate::post::{Message, Slot, message::Class};
+use crate::{
+    Time,
+    post::{Message, Slot, message::Class},
+};
 
 #[derive(Default)]
 pub(super) struct Outbox {
-    waiting: BTreeMap<Slot, Message>,
+    waiting: BTreeMap<Slot, Waiting>,
     queues: [Queue; Class::ALL.len()],
     /// The service that the class last served had had.
     level: u64,
@@ -17,6 +20,12 @@ pub(super) struct Outbox {
     /// Each slot's latest message, from when it sets out until all of it is acknowledged.
     unconfirmed: BTreeMap<Slot, Unconfirmed>,
     bases: Bases,
+}
+
+struct Waiting {
+    message: Message,
+    /// When it came, if its age is to be measured.
+    since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -32,20 +41,23 @@ struct Leaving {
     transfer: u64,
     bytes: Bytes,
     offset: usize,
+    since: Option<Time>,
 }
 
 struct Unconfirmed {
     transfer: u64,
-    message: Message,
+    waiting: Waiting,
     bytes: usize,
 }
 
 /// What the link must remember of a piece until it knows its fate.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Stub {
-    slot: Slot,
+    pub slot: Slot,
     transfer: u64,
     pub bytes: usize,
+    pub last: bool,
+    pub since: Option<Time>,
 }
 
 impl Queue {
@@ -55,14 +67,17 @@ impl Queue {
 }
 
 impl Outbox {
-    pub fn put(&mut self, message: Message) {
+    /// Returns whether it has replaced another.
+    pub fn put(&mut self, message: Message, since: Option<Time>) -> bool {
         let slot = message.slot();
         // A replacement inherits the old turn; sent to the back, a busy slot would starve.
-        if self.waiting.insert(slot, message).is_none() {
+        let replaces = self.waiting.insert(slot, Waiting { message, since }).is_some();
+        if !replaces {
             let queue = &mut self.queues[slot.class() as usize];
             queue.service = queue.service.max(self.level); // an idle class saves up no credit
             queue.turns.push_back(slot);
         }
+        replaces
     }
 
     pub fn withdraw(&mut self, slot: Slot) {
@@ -86,24 +101,24 @@ impl Outbox {
         let class = *ready.min_by_key(|&&class| self.queues[class as usize].service)?;
         let mut leaving = self.queues[class as usize].leaving.take().unwrap_or_else(|| self.set_out(class, far));
 
-        let Leaving { slot, transfer, offset, .. } = leaving;
+        let Leaving { slot, transfer, offset, since, .. } = leaving;
         leaving.offset = leaving.bytes.len().min(offset + most_bytes);
         let (bytes, last) = (leaving.bytes.slice(offset..leaving.offset), leaving.offset == leaving.bytes.len());
         let queue = &mut self.queues[class as usize];
         queue.leaving = (!last).then_some(leaving);
         self.level = self.level.max(queue.service);
         queue.service += bytes.len() as u64 * Class::Control.weight() / class.weight();
-        let stub = Stub { slot, transfer, bytes: bytes.len() };
+        let stub = Stub { slot, transfer, bytes: bytes.len(), last, since };
         Some((Piece { class, transfer, offset, last, bytes }, stub))
     }
 
     fn set_out(&mut self, class: Class, far: bool) -> Leaving {
         let slot = self.queues[class as usize].turns.pop_front().expect("the class has a turn");
-        let message = self.waiting.remove(&slot).expect("each turn has a message");
+        let waiting = self.waiting.remove(&slot).expect("each turn has a message");
         self.transfers += 1;
-        let bytes = self.bases.encode(self.transfers, &message, far);
-        self.unconfirmed.insert(slot, Unconfirmed { transfer: self.transfers, message, bytes: bytes.len() });
-        Leaving { slot, transfer: self.transfers, bytes, offset: 0 }
+        let (bytes, since) = (self.bases.encode(self.transfers, &waiting.message, far), waiting.since);
+        self.unconfirmed.insert(slot, Unconfirmed { transfer: self.transfers, waiting, bytes: bytes.len() });
+        Leaving { slot, transfer: self.transfers, bytes, offset: 0, since }
     }
 
     pub fn handle_delivery(&mut self, stub: Stub) {
@@ -122,7 +137,7 @@ impl Outbox {
         if self.unconfirmed.get(&stub.slot).is_some_and(|unconfirmed| unconfirmed.transfer == stub.transfer) {
             let lost = self.unconfirmed.remove(&stub.slot).expect("it was just there");
             if !self.waiting.contains_key(&stub.slot) {
-                self.put(lost.message);
+                self.put(lost.waiting.message, lost.waiting.since);
             }
         }
     }

@@ -54,7 +54,7 @@ impl Wire {
         let (to, from) = (UnitId { tier: 0, index: 0 }, UnitId { tier: 0, index: from });
         let stamp =
             Stamp { setup: SetupId(1), occasion: 1, tenure: Default::default(), sequence: self.now.as_millis() as u64 };
-        self.ends[0].put(Message::Letter(Letter { to, from, lane, stamp, payload: Payload::Values(values) }));
+        self.ends[0].put_letter(self.now, Letter { to, from, lane, stamp, payload: Payload::Values(values) });
     }
 
     fn run(&mut self, ticks: u32) {
@@ -156,6 +156,31 @@ fn a_flood_fills_the_link_with_fresh_values_and_holds_no_border_back() {
         assert!(count - counts_before[&from].1 > 25, "edge {from} starves");
         assert!(wire.now.as_millis() as u64 - letter.stamp.sequence < 200, "edge {from} is stale");
     }
+}
+
+#[test]
+fn the_sender_knows_how_many_updates_were_replaced_and_how_old_the_rest_arrived() {
+    let mut wire = Wire::new(25e6);
+    (0..3).for_each(|_| wire.write(1, RING, wavy(100, 1.0)));
+    wire.write(2, Lane::Border, wavy(100, 1.0));
+    wire.now += 23 * TICK;
+    wire.run(200);
+    let Freshness { replaced, ages, .. } = &wire.ends[0].freshness;
+    assert_eq!((*replaced, ages.iter().sum::<u64>()), (2, 1));
+    // It waited 24 ms and travelled a little over 40, and 2^(48/8) is 64.
+    assert_eq!(ages.len() - 1, 49);
+}
+
+#[test]
+fn a_peer_whose_answers_queue_behind_its_own_burst_is_not_silent_until_it_stops() {
+    let (mut wire, timeout) = (Wire::new(0.2e6), Duration::from_millis(750));
+    wire.write(1, Lane::Border, wavy(60_000, 1.0));
+    for _ in 0..1500 {
+        wire.ends[1].ping_if_quiet(wire.now, 20 * TICK);
+        wire.run(1);
+        assert!(!wire.ends[1].is_silent(wire.now, timeout), "at {:?}", wire.now);
+    }
+    assert!(wire.ends[1].is_silent(wire.now + timeout, timeout));
 }
 
 #[test]
