@@ -297,12 +297,9 @@ impl Host {
             let mut progress = self.effort;
             self.residents.values().for_each(|resident| progress.include(&resident.progress));
             progress.sweep_s = self.sweep().as_secs_f64();
-            let is_direct = crate::post::trial::is_on("direct");
-            let links = if is_direct { post.far_links(now) } else { Vec::new() };
-            progress.snapshot_link_s = if is_direct { post.snapshot_link_s() } else { 0.0 };
             let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
             let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
-            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps, blocks, links }));
+            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps, blocks }));
         }
     }
 

@@ -43,7 +43,6 @@ pub(crate) struct Pulse {
     pub steps: u64,
     /// These go no further than the lead, unless a client asks.
     pub blocks: Vec<BlockView>,
-    pub links: Vec<(crate::WorkerId, crate::LinkView)>,
 }
 
 /// Live estimates from some blocks in one run. They time snapshots, and are never reported as residuals.
