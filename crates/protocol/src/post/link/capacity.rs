@@ -18,6 +18,7 @@ pub(super) struct Capacity {
     period_ends: Time,
     sample_began: Time,
     sample_bytes: usize,
+    last_bytes_per_s: f64,
 }
 
 impl Capacity {
@@ -33,7 +34,9 @@ impl Capacity {
         self.sample_bytes += bytes;
         if now >= self.sample_began + SAMPLE {
             let rate = std::mem::take(&mut self.sample_bytes) as f64 / (now - self.sample_began).as_secs_f64();
-            (self.best_bytes_per_s[0], self.sample_began) = (self.best_bytes_per_s[0].max(rate), now);
+            // When TCP has mended a loss, all that it held back comes at once. That cannot happen twice in a row.
+            let sustained = rate.min(std::mem::replace(&mut self.last_bytes_per_s, rate));
+            (self.best_bytes_per_s[0], self.sample_began) = (self.best_bytes_per_s[0].max(sustained), now);
         }
     }
 }
