@@ -23,6 +23,9 @@ residual of all the interior. It depends on when each site freezes, so no unit c
 | **Assume 100 between sites and 4 within one; measure it once, three digits from the end; remember it for the next job** | Chosen. |
 | Agree on the coarse values at the border before freezing | Would gain about a digit and a half, and cost one crossing. Not tried. |
 
+We then trusted the measured factor too far. It varies with the skew of one freeze, and at full size one of 4,000 put the last snapshot
+off by 17 s. It is capped at 300, and a live residual that has levelled off below the tolerance calls for a snapshot whatever the factor.
+
 The coordinator's own site hears of a snapshot half a round trip late on purpose. Frozen at once, its values would be the
 oldest, and would set the residual.
 

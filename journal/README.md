@@ -1,0 +1,36 @@
+# The journal
+
+One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
+
+| The job | |
+| --- | --- |
+| [the-job-and-the-target.md](the-job-and-the-target.md) | What is timed, the rivals, and the baseline |
+| [lab.md](lab.md) | Three sites on one computer |
+| [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
+
+| The numerics | |
+| --- | --- |
+| [layered-grids.md](layered-grids.md) | Structured multigrid, the main job's path |
+| [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
+| [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |
+| [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
+| [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
+| [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
+
+| The protocol | |
+| --- | --- |
+| [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
+| [timing-snapshots.md](timing-snapshots.md) | When to call one, and supervision |
+| [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
+| [placement.md](placement.md) | By measured speed, and then left alone |
+
+| The runtime and the fronts | |
+| --- | --- |
+| [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
+| [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
+| [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
+
+| The checks | |
+| --- | --- |
+| [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
+| [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |
