@@ -7,6 +7,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [the-job-and-the-target.md](the-job-and-the-target.md) | What is timed, the rivals, and the baseline |
 | [lab.md](lab.md) | Three sites on one computer |
 | [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
+| [a-thousand-processes.md](a-thousand-processes.md) | What stops a thousand workers on one machine |
 
 | The numerics | |
 | --- | --- |
@@ -15,6 +16,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
+| [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
 
 | The protocol | |
@@ -22,6 +24,8 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, and supervision |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
+| [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
+| [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | By measured speed, and then left alone |
 
 | The runtime and the fronts | |

@@ -19,7 +19,7 @@ by delay, and a lead that waits for a processor delays frames just as a queue do
 stayed there. No test had shown it, since in the lab every worker has a core. It now shrinks only when it is full and *every* frame for
 400 ms has been late.
 
-**2. Any one worker could depose its lead: the load never finished.** There were 24 changes of lead in 80 s, and each change of
+**2. Any one worker could depose its lead: the load never finished.** There were 18 changes of lead in 80 s, and each change of
 coordinator forgot the model being loaded. We first blamed abdication, and braked it; that was only a part. At the start of a load a lead
 tells 336 workers a new layout, and some one of them always waited too long for its answer. Now a worker leaves the judgement to any heir
 that it can reach, patience grows with the site, and the lead of a large site is given no blocks. The load went from 128 s to 29, and
@@ -35,7 +35,7 @@ snapshot. The factor is now capped at 300, and an estimate that has levelled off
 
 ## What is left
 
-- **Sweeps.** A job makes 140 to 200 where 96 blocks make 35 to 45. Many are made on old coarse values: a digit takes about 2 s, or 13
+- **Sweeps.** A job makes 145 to 255 where 96 blocks make 35 to 45. Many are made on old coarse values: a digit takes about 2 s, or 13
   sweeps. Rehearsals point to the delay through the middle tier, whose units share cores with blocks. That is not proved.
 - **The last snapshot** takes 5 to 9 s, of which storing 16 GB twice is 2 to 7. The blocks go on iterating meanwhile, and take the
   processor from it.
