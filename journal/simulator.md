@@ -45,7 +45,23 @@ Users now keep submitting until the last fault has begun.
 
 ## Results
 
-RESULTS
+Seeds 0 to 99,999 on commit 52d7b45: **all clean**, in 787 s on 8 threads of a shared machine.
+
+| | |
+| --- | --- |
+| Simulated time | 148 hours; 612 million frames |
+| Faults | 316,384, and at least 14,000 of each kind |
+| Jobs certified, each result recomputed | 201,302: tiers 135,463, grid tiers 6,118, plain 44,899, Gauss-Seidel 14,822 |
+| Jobs cancelled; not certified (time limits, hopeless tolerances, failed methods) | 16,281; 9,257 |
+| Jobs paused for want of a copy | 9,556 |
+| Reports recomputed from their frozen vectors | 235,082 of 273,372 |
+| Workers drained; watched while another was paused | 13,510; 13,346 |
+| Jobs that had a setback, and whose method fails in peace too | 208 |
+| Deleted jobs brought back by an earlier try of their own `submit` | 27 |
+| Longest time without a fault and without a commit | 33 s (seed 26087; not examined) |
+
+This was the fourth start of the long run. The first three were stopped at their failures: three bugs in the protocol
+and two in the checks. The last bugs came about once in 25,000 seeds, so rarer ones probably remain.
 
 The bugs are in [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md).
 
