@@ -119,6 +119,7 @@ impl Worker {
     }
 
     pub async fn run(self, output: Output) -> Result {
+        let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         logs::start(self.log_format, LevelFilter::INFO);
         let Seat { site, machine, data, listen, api_listen, etcd, credentials } = self.seat()?;
         let Self { prefix, checkpoint_interval, by_hand: ByHand { advertise, .. }, .. } = self;
@@ -142,11 +143,14 @@ impl Worker {
             copies: COPIES,
             checkpoint_interval,
         };
-        let worker = std::mem::ManuallyDrop::new(freewheel_node::start(options.clone()).await?);
+        let worker = tokio::select! {
+            worker = freewheel_node::start(options.clone()) => std::mem::ManuallyDrop::new(worker?),
+            // It has not joined, so nobody counts on it and it has nothing to hand over.
+            _ = terminate.recv() => return Ok(Exit::Done),
+        };
 
         // This thread serves the API, and a submitted job should not wait for a sweep to end.
         freewheel_node::wake_promptly();
-        let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         let (server, config) = (Server::new((*worker).clone(), options), worker.config());
         let ready = json!({ "id": config.id, "site": config.site, "machine": config.machine, "api": config.api });
         output.result(&ready, || {
