@@ -63,7 +63,8 @@ impl Vigil {
             (self.rounds, self.round_at) = (progress.rounds, now);
         }
         let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
-        let is_absent = unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
+        let is_cut_off = layout.sites.iter().filter_map(|site| sites.state(site)).any(|state| state.is_cut_off);
+        let is_absent = is_cut_off || unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
         let hold_up = unreachable.or(hold_up);
         let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;
         if hold_up.is_some() || has_lapsed || !events.is_empty() {

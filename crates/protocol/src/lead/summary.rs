@@ -50,6 +50,7 @@ impl Lead {
         let troubled = |member: &super::members::Member| {
             Some(format!("machine {}: {}", member.profile.machine, member.profile.trouble.as_ref()?))
         };
+        let layout_sites = self.stage.as_ref().map_or(&[][..], |(_, layout)| &layout.sites);
         let state = SiteState {
             term: self.term,
             workers: self.members.usable().count() as u32,
@@ -58,6 +59,7 @@ impl Lead {
             run: self.highest_run,
             upsets: self.upsets,
             latest_upset: self.latest_upset.clone(),
+            is_cut_off: layout_sites.iter().any(|site| self.silent_sites.contains(site)),
             trouble: self.members.alive.values().find_map(troubled),
             tallied: self.tallied.clone(),
             storage: self.storage.clone(),

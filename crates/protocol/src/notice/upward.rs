@@ -114,6 +114,8 @@ pub(crate) struct SiteState {
     /// Counts the times that a worker or a link fell silent or a unit moved.
     pub upsets: u64,
     pub latest_upset: Option<String>,
+    /// Some other site is silent to it, although the coordinator may hear both.
+    pub is_cut_off: bool,
     pub trouble: Option<String>,
     /// Present once it covers all the site's blocks.
     pub tallied: Option<Tallied>,
