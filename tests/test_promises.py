@@ -83,7 +83,8 @@ class Story:
         for count in sweeps:
             worker = {"site": "north", "alive": True, "blocks": [0]}
             workers = [worker | {"id": name, "machine": name, "sweeps": n} for name, n in (("a", 1), ("b", count))]
-            self.call("workers", {"workers": workers, "sites": [{"name": "north", "reachable": True, "lead": "b"}]})
+            sites = [{"name": "north", "reachable": True, "lead": "b"}]
+            self.call("workers", {"workers": workers, "sites": sites, "estimate": {"job": 1}})
         self.note("resuming")
 
     def another_job(self, state="running", **changes):

@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -38,6 +39,7 @@ class Machine:
         """Starts the machine's service: this command, or the last one again. Its output goes to `log`."""
         assert not self.alive, f"{self} is already running"
         self.command, self.paused = command or self.command, False
+        self.started_at = time.monotonic()
         with self.log.open("ab") as log:
             self.process = self.spawn(self.command, stdout=log, stderr=subprocess.STDOUT)
 

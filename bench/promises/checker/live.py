@@ -6,12 +6,26 @@ SPAN_SECONDS = 2
 """Far longer than a sweep, or than a worker's count takes to reach the coordinator."""
 
 
+def has_work(history, call):
+    """Whether the cluster said that it was running a job, or should have been. Between jobs, workers keep idle blocks."""
+
+    def is_owed(job, sights):
+        return history.acknowledged(job) < call.sent and any(
+            sight.at > call.ended and not sight.ended for sight in sights
+        )
+
+    return bool(call.value.get("estimate")) or any(is_owed(*entry) for entry in history.sights.items())
+
+
 def sweeps_during_stalls(history):
     """A machine, and its count of sweeps at both ends of a span in which it had blocks while others were stalled."""
     for stall, resuming in zip(history.notes["stalled"], history.notes["resuming"]):
         spans = {}
         for call in history.calls_of("workers"):
             if not (call.succeeded and stall["at"] < call.sent and call.ended < resuming["at"]):
+                continue
+            if not has_work(history, call):
+                spans.clear()
                 continue
             workers = call.value["workers"]
             # A count that a stalled lead passed on is old news.

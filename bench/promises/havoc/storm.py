@@ -20,6 +20,9 @@ DIRECTIONS = ({}, {"incoming": False}, {"outgoing": False})
 FAULTS_AT_ONCE = 3
 LULL_SECONDS = 4
 
+EXEC_SECONDS = 0.1
+"""A signal sent sooner after a start may reach the shell that launches the program, and not the program."""
+
 
 @contextmanager
 def kill(stage, machine, chance):
@@ -65,6 +68,7 @@ def partition(stage, machine, chance):
 @contextmanager
 def drain(stage, machine, chance):
     """A drain that other faults hold up is cut short, as an impatient operator would."""
+    time.sleep(max(0, EXEC_SECONDS - (time.monotonic() - machine.started_at)))
     machine.process.send_signal(signal.SIGTERM)
     yield
     if machine.process.poll():
