@@ -44,3 +44,34 @@ floor where it was (8 of 9 tries failed). What cured it was that together with a
 The last row had 217 faults, 195 of them with a job certainly under way, and 694 converged jobs. 756 fetched results and
 212 reports were recomputed, 16 jobs were seen paused, and 83 pairs of sweep counts were compared during stalls. A run
 took 39 to 77 s. No run showed a wrong answer, a lost job or an inconsistent report.
+
+## 248 runs, three times
+
+Seeds 1000 to 1251 but for four, on 62 virtual machines that each ran two labs at a time. Each pass had about 2,300 faults and 7,000
+converged jobs, and recomputed about 7,500 results and 2,100 reports. None showed a wrong answer, a lost job or an inconsistent report.
+
+| Code as of | Clean | The others |
+| --- | --- | --- |
+| `a33cd39` | 247 | 1183: a SIGTERM during start-up killed the worker. **Fixed** in `f1fdaee`. |
+| `f1fdaee` | 245 | 1007: a job stepped down while two sites could not hear each other and the coordinator heard both. The silence was noted once, as an event; it now counts for as long as it lasts. **Fixed** in `29c434c`. 1143: the checker wanted sweeps during a stall in which no job existed. 1183: the signal came a millisecond after the launch, before the program ran. |
+| `1105c68` | 247 | 1019: one client deleted a model while another was submitting to it again, and the second was told, rightly, that there is no such model. The recorder's users race; the test is unchanged, and so can still fail this way. |
+
+The test was changed for 1143 and 1183. An independent review found both changes as strict as before, and asks for a least number of
+sweep counts compared, so that a run cannot pass for want of a job.
+
+## On separate machines
+
+Fifteen virtual machines in three sites, 80 ms apart, at `30f62b6`. The checker found no breach in any of these:
+
+- 130 s of load under 13 faults: power lost on single machines and on a whole site, with unsynced writes dropped; pauses; partitions. 127 jobs converged.
+- Power lost on every machine at once, within a second of an acknowledgement, and again within 1.5 s of "converged".
+- A machine that held an etcd member destroyed just after an acknowledgement, and later another. Every earlier result was still there.
+
+## Tests that are weaker than they should be
+
+The same review found two, and neither is mended yet.
+
+- The simulator excuses a step down if the method also fails in any of 12 retrials without faults, and half of those are harder problems.
+  It should ask for the same method to fail for the same cause.
+- `a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work` was moved from a small basin to an easier system when it failed. On the basin it
+  now runs for minutes without finishing. Nobody has shown that the old test was wrong.

@@ -41,3 +41,9 @@ Each of these flagged a run in which no promise was broken.
 - "A job that steps down under faults must also do so in peace" first retried it from another guess than its own (699).
   It then missed that a good guess, or one lucky snapshot, can end a job before a bad method shows (4035, 5254). Half of
   the retrials now start from zero and go one digit further.
+
+## Open
+
+Seeds 0 to 100,439 were clean at `f1fdaee`. At `29c434c` one of them fails: in seed 15052 the grid's tiers stall at 1.6e-4, three seconds
+after the last fault has healed, and the job steps down, although the same job certifies in every retrial. The cause is not known. It may be the
+slow convergence that some runs of the main job show ([layered-grids.md](layered-grids.md)).

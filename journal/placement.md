@@ -20,7 +20,7 @@ time. So they show the pattern, and are not a clean comparison.
 | The same, with a pause that doubles after each move (`e60413d`) | 31 million unknowns on 6 machines: 51 s, with over 32 moves, against 23 s for the re-solve with 4. Each move threw the residual from 4e-9 back to about 1e-6. |
 | Move only if the *slowest sweep* gains 2.2 times, or 1.4 times for 3 s | 31 s, and 14 s with no move. At 250 million unknowns, stalls of a second still looked like slow machines: 16.5 and 25.8 s, with 15 and over 32 moves. |
 | A worker reports a fall in speed only once it has lasted ten of its sweeps | At full size, hundreds of moves: among 336 workers someone is always an outlier, and one outlier set off the evening of the whole site. Three of four undisturbed stand-in runs moved a block, and took 3.3 to 4.5 s against 2.8. |
-| **Also: ignore speeds measured in set-up; take only from workers 1.5 times over an even share; a gain of 2.8 at once, and of 1.4 only after longer than a job lasts** | Of fifteen undisturbed jobs at full size, one still moved blocks to even the load. A worker that turns five times slower is still relieved. |
+| **Also: ignore speeds measured in set-up; take only from workers 1.5 times over an even share; a gain of 2.8 at once, and of 1.4 only after longer than a job lasts** | Of the last thirteen undisturbed jobs at full size, one still moved blocks to even the load. A worker that turns five times slower is still relieved. |
 
 The first rule's mistake was to compare the best *target* with the slowest worker. That is true whenever anyone is a little
 underloaded, although the sweep, which is set by the slowest, may gain nothing.
