@@ -31,8 +31,8 @@ fn a_seed_replays_frame_for_frame() {
 #[test]
 fn the_seeds_that_once_found_bugs_are_clean() {
     for seed in [
-        41, 123, 139, 173, 387, 444, 1196, 1358, 1392, 1487, 3029, 4493, 4757, 5656, 9217, 9505, 15639, 16569, 34718,
-        37844, 41357,
+        41, 123, 139, 173, 387, 444, 1196, 1358, 1392, 1487, 3029, 4493, 4757, 5656, 9217, 9505, 15052, 15639, 16569,
+        34718, 37844, 41357,
     ] {
         simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }

@@ -53,6 +53,7 @@ impl Coordinator {
         };
         if run.snapshot.as_ref().is_none_or(yields) {
             run.timing.handle_call(now, purpose, lead_s);
+            run.supervisor.handle_call(run.progress.rounds);
             let order = SnapshotOrder {
                 number: SnapshotNumber(self.ledger.take_number()),
                 keep: purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds),
@@ -105,7 +106,7 @@ impl Coordinator {
         let snapshot = run.snapshot.take()?;
         run.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &run.progress);
         self.learnt_bias = Some((run.order.setup, run.timing.bias));
-        let verdict = run.supervisor.judge(&residual, options.tolerance, run.progress.rounds, fallback_norm);
+        let verdict = run.supervisor.judge(&residual, options.tolerance, fallback_norm);
         let report = run.report(now, &snapshot, vector)?;
         tracing::info!(snapshot = %number, purpose = ?snapshot.purpose, relative = residual.relative(), "tallied");
         if residual.is_finite() {

@@ -3,6 +3,8 @@
 //! A fault must not be mistaken for a bad method: a top that is paused can raise the residual twentyfold. So a method is
 //! judged only over a stretch in which nothing was upset, and by *rounds*, which pass only while every block keeps
 //! hearing from all its sources. No pause or partition, however long, counts against it.
+//!
+//! A snapshot shows the moment at which it was called. It may be judged much later, once it is stored.
 
 use freewheel_certificate::{Residual, Tolerance};
 
@@ -55,7 +57,16 @@ pub(super) struct Supervisor {
     anchor: Option<Anchor>,
     /// The round since which every snapshot has shown ruinous growth.
     grown_at: Option<u64>,
+    /// Since the last snapshot that was judged was called.
     upset: bool,
+    call: Call,
+}
+
+/// When the latest snapshot was called.
+#[derive(Default)]
+struct Call {
+    rounds: u64,
+    upset_since: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -66,11 +77,15 @@ struct Anchor {
 
 impl Supervisor {
     pub fn new(patience: Patience, is_closed: bool) -> Self {
-        Self { patience, is_closed, anchor: None, grown_at: None, upset: false }
+        Self { patience, is_closed, anchor: None, grown_at: None, upset: false, call: Call::default() }
     }
 
     pub fn handle_upset(&mut self) {
-        self.upset = true;
+        (self.upset, self.call.upset_since) = (true, true);
+    }
+
+    pub fn handle_call(&mut self, rounds: u64) {
+        self.call = Call { rounds, upset_since: false };
     }
 
     /// Whether a verdict may be near, so that there had better be a vector to go on from.
@@ -78,12 +93,14 @@ impl Supervisor {
         self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
     }
 
-    /// Judges a snapshot that did not pass. `fallback_norm` is about that of the vector that a rewind would go back to.
-    pub fn judge(&mut self, residual: &Residual, tolerance: Tolerance, rounds: u64, fallback_norm: f64) -> Verdict {
+    /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
+    /// would go back to.
+    pub fn judge(&mut self, residual: &Residual, tolerance: Tolerance, fallback_norm: f64) -> Verdict {
         let (norm, limit) = (residual.norm, tolerance.limit(residual.rhs_norm));
         let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
+        let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
-        if std::mem::take(&mut self.upset) {
+        if std::mem::replace(&mut self.upset, upset_since) {
             self.grown_at = None;
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
