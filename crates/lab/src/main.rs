@@ -33,6 +33,11 @@ struct Reading {
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
+    // A link whose thread had died would pass for a partition.
+    std::panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        std::process::abort()
+    }));
     let mut devices = Vec::new();
     for argument in std::env::args().skip(1) {
         let descriptor = argument.parse().map_err(|_| "usage: freewheel-links DESCRIPTOR...")?;
