@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
+use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab, kind::Rounded};
 
 use crate::{Tally, checksum::Checksum};
 
@@ -26,6 +26,14 @@ pub struct Frozen {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the border from block {0} is missing or has the wrong length")]
 pub struct BadBorder(pub BlockId);
+
+impl Equations {
+    /// This block's part of the squared norm that a relative tolerance is relative to.
+    pub fn rhs_squared(&self) -> f64 {
+        let (own, mut room) = (self.rhs[..self.patch.own_rows()].iter().enumerate(), Vec::new());
+        own.map(|(row, b)| (b - self.patch.value_at_zero(row, &mut room).value()).powi(2)).sum()
+    }
+}
 
 impl Frozen {
     pub fn new(equations: Equations, values: Slab<f64>) -> Self {
@@ -54,6 +62,8 @@ impl Frozen {
     }
 
     /// This block's terms of the residual `b − A x`, where `x` is these values and the `borders` around them.
+    ///
+    /// A nonlinear row has `b − f(x)` instead, and the residual of zero in the place of `b`.
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
         let Equations { patch, patch_hash, rhs, rhs_hash } = &self.equations;
         let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
@@ -78,8 +88,20 @@ impl Frozen {
         let x = |point: usize| own.get(point).copied().unwrap_or_else(|| outside[point - own.len()]);
         // Products of zeros are exact, which lets x = 0 be certified for b = 0.
         let underflow = if own.iter().chain(&outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
+        let mut near = Vec::new();
         for row in 0..own.len() {
             let span = starts[row] as usize..starts[row + 1] as usize;
+            if let Some((kind, equation)) = patch.nonlinear_row(row) {
+                let of_zero = Rounded::exact(rhs[row]) - patch.value_at_zero(row, &mut near);
+                near.clear();
+                near.extend(columns[span].iter().map(|&column| x(column as usize)));
+                // A kind might overlook a NaN, as `max` does.
+                let is_finite = near.iter().all(|value| value.is_finite());
+                let residual =
+                    Rounded::exact(if is_finite { rhs[row] } else { f64::NAN }) - kind.value(equation, &near);
+                tally.sums.include(ids[row], of_zero.least_size(), residual.value(), residual.error());
+                continue;
+            }
             let (mut residual, mut magnitude) = (rhs[row], rhs[row].abs());
             for (&column, &entry) in columns[span.clone()].iter().zip(&entries[span.clone()]) {
                 let term = entry * x(column as usize);

@@ -7,6 +7,7 @@
 pub mod hierarchy;
 mod lockstep;
 mod method;
+mod nonlinear;
 mod plain;
 mod remedied;
 mod tiers;

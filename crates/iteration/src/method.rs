@@ -9,10 +9,14 @@ use crate::{
     Unit, UnitId,
     hierarchy::{algebraic, layered},
     lockstep::{LockstepBlock, LockstepUpper},
+    nonlinear::Linearised,
     plain::{PlainBlock, Sweep},
     remedied::Remedied,
     tiers::{TieredBlock, Tree, UpperUnit},
 };
+
+/// With this margin or more, relaxing a nonlinear system as it is beats setting up for every step of Newton's method.
+const QUICK_CONTRACTION: f64 = 2e-3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -23,7 +27,8 @@ pub enum Method {
     Tiers,
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
     Plain,
-    /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix.
+    /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix. On a decision process,
+    /// this is value iteration.
     GaussSeidel,
     /// The best tiers' parts under conjugate gradients, with everybody waiting for everybody. Only a yardstick.
     Lockstep,
@@ -55,11 +60,19 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
+        if layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin >= QUICK_CONTRACTION) {
+            return vec![Method::GaussSeidel];
+        }
         let grid = layered::suits(layout).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
         grid.into_iter().chain(algebraic).chain([Method::Plain, Method::GaussSeidel]).collect()
+    }
+
+    /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
+    pub fn linearises(self, layout: &Layout) -> bool {
+        layout.nonlinear.is_some() && self != Method::GaussSeidel
     }
 
     /// Every unit of the method, in order of id.
@@ -73,6 +86,9 @@ impl Method {
     /// Makes a unit without doing any of its work. Blocks, and only blocks, come with a patch.
     pub fn unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
         match patch {
+            Some(patch) if self.linearises(&layout) => {
+                Box::new(Linearised::new(patch, move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes))))
+            }
             // Gauss-Seidel does the same in any units, and the last resort should rest on no advice.
             Some(patch) if self != Method::GaussSeidel => {
                 Remedied::wrap(patch, self.is_tiered(), |patch| self.bare_unit(layout, id, Some(patch)))

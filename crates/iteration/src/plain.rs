@@ -4,13 +4,15 @@
 //! With [`Sweep::GaussSeidel`] this converges for every H-matrix, whatever the delays. The blocks' copies of their
 //! patches form one larger vector, and each update contracts it in the weighted maximum norm that the comparison matrix
 //! provides (Frommer, Schwandt and Szyld, 1997). A multigrid cycle is far quicker, and has no such proof.
+//!
+//! Gauss-Seidel also relaxes nonlinear rows as they are, and converges for any contraction in that norm (Baudet, 1978).
 
 use std::sync::Arc;
 
 use freewheel_model::{Patch, Slab};
 use freewheel_numerics::{ConjugateResiduals, CsrView, algebraic::Multigrid};
 
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, nonlinear};
 
 /// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
 pub(crate) const GUESS: Channel = Channel::Start(0);
@@ -72,10 +74,8 @@ impl PlainBlock {
 
     fn open(&mut self, publish: &mut Vec<Update>) {
         let Self { patch, run, .. } = self;
-        run.x = vec![0.0; patch.ids.len()];
-        if let Some(guess) = &run.start.guess {
-            run.x[..guess.len()].copy_from_slice(guess);
-        }
+        run.x = nonlinear::first_values(patch, &run.start);
+        run.x.resize(patch.ids.len(), 0.0);
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
             publish.push(Update::values(
                 neighbour.block.into(),
@@ -116,13 +116,13 @@ impl PlainBlock {
         let b = self.run.start.rhs.clone().expect("a block begins with a right-hand side");
         if self.lacks_a_guess() {
             let interior = (0..own).filter(|&i| a.row(i).0.iter().all(|&j| (j as usize) < own));
-            return gauss_seidel(a, &b, &mut self.run.x, interior);
+            return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
         }
         let x = &mut self.run.x;
         if self.sweep == Sweep::GaussSeidel {
-            gauss_seidel(a, &b, x, (0..a.height()).rev());
-            let residual_squared = gauss_seidel(a, &b, x, 0..own);
-            gauss_seidel(a, &b, x, own..a.height());
+            gauss_seidel(&self.patch, &b, x, (0..a.height()).rev());
+            let residual_squared = gauss_seidel(&self.patch, &b, x, 0..own);
+            gauss_seidel(&self.patch, &b, x, own..a.height());
             return residual_squared;
         }
         let Cycle { multigrid, krylov, residual } = self.cycle.get_or_insert_with(|| Cycle {
@@ -201,8 +201,11 @@ impl Unit for PlainBlock {
 }
 
 /// Relaxes some rows in turn, and returns the sum of the squared residuals that it met.
-fn gauss_seidel(a: CsrView, b: &[f64], x: &mut [f64], rows: impl Iterator<Item = usize>) -> f64 {
-    let mut residual_squared = 0.0;
+fn gauss_seidel(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator<Item = usize>) -> f64 {
+    if patch.terms.is_some() {
+        return nonlinear::relax(patch, b, x, rows);
+    }
+    let (a, mut residual_squared) = (rows_of(patch), 0.0);
     for i in rows {
         let (mut residual, mut diagonal) = (b[i], 0.0);
         for (j, value) in a.entries(i) {

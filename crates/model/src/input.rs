@@ -80,12 +80,16 @@ impl System {
 
     /// Fills in what a layout says of the matrix.
     fn describe(&self, layout: Layout) -> (Layout, Prescription) {
-        let (survey, prescription) = (&self.survey, Prescription::of(&self.matrix, &self.survey));
+        let (survey, nonlinear) = (&self.survey, self.terms.as_ref().map(|(_, nonlinear)| nonlinear.clone()));
+        // What would remedy A need not suit the slopes.
+        let prescription =
+            if nonlinear.is_some() { Prescription::none(survey) } else { Prescription::of(&self.matrix, survey) };
         let layout = Layout {
             nonzeros: survey.nonzeros,
             symmetric: prescription.symmetric,
             closed: survey.symmetric && prescription.is_singular(),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
+            nonlinear,
             ..layout
         };
         (layout, prescription)
@@ -128,7 +132,8 @@ impl Input {
 
     pub fn patch(&self, block: BlockId) -> Result<Patch> {
         let patch = self.rows(block)?;
-        Ok(Patch { remedy: self.prescription.remedy(&patch), ..patch })
+        let terms = self.system.terms.as_ref().map(|(terms, _)| terms.gather(&patch.ids[..patch.stored_rows()]));
+        Ok(Patch { remedy: self.prescription.remedy(&patch), terms, ..patch })
     }
 
     fn rows(&self, block: BlockId) -> Result<Patch> {

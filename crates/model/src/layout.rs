@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Grid, Result, Tile,
     error::{ensure, invalid},
+    kind::Nonlinear,
 };
 
 /// A block of unknowns. It keeps its id when it moves to another machine.
@@ -36,6 +37,8 @@ pub struct Layout {
     pub closed: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,
+    /// Present if some rows have [`Terms`](crate::kind::Terms).
+    pub nonlinear: Option<Nonlinear>,
     /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it.
     pub grid: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.

@@ -22,6 +22,7 @@ mod gallery;
 mod grid;
 mod hash;
 mod input;
+pub mod kind;
 mod layout;
 mod matrix;
 mod parallel;

@@ -1,4 +1,4 @@
-//! A whole system A x = b, checked and ready to be cut.
+//! A whole system A x = b or f(x) = b, checked and ready to be cut.
 
 use std::{
     fmt,
@@ -12,6 +12,7 @@ use crate::{
     Error, Result, Vector, VectorWriter,
     error::{ensure, invalid},
     formats,
+    kind::{Nonlinear, Row, Terms},
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
     storage::{map_file, tabulate},
@@ -26,14 +27,32 @@ pub struct System {
     pub(crate) matrix: Matrix,
     pub(crate) survey: Survey,
     pub(crate) rhs: Vector,
+    pub(crate) terms: Option<(Terms, Nonlinear)>,
 }
+
+const TERMS: &str = "terms.npz";
 
 impl System {
     /// Opens a folder with `A.npz` and `b.npy`, or one matrix file: SciPy, Matrix Market or PETSc binary.
     ///
-    /// `rhs` takes the place of a folder's `b.npy`, or of the vector that follows a PETSc matrix.
+    /// A folder may also have `terms.npz`, or hold a Markov decision process instead. `rhs` takes the place of a
+    /// folder's `b.npy`, or of the vector that follows a PETSc matrix.
     pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
+        if path.join(formats::process::TRANSITIONS).exists() {
+            let system = formats::process::read(path, threads).map_err(|error| error.within(path.display()))?;
+            let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
+            return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
+        }
+        let (system, terms) = (Self::open_linear(path, rhs, threads)?, path.join(TERMS));
+        if !terms.exists() {
+            return Ok(system);
+        }
+        let read = formats::terms::read(map_file(&terms)?, threads);
+        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms.display()))
+    }
+
+    fn open_linear(path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let (matrix_path, rhs_path) = if path.is_dir() {
             let rhs = rhs.map_or_else(|| find(path, ["b.npy", "b.mtx"]), |rhs| Ok(rhs.into()));
             (find(path, ["A.npz", "A.mtx"])?, Some(rhs?))
@@ -75,9 +94,38 @@ impl System {
         Self::new(matrix, Vector::from_values(rhs).map_err(|error| error.within("b"))?, threads)
     }
 
+    /// Makes the system nonlinear in the rows that have terms.
+    pub fn with_terms(mut self, terms: Terms) -> Result<Self> {
+        terms.check_counts(self.matrix.rows())?;
+        let survey = |rows: std::ops::Range<usize>| {
+            let (mut margin, mut symmetric, mut entries) = (f64::INFINITY, true, Vec::new());
+            for id in rows.start as u32..rows.end as u32 {
+                entries.clear();
+                entries.extend(self.matrix.row(id).map(|(_, entry)| entry));
+                let own = self.matrix.row(id).take_while(|&(column, _)| column < id).count();
+                let (row, diagonal) =
+                    (Row { entries: &entries, own, terms: terms.of(id as usize) }, entries[own].abs());
+                let own_margin = if row.terms.is_empty() {
+                    2.0 * diagonal - entries.iter().map(|entry| entry.abs()).sum::<f64>()
+                } else {
+                    terms.check_row(id.into(), row)?;
+                    symmetric &= terms.kind.keeps_symmetry(row);
+                    terms.kind.margin(row)
+                };
+                margin = margin.min(own_margin / diagonal);
+            }
+            Ok((margin, symmetric))
+        };
+        let found = parallel::try_map(parallel::all_cores(), parallel::pieces(self.matrix.rows(), CHUNK), survey)?;
+        self.survey.symmetric &= found.iter().all(|&(_, symmetric)| symmetric);
+        let margin = found.iter().fold(1.0, |least, &(margin, _)| margin.min(least)).max(0.0);
+        let nonlinear = Nonlinear { kind: terms.kind.name().into(), margin };
+        Ok(Self { terms: Some((terms, nonlinear)), ..self })
+    }
+
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
-        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs })
+        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None })
     }
 
     fn read(matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
@@ -90,17 +138,20 @@ impl System {
             (None, Some(vector)) => vector.check_len(unknowns).map(|()| vector),
             (None, None) => Err(invalid!("the matrix comes with no right-hand side; give one with --rhs")),
         };
-        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))? })
+        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))?, terms: None })
     }
 
-    /// Writes `A.npz` and `b.npy`, as SciPy and NumPy would, in a folder that is made if need be.
+    /// Writes `A.npz`, `b.npy` and any `terms.npz`, as SciPy and NumPy would, in a folder that is made if need be.
     pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
         let folder = folder.as_ref();
         fs::create_dir_all(folder).map_err(Error::io(folder))?;
-        // Renamed into place, because the file of that name may be the one that we are reading.
-        let (partial, path) = (folder.join("A.npz.partial"), folder.join("A.npz"));
-        let written = File::create(&partial).and_then(|file| formats::write_npz(&self.matrix, file));
-        written.and_then(|()| fs::rename(&partial, &path)).map_err(Error::io(&path))?;
+        replace(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
+        match (&self.terms, folder.join(TERMS)) {
+            (Some((terms, _)), path) => replace(&path, |file| formats::terms::write(terms, file))?,
+            // Those of an earlier system would be read as this one's.
+            (None, path) if path.exists() => fs::remove_file(&path).map_err(Error::io(&path))?,
+            (None, _) => {}
+        }
         let rhs = VectorWriter::create(folder.join("b.npy"), self.unknowns())?;
         for piece in parallel::pieces(self.matrix.rows(), CHUNK) {
             rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
@@ -130,6 +181,12 @@ impl fmt::Debug for System {
 
 /// Contents, and what to call them in an error.
 type Named<'a, T> = (T, &'a dyn fmt::Display);
+
+/// Renames into place, because the file of that name may be the one that we are reading.
+fn replace(path: &Path, write: impl FnOnce(File) -> std::io::Result<()>) -> Result<()> {
+    let partial = path.with_extension("npz.partial");
+    File::create(&partial).and_then(write).and_then(|()| fs::rename(&partial, path)).map_err(Error::io(path))
+}
 
 fn find(folder: &Path, names: [&str; 2]) -> Result<PathBuf> {
     let found = names.iter().map(|name| folder.join(name)).find(|path| path.exists());

@@ -5,6 +5,8 @@ mod npy;
 mod npz;
 mod numbers;
 mod petsc;
+pub(crate) mod process;
+pub(crate) mod terms;
 mod vector;
 mod writer;
 

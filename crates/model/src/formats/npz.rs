@@ -25,15 +25,13 @@ pub(super) const MAGIC: &[u8] = b"PK";
 const MEMBERS: [&str; 8] = ["format", "shape", "data", "indices", "indptr", "row", "col", "offsets"];
 
 pub(super) fn read(bytes: Bytes, threads: usize) -> Result<Matrix> {
-    let archive = Archive::open(bytes, threads)?;
+    let archive = Archive::open(bytes, &MEMBERS, "scipy.sparse.save_npz", threads)?;
     let (data, shape) = (archive.get("data")?, archive.indices("shape")?);
     let values = data.numbers().map_err(|error| error.within("data.npy"))?;
     ensure!(shape.len() == 2, "a matrix has 2 dimensions, but this has {}", shape.len());
     let rows = Matrix::check_shape(shape.integer(0), shape.integer(1), values.len())?;
 
-    // Bytes or UTF-32, depending on SciPy's version.
-    let format: String =
-        archive.get("format")?.data.iter().take(12).filter(|&&byte| byte != 0).map(|&byte| char::from(byte)).collect();
+    let format = archive.word("format")?;
     match &format[..] {
         "csr" => archive.compressed(rows, values, threads),
         "csc" => archive
@@ -61,6 +59,11 @@ pub(crate) fn write(matrix: &Matrix, file: File) -> io::Result<()> {
         ("indices", "<i4", &[entries], &matrix.columns.bytes()[..4 * entries as usize]),
         ("data", "<f8", &[entries], &matrix.values.bytes()[..8 * entries as usize]),
     ];
+    write_members(&members, file)
+}
+
+/// Each is a name, a type, a shape and the elements.
+pub(super) fn write_members(members: &[(&str, &str, &[u64], &[u8])], file: File) -> io::Result<()> {
     let mut archive = ZipWriter::new(BufWriter::new(file));
     let options = SimpleFileOptions::default().compression_method(CompressionMethod::Stored).large_file(true);
     for (name, descr, shape, elements) in members {
@@ -71,25 +74,34 @@ pub(crate) fn write(matrix: &Matrix, file: File) -> io::Result<()> {
     archive.finish()?.flush()
 }
 
-struct Archive(BTreeMap<&'static str, Npy>);
+pub(super) struct Archive {
+    members: BTreeMap<&'static str, Npy>,
+    /// The function that writes such archives.
+    writer: &'static str,
+}
 
 impl Archive {
-    fn open(bytes: Bytes, threads: usize) -> Result<Self> {
+    pub fn open(bytes: Bytes, wanted: &[&'static str], writer: &'static str, threads: usize) -> Result<Self> {
         let zip = ZipArchive::new(Cursor::new(bytes.clone())).map_err(damaged)?;
-        let present = MEMBERS.into_iter().filter_map(|name| Some((name, zip.index_for_name(&format!("{name}.npy"))?)));
+        let present = wanted.iter().filter_map(|&name| Some((name, zip.index_for_name(&format!("{name}.npy"))?)));
         let threads = if bytes.len() < 1 << 20 { 1 } else { threads };
         let members = parallel::try_map(threads, present, |(name, index)| {
             let array = extract(zip.clone(), index, &bytes, threads).and_then(Npy::parse);
             Ok((name, array.map_err(|error| error.within(format_args!("{name}.npy")))?))
         })?;
-        Ok(Self(members.into_iter().collect()))
+        Ok(Self { members: members.into_iter().collect(), writer })
     }
 
-    fn get(&self, name: &str) -> Result<&Npy> {
-        self.0.get(name).ok_or_else(|| invalid!("the archive has no {name}.npy; write it with scipy.sparse.save_npz"))
+    pub fn get(&self, name: &str) -> Result<&Npy> {
+        self.members.get(name).ok_or_else(|| invalid!("the archive has no {name}.npy; write it with {}", self.writer))
     }
 
-    fn indices(&self, name: &str) -> Result<Numbers> {
+    /// A short text, stored as bytes or as UTF-32.
+    pub fn word(&self, name: &str) -> Result<String> {
+        Ok(self.get(name)?.data.iter().take(256).filter(|&&byte| byte != 0).map(|&byte| char::from(byte)).collect())
+    }
+
+    pub fn indices(&self, name: &str) -> Result<Numbers> {
         self.get(name)?
             .flattened()
             .and_then(Numbers::integers)

@@ -80,12 +80,6 @@ impl<A: Aquifer> Source for A {
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
         let points = TilePoints::new(layout, block);
-        let (window, layers) = (points.stored(), points.grid.layers as usize);
-        let inflows = self.inflows(&window);
-        let mut rhs = Vec::with_capacity(inflows.len());
-        for &(row, column) in points.stored_places() {
-            rhs.extend_from_slice(&inflows[window.index(row, column) * layers..][..layers]);
-        }
-        rhs.into()
+        points.in_order(&self.inflows(&points.stored()))
     }
 }

@@ -10,6 +10,7 @@ use super::{
 use crate::{Grid, Tile};
 
 pub(super) const DEPTH: usize = LAYERS.len();
+pub(super) const TOP_THICKNESS: f64 = LAYERS[0].0;
 pub(super) const RIVER_BED: f64 = 500.0;
 pub(super) const PUMPED_LAYER: usize = 3;
 
@@ -50,13 +51,25 @@ impl Basin {
 
     /// The inflows, with recharge and pumping multiplied by `forcing`.
     pub fn inflows_forced_by(&self, forcing: f64, window: &Tile) -> Vec<f64> {
+        let mut inflows = self.forcings(forcing, window);
+        for ((column, bed), stage) in inflows.chunks_exact_mut(DEPTH).zip(self.beds(window)).zip(self.stages(window)) {
+            column[0] += bed * stage;
+        }
+        inflows
+    }
+
+    /// The level that a river would have at each place.
+    pub fn stages(&self, window: &Tile) -> Vec<f64> {
+        self.noise.field(22, window, &[409, 1601]).into_iter().map(|stage| 50.0 + 10.0 * stage).collect()
+    }
+
+    /// Recharge and pumping alone, multiplied by `forcing`.
+    pub fn forcings(&self, forcing: f64, window: &Tile) -> Vec<f64> {
         let tonight = 100 + 3 * u64::from(self.night);
-        let stages = self.noise.field(22, window, &[409, 1601]);
         let recharges = self.noise.field(tonight, window, &[37, 307]);
         let mut inflows = vec![0.0; window.area() as usize * DEPTH];
-        for (place, ((row, column), bed)) in window.places().zip(self.beds(window)).enumerate() {
-            inflows[place * DEPTH] =
-                bed * (50.0 + 10.0 * stages[place]) + forcing * 1e-4 * CELL_AREA * exp(recharges[place]);
+        for (place, (row, column)) in window.places().enumerate() {
+            inflows[place * DEPTH] = forcing * 1e-4 * CELL_AREA * exp(recharges[place]);
             if self.noise.uniform(23 * 16, row, column) < 2e-4 {
                 let idleness = self.noise.uniform((tonight + 1) * 16, row, column);
                 inflows[place * DEPTH + PUMPED_LAYER] = forcing * -20.0 / (0.002 + idleness);

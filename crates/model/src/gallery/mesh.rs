@@ -200,6 +200,7 @@ impl Source for Mesh {
             symmetric: true,
             closed: false,
             has_dense_rows: false,
+            nonlinear: None,
             grid: None,
             overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
             sites: names,

@@ -5,22 +5,27 @@ mod aquifer;
 mod basin;
 mod contrast;
 mod cube;
+mod fishery;
 mod mesh;
 mod name;
 mod noise;
 mod quadtree;
 mod ragged;
+mod wetland;
 mod whole;
 
 pub use basin::Climate;
 use serde::{Deserialize, Serialize};
 
-use self::{basin::Basin, contrast::Contrast, cube::Cube, mesh::Mesh, noise::Noise, ragged::Ragged};
+use self::{
+    basin::Basin, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
+    wetland::Wetland,
+};
 use crate::{BlockId, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure};
 
 /// A model problem, written like `basin:side=1732,seed=1,climate=arid,night=0`. Only the side must be given.
 ///
-/// All are symmetric and positive definite. A night changes recharge and pumping, and so b, but never A.
+/// The linear ones are symmetric and positive definite. A night changes recharge and pumping, and so b, but never A.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Gallery {
@@ -34,6 +39,10 @@ pub enum Gallery {
     Mesh { side: u32, seed: u64, night: u32 },
     /// A heterogeneous cube. side³ unknowns.
     Cube { side: u32, seed: u64, night: u32 },
+    /// The basin with a water table, and with ditches and rivers that switch off. Nonlinear. 8 side² unknowns.
+    Wetland { side: u32, seed: u64, night: u32 },
+    /// A Markov decision process whose discount is `1 − 1 / horizon`. Nonlinear. side² unknowns.
+    Fishery { side: u32, seed: u64, horizon: u32, night: u32 },
 }
 
 /// A model that makes its own blocks.
@@ -46,7 +55,7 @@ trait Source {
 }
 
 impl Gallery {
-    pub const NAMES: [&str; 5] = ["basin", "ragged", "contrast", "mesh", "cube"];
+    pub const NAMES: [&str; 7] = ["basin", "ragged", "contrast", "mesh", "cube", "wetland", "fishery"];
 
     /// The arid basin on its first night.
     pub fn basin(side: u32, seed: u64) -> Self {
@@ -60,6 +69,8 @@ impl Gallery {
         | Self::Ragged { night: tonight, .. }
         | Self::Contrast { night: tonight, .. }
         | Self::Mesh { night: tonight, .. }
+        | Self::Wetland { night: tonight, .. }
+        | Self::Fishery { night: tonight, .. }
         | Self::Cube { night: tonight, .. }) = &mut model;
         *tonight = night;
         model
@@ -73,6 +84,7 @@ impl Gallery {
         let (name, side, ..) = self.common();
         let longest = if matches!(self, Self::Cube { .. }) { 2_500 } else { 50_000 };
         ensure!((1..=longest).contains(&side), "{name}'s side must be between 1 and {longest}, not {side}");
+        ensure!(!matches!(self, Self::Fishery { horizon: ..2, .. }), "the horizon must be 2 days or more");
         Ok(())
     }
 
@@ -120,6 +132,8 @@ impl Gallery {
             Self::Contrast { side, seed, night } => ("contrast", side, seed, night),
             Self::Mesh { side, seed, night } => ("mesh", side, seed, night),
             Self::Cube { side, seed, night } => ("cube", side, seed, night),
+            Self::Wetland { side, seed, night } => ("wetland", side, seed, night),
+            Self::Fishery { side, seed, night, .. } => ("fishery", side, seed, night),
         }
     }
 
@@ -132,6 +146,8 @@ impl Gallery {
             Self::Contrast { .. } => Box::new(Contrast(basin)),
             Self::Mesh { .. } => Box::new(Mesh::new(basin)),
             Self::Cube { .. } => Box::new(Cube { side, noise: basin.noise, night }),
+            Self::Wetland { .. } => Box::new(Wetland(Basin { climate: Climate::Wet, ..basin })),
+            Self::Fishery { horizon, .. } => Box::new(Fishery { side, noise: basin.noise, night, horizon }),
         }
     }
 }

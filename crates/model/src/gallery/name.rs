@@ -15,6 +15,9 @@ impl fmt::Display for Gallery {
         if let Self::Basin { climate, .. } = self {
             write!(f, "climate={climate},")?;
         }
+        if let Self::Fishery { horizon, .. } = self {
+            write!(f, "horizon={horizon},")?;
+        }
         write!(f, "night={night}")
     }
 }
@@ -34,6 +37,8 @@ impl FromStr for Gallery {
             "contrast" => Self::Contrast { side: side?, seed, night },
             "mesh" => Self::Mesh { side: side?, seed, night },
             "cube" => Self::Cube { side: side?, seed, night },
+            "wetland" => Self::Wetland { side: side?, seed, night },
+            "fishery" => Self::Fishery { side: side?, seed, horizon: options.take("horizon")?.unwrap_or(100), night },
             _ => return Err(invalid!("the gallery has no model `{name}`; it has {}", Self::NAMES.join(", "))),
         };
         if let Some(unknown) = options.0.keys().next() {

@@ -3,7 +3,7 @@
 use std::sync::Mutex;
 
 use super::Gallery;
-use crate::{Cutting, Layout, Result, System, Vector, matrix::Matrix, parallel, storage::Scratch};
+use crate::{Cutting, Layout, Result, System, Vector, kind::Terms, matrix::Matrix, parallel, storage::Scratch};
 
 impl Gallery {
     /// Assembles the whole model, in temporary files if it is large. [`System::save`] then writes `A.npz` and `b.npy`.
@@ -36,6 +36,22 @@ impl Gallery {
             }
         });
         let matrix = Matrix::compressed(starts.freeze(), columns.freeze(), values.freeze(), threads)?;
-        System::new(matrix, Vector::new(rhs.freeze().into(), threads)?, threads)
+        let system = System::new(matrix, Vector::new(rhs.freeze().into(), threads)?, threads)?;
+        if layout.nonlinear.is_some() { system.with_terms(self.terms(&layout, threads)) } else { Ok(system) }
+    }
+
+    fn terms(&self, layout: &Layout, threads: usize) -> Terms {
+        let parts = parallel::map(threads, layout.block_ids(), |block| {
+            let patch = self.patch(layout, block);
+            (patch.ids[..patch.own_rows()].to_vec(), patch.terms.expect("the model is nonlinear"))
+        });
+        let mut places = vec![(0, 0); layout.unknowns as usize];
+        for (block, (ids, _)) in parts.iter().enumerate() {
+            ids.iter().enumerate().for_each(|(point, &id)| places[id as usize] = (block, point));
+        }
+        Terms::tabulate(parts[0].1.kind, places.len(), |row, terms| {
+            let (block, point) = places[row];
+            terms.extend_from_slice(parts[block].1.of(point));
+        })
     }
 }

@@ -29,6 +29,7 @@ impl Layout {
             symmetric: true,
             closed: false,
             has_dense_rows: false,
+            nonlinear: None,
             grid: Some(grid),
             overlap,
             sites,

@@ -12,6 +12,7 @@ impl Patch {
         let (info, own) = (layout.block(block), &self.ids[..self.own_rows()]);
         ensure!(
             self.overlap() == layout.overlap as usize
+                && self.terms.is_some() == layout.nonlinear.is_some()
                 && own.len() == info.rows as usize
                 && info.span.contains(&own[0])
                 && info.span.contains(&own[own.len() - 1])
@@ -47,8 +48,17 @@ impl Patch {
     pub(super) fn check(&self) -> Result<()> {
         self.check_points()?;
         self.check_rows()?;
+        self.check_terms()?;
         self.check_remedy()?;
         self.check_neighbours()
+    }
+
+    fn check_terms(&self) -> Result<()> {
+        let Some(terms) = &self.terms else { return Ok(()) };
+        terms.check_counts(self.stored_rows())?;
+        let mut rows =
+            (0..self.stored_rows()).filter_map(|point| Some((self.ids[point], self.nonlinear_row(point)?.1)));
+        rows.try_for_each(|(id, row)| terms.check_row(id, row))
     }
 
     fn check_remedy(&self) -> Result<()> {

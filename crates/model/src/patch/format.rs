@@ -2,7 +2,8 @@
 //!
 //! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
 //! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `starts`, `columns`, `values`,
-//! then each neighbour's imports and exports, and any remedy's three arrays. Equal patches have equal bytes.
+//! then each neighbour's imports and exports, the name of the kind (empty if linear) and any terms' two arrays, and any
+//! remedy's three arrays. Equal patches have equal bytes.
 
 use bytemuck::Pod;
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use crate::{
     BlockId, Layout, Neighbour, Patch, Remedy, Result, Slab,
     error::{ensure, invalid},
+    kind::{self, Terms},
 };
 
 const MAGIC: &[u8; 7] = b"FWPATCH";
@@ -26,6 +28,12 @@ impl Patch {
         arrays.extend([array(&self.columns), array(&self.values)]);
         for neighbour in &self.neighbours {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
+        }
+        match &self.terms {
+            Some(Terms { kind, starts, numbers }) => {
+                arrays.extend([array(kind.name().as_bytes()), array(starts), array(numbers)]);
+            }
+            None => arrays.push(array::<u8>(&[])),
         }
         if let Some(Remedy { row_scales, column_scales, pins }) = &self.remedy {
             arrays.extend([array(row_scales), array(column_scales), array(pins)]);
@@ -50,7 +58,7 @@ impl Patch {
         let version = bytes[7];
         ensure!(version == VERSION, "the patch has format {version}, but this build reads {VERSION}; load it again");
         let patch = Arrays(bytes.slice(8..)).patch();
-        let patch = patch.ok_or_else(|| invalid!("a stored patch is cut short or damaged; load the model again"))?;
+        let patch = patch.ok_or_else(|| invalid!("a stored patch is cut short or damaged; load the model again"))??;
         patch.check().map_err(|flaw| invalid!("block {} is damaged ({flaw}); load the model again", patch.block))?;
         Ok(patch)
     }
@@ -60,7 +68,7 @@ impl Patch {
 struct Arrays(Bytes);
 
 impl Arrays {
-    fn patch(mut self) -> Option<Patch> {
+    fn patch(mut self) -> Option<Result<Patch>> {
         let (blocks, within) = (self.next::<u32>()?, self.next::<u32>()?);
         let (&block, others) = blocks.split_first()?;
         let overlap = within.len().checked_sub(2).filter(|&overlap| overlap <= Layout::MAX_OVERLAP as usize)?;
@@ -68,13 +76,28 @@ impl Arrays {
         let mut shells = || (0..=overlap).map(|_| self.next()).collect::<Option<Vec<_>>>();
         let neighbour = |&block| Some(Neighbour { block: BlockId(block), imports: shells()?, exports: shells()? });
         let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
+        let name = self.next::<u8>()?;
+        let terms = match (!name.is_empty()).then(|| kind::named(&String::from_utf8_lossy(&name))) {
+            Some(Ok(kind)) => Some(Terms { kind, starts: self.next()?, numbers: self.next()? }),
+            Some(Err(unknown)) => return Some(Err(unknown)),
+            None => None,
+        };
         let remedy = match self.0.is_empty() {
             true => None,
             false => Some(Remedy { row_scales: self.next()?, column_scales: self.next()?, pins: self.next()? }),
         };
-        let patch =
-            Patch { block: BlockId(block), within: within.to_vec(), ids, starts, columns, values, neighbours, remedy };
-        self.0.is_empty().then_some(patch)
+        let patch = Patch {
+            block: BlockId(block),
+            within: within.to_vec(),
+            ids,
+            starts,
+            columns,
+            values,
+            neighbours,
+            remedy,
+            terms,
+        };
+        self.0.is_empty().then_some(Ok(patch))
     }
 
     fn next<T: Pod + Send>(&mut self) -> Option<Slab<T>> {

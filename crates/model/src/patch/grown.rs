@@ -86,6 +86,7 @@ impl Partitioned<'_> {
             values: values.into(),
             neighbours: Vec::new(),
             remedy: None,
+            terms: None,
         })
     }
 

@@ -8,7 +8,7 @@ mod tiled;
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub(crate) use tiled::TilePoints;
 
-use crate::{BlockId, Remedy, Slab};
+use crate::{BlockId, Remedy, Slab, kind::Terms};
 
 /// Rows of A exactly as they were given, with columns renumbered to the patch's own *points*.
 ///
@@ -34,6 +34,8 @@ pub struct Patch {
     pub neighbours: Vec<Neighbour>,
     /// Present in all of a system's patches, or in none.
     pub remedy: Option<Remedy>,
+    /// For each stored row, if the system is nonlinear.
+    pub terms: Option<Terms>,
 }
 
 /// What two nearby blocks hold of each other. One's `exports` are the other's `imports`, in the same order.

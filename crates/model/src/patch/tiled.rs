@@ -47,6 +47,16 @@ impl<'a> TilePoints<'a> {
         &self.places[..self.within[self.layout.overlap as usize]]
     }
 
+    /// A value for each stored row, from those of the stored tile in order of row number.
+    pub fn in_order(&self, values: &[f64]) -> Slab<f64> {
+        let (window, layers) = (self.stored(), self.grid.layers as usize);
+        let mut ordered = Vec::with_capacity(values.len());
+        for &(row, column) in self.stored_places() {
+            ordered.extend_from_slice(&values[window.index(row, column) * layers..][..layers]);
+        }
+        ordered.into()
+    }
+
     pub fn within(&self) -> Vec<u32> {
         self.within.iter().map(|&places| places as u32 * self.grid.layers).collect()
     }
@@ -106,6 +116,7 @@ impl<'a> TilePoints<'a> {
             values: values.into(),
             neighbours: self.neighbours(),
             remedy: None,
+            terms: None,
         }
     }
 

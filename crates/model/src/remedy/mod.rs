@@ -45,6 +45,10 @@ impl Prescription {
         Self { symmetric: scales.as_ref().map_or(survey.symmetric, |scales| scales.symmetric), scales, pins }
     }
 
+    pub fn none(survey: &Survey) -> Self {
+        Self { scales: None, pins: Vec::new(), symmetric: survey.symmetric }
+    }
+
     pub fn is_singular(&self) -> bool {
         !self.pins.is_empty()
     }

@@ -8,6 +8,7 @@ mod drafts;
 mod jobs;
 mod ledger;
 mod models;
+mod newton;
 mod orders;
 mod requests;
 mod run;

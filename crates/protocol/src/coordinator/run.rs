@@ -7,6 +7,7 @@ use freewheel_model::Layout;
 
 use super::{
     Coordinator,
+    newton::Newton,
     sites::{Sites, name_blocks},
     snapshot::Snapshot,
     supervisor::{Patience, Supervisor, Verdict},
@@ -47,6 +48,7 @@ pub(super) struct JobSoFar {
     reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: f64,
+    pub newton: Newton,
 }
 
 impl Run {
@@ -56,6 +58,10 @@ impl Run {
 
     pub fn is_underway(&self) -> bool {
         self.progress.rounds > 1
+    }
+
+    pub fn is_linearised(&self) -> bool {
+        self.order.method.linearises(&self.layout)
     }
 
     pub fn all_have_swept(&self) -> bool {
@@ -133,6 +139,7 @@ impl Coordinator {
             stuck_after: STUCK,
             reprieved: false,
             refined_from: f64::INFINITY,
+            newton: Newton::new(),
         };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
         let order = inherited.unwrap_or_else(|| self.new_order(id, method, false, so_far.clock.1));
@@ -155,12 +162,14 @@ impl Coordinator {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let guess = job.checkpoint.map(|checkpoint| checkpoint.vector).or(job.guess).map(|guess| guess.id);
+        let set_up_anew = set_up_anew || method.linearises(&self.ledger.wanted.layouts[&model]);
         let kept = self.latest_run.filter(|last| (last.model, last.method) == (model, method) && !set_up_anew);
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         RunOrder { job: id, model, method, setup, run: RunId(self.ledger.take_number()), rows, rhs, guess, began_s }
     }
 
-    fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) {
+    fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, mut job: JobSoFar) {
+        job.newton.handle_run();
         let patience = Patience::with_methods_left(self.methods_after(order, &layout).len());
         let supervisor = Supervisor::new(patience, layout.closed);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
@@ -205,6 +214,22 @@ impl Coordinator {
         for event in observation.events {
             run.note(now, event);
             run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful = true);
+        }
+    }
+
+    /// Starts the next step of Newton's method from the checkpoint, whose residual has this norm.
+    pub(super) fn step_on(&mut self, now: Time, norm: f64) {
+        let run = self.run.as_ref().expect("only a run takes steps");
+        // Every other method would take the same steps.
+        let last = self.methods_after(run.order, &run.layout).last().copied();
+        let run = self.run.as_mut().expect("only a run takes steps");
+        if run.job.newton.goes_on(norm) {
+            self.restart(now, None, true);
+        } else if let Some(last) = last {
+            run.note(now, format!("Newton's steps did not settle, so the job stepped down to {last}"));
+            self.restart(now, Some(last), true);
+        } else {
+            self.give_up(now, "Newton's steps did not settle; the equations may have no solution".into());
         }
     }
 

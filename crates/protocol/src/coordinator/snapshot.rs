@@ -5,7 +5,7 @@
 
 use freewheel_certificate::Residual;
 
-use super::{Coordinator, run::Run, sites::Sites, timing::Purpose};
+use super::{Coordinator, run::Run, sites::Sites, supervisor::Verdict, timing::Purpose};
 use crate::{Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time, notice::SnapshotOrder};
 
 pub(super) struct Snapshot {
@@ -43,8 +43,12 @@ impl Coordinator {
         let round_trip = sites.longest_round_trip(&run.layout);
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let limit = options.tolerance.limit(run.progress.rhs_squared.sqrt());
-        let purpose =
-            run.timing.purpose(now, &run.progress, limit, lead_s, options.status_share, self.checkpoint_interval)?;
+        let origin_norm = self.ledger.wanted.jobs[&run.order.job].checkpoint.map(|origin| origin.residual_norm);
+        let purpose = if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) {
+            Purpose::Finish
+        } else {
+            run.timing.purpose(now, &run.progress, limit, lead_s, options.status_share, self.checkpoint_interval)?
+        };
         // One that is expected to pass replaces one that is not, unless that one has passed after all.
         let yields = |snapshot: &Snapshot| {
             let has_passed =
@@ -87,6 +91,7 @@ impl Coordinator {
 
     fn conclude(&mut self, now: Time, sites: &Sites) -> Option<()> {
         let run = self.run.as_mut()?;
+        let is_linearised = run.is_linearised();
         let (job, snapshot) = (&self.ledger.wanted.jobs[&run.order.job], run.snapshot.as_mut()?);
         let (Tallied { residual, frozen, .. }, number) = (snapshot.tallied.as_ref()?, snapshot.order.number);
         let (residual, options) = (*residual, job.options);
@@ -95,7 +100,10 @@ impl Coordinator {
         let fallback_norm = job.checkpoint.map_or(10.0 * residual.rhs_norm, |checkpoint| checkpoint.residual_norm);
         let is_wanted =
             snapshot.purpose == Purpose::Checkpoint || options.audit || run.supervisor.is_worried(run.progress.rounds);
-        let is_checkpoint = residual.is_finite() && residual.norm < fallback_norm && is_wanted;
+        // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
+        let ends_step = is_linearised && snapshot.purpose == Purpose::Finish && residual.is_finite();
+        let is_checkpoint =
+            ends_step || !is_linearised && residual.is_finite() && residual.norm < fallback_norm && is_wanted;
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
             snapshot.order.keep = true;
@@ -121,7 +129,11 @@ impl Coordinator {
                 return Some(());
             }
         }
-        self.follow(now, verdict);
+        match verdict {
+            Verdict::Hopeless(_) => self.follow(now, verdict),
+            _ if ends_step => self.step_on(now, residual.norm),
+            _ => self.follow(now, verdict),
+        }
         Some(())
     }
 }

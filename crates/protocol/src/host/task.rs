@@ -105,10 +105,9 @@ impl Beginning {
             let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
             let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
             let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
-            rhs_squared = rhs[..patch.own_rows()].iter().map(|b| b * b).sum();
             start.guess = guess.and_then(|guess| vector(guess, patch.own_rows()));
             start.rhs = Some(rhs.clone());
-            equations = Some(Equations { patch, patch_hash, rhs, rhs_hash });
+            rhs_squared = equations.insert(Equations { patch, patch_hash, rhs, rhs_hash }).rhs_squared();
         } else if !method.roles(&layout).iter().any(|role| role.unit == id) {
             return Err(format!("the {method} method has no such unit"));
         }

@@ -62,6 +62,7 @@ pub(super) fn reordered(patch: &Patch) -> (Patch, Vec<u32>) {
         values: rows.values.into(),
         neighbours: patch.neighbours.iter().map(neighbour).collect(),
         remedy: None,
+        terms: None,
     };
     (copy, origins)
 }

@@ -1,0 +1,110 @@
+//! Nonlinear systems `f(x) = b`, and the one trait that defines a kind of them.
+//!
+//! A nonlinear system is a matrix `A` and some [`Terms`]: numbers for each row, whose meaning is its [`Kind`]'s. A row
+//! with no terms is linear, `(A x)ᵢ = bᵢ`. In any other, `A` says which unknowns the equation involves, and should be
+//! like its slopes, since the system is cut by it.
+//!
+//! A kind sees one equation at a time, and knows nothing of blocks. Its terms are stored inside each patch, so the
+//! hashes that pin the rows pin them too.
+
+pub mod decision;
+pub mod groundwater;
+mod rounded;
+mod terms;
+
+use std::sync::RwLock;
+
+pub use rounded::Rounded;
+use serde::{Deserialize, Serialize};
+pub use terms::Terms;
+
+use crate::{Result, error::invalid};
+
+/// One equation as it is stored. Wherever it comes with an `x`, that has the unknown of each entry.
+#[derive(Clone, Copy, Debug)]
+pub struct Row<'a> {
+    /// The row's nonzero entries in `A`, in order of column.
+    pub entries: &'a [f64],
+    /// Which entry is the row's own.
+    pub own: usize,
+    /// Never empty, and never NaN.
+    pub terms: &'a [f64],
+}
+
+/// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
+///
+/// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) too. The rest is
+/// advice to the methods: a mistake there may cost time, but never gives a wrong answer.
+pub trait Kind: Sync {
+    /// What stored models call it.
+    fn name(&self) -> &'static str;
+
+    /// Says what is wrong with a row, if anything. The other methods see only rows that passed.
+    fn check(&self, row: Row) -> Result<(), String>;
+
+    /// `fᵢ(x)`. Computing it with [`Rounded`] numbers is all that it takes to bound its rounding.
+    fn value(&self, row: Row, x: &[f64]) -> Rounded;
+
+    /// Sets `∂fᵢ/∂xⱼ` for each entry, or something near it. They come as zeros, and the own one must not stay so.
+    fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]);
+
+    /// A number `m` such that `|fᵢ(x) − fᵢ(y)| ≥ m |xᵢ − yᵢ|` whenever no unknown differs by more than the own one.
+    /// If every row has a positive one and `f` is continuous, the residual bounds the error. For `x − g(x)`, it is 1 less
+    /// `g`'s contraction.
+    fn margin(&self, _row: Row) -> f64 {
+        0.0
+    }
+
+    /// Whether the row's slopes keep a symmetric `A` symmetric.
+    fn keeps_symmetry(&self, _row: Row) -> bool {
+        false
+    }
+
+    /// The own unknown's value when there is no guess.
+    fn start(&self, _row: Row) -> f64 {
+        0.0
+    }
+
+    /// Where the own unknown should go, when slopes taken at `from` would send it `to`.
+    fn restrain(&self, _row: Row, _from: f64, to: f64) -> f64 {
+        to
+    }
+
+    /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.
+    fn relax(&self, row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
+        room.fill(0.0);
+        self.slopes(row, x, room);
+        let (from, residual) = (x[row.own], rhs - self.value(row, x).value());
+        (self.restrain(row, from, from + residual / room[row.own]), residual)
+    }
+}
+
+/// What a layout says of a nonlinear system. It guides the choice of method, and no certificate reads it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Nonlinear {
+    /// The kind's name.
+    pub kind: String,
+    /// The least [margin](Kind::margin) of any row, as a part of its diagonal entry.
+    pub margin: f64,
+}
+
+static KNOWN: RwLock<Vec<&'static dyn Kind>> = RwLock::new(Vec::new());
+
+/// Lets this process read stored models of a kind that is not built in. Every worker must do so before it starts.
+pub fn register(kind: &'static dyn Kind) {
+    KNOWN.write().expect("no thread panics while it holds the list").push(kind);
+}
+
+pub fn named(name: &str) -> Result<&'static dyn Kind> {
+    let built_in: [&dyn Kind; 2] = [&groundwater::Groundwater, &decision::Decision];
+    let all = [&built_in[..], &KNOWN.read().expect("no thread panics while it holds the list")].concat();
+    all.iter().copied().find(|kind| kind.name() == name).ok_or_else(|| {
+        let known: Vec<_> = all.iter().map(|kind| kind.name()).collect();
+        invalid!("this build knows no kind of problem called {name:?}; it knows {}", known.join(", "))
+    })
+}
+
+/// A number that stands for one of `0..count`.
+fn index_below(number: f64, count: usize) -> Option<usize> {
+    Some(number as usize).filter(|&index| index < count && index as f64 == number)
+}

@@ -1,0 +1,52 @@
+//! The outer loop of a nonlinear job: inexact Newton (Dembo, Eisenstat and Steihaug 1982), one run a step.
+//!
+//! A run solves the equations as linearised at its guess. Once its live residual has fallen far enough, a snapshot is
+//! called and stored. If that is not certified, it is the next run's guess. So each step has a report of the true
+//! residual, and is a checkpoint.
+
+use crate::notice::Progress;
+
+/// How far a step's live residual must fall. A step's set-up and snapshot cost as much as gaining some digits.
+const FORCING: f64 = 1e-2;
+/// A quick run may be over before its first estimate is heard. Then it is enough to be this far below its origin's.
+const SURELY_ENOUGH: f64 = 1e-6;
+/// Until news has gone round a few times, the live residual knows only of each block's own troubles.
+const LEAST_ROUNDS: u64 = 3;
+/// The residual need not fall at every step, least of all while switches are turning. But it must fall to this part...
+const PROGRESS: f64 = 0.9;
+/// ...of its least within so many.
+const PATIENCE: u32 = 20;
+
+pub(super) struct Newton {
+    least_norm: f64,
+    futile_steps: u32,
+    /// The largest live residual of this step.
+    peak: f64,
+}
+
+impl Newton {
+    pub fn new() -> Self {
+        Self { least_norm: f64::INFINITY, futile_steps: 0, peak: 0.0 }
+    }
+
+    pub fn handle_run(&mut self) {
+        self.peak = 0.0;
+    }
+
+    /// Whether the step should end. To be called with progress from every block, and the residual of the origin if known.
+    pub fn has_stepped(&mut self, progress: &Progress, origin_norm: Option<f64>) -> bool {
+        let (estimate, origin_norm) =
+            (progress.residual_squared.sqrt(), origin_norm.unwrap_or(progress.rhs_squared.sqrt()));
+        self.peak = self.peak.max(estimate);
+        progress.rounds >= LEAST_ROUNDS && estimate <= (FORCING * self.peak).max(SURELY_ENOUGH * origin_norm)
+    }
+
+    /// Notes the true residual at the end of a step, and says whether another is worth taking.
+    pub fn goes_on(&mut self, norm: f64) -> bool {
+        self.futile_steps += 1;
+        if norm < PROGRESS * self.least_norm {
+            (self.least_norm, self.futile_steps) = (norm, 0);
+        }
+        self.futile_steps < PATIENCE
+    }
+}
