@@ -42,6 +42,8 @@ pub struct Role {
     pub site: u16,
     /// The processor time that it should get, as the number of block rows that take as much.
     pub weight: f64,
+    /// The unit above it, with which it talks at every sweep.
+    pub parent: Option<UnitId>,
 }
 
 impl Method {
@@ -77,9 +79,13 @@ impl Method {
 
     /// Every unit of the method, in order of id.
     pub fn roles(self, layout: &Layout) -> Vec<Role> {
-        let role =
-            |id| Role { unit: UnitId::from(id), site: layout.block(id).site, weight: layout.block(id).rows.into() };
-        let upper = self.is_tiered().then(|| Tree::new(layout).roles(layout));
+        let tree = self.is_tiered().then(|| Tree::new(layout));
+        let role = |id| {
+            let (unit, block) = (UnitId::from(id), layout.block(id));
+            let parent = tree.as_ref().and_then(|tree| tree.parent(unit));
+            Role { unit, site: block.site, weight: block.rows.into(), parent }
+        };
+        let upper = tree.as_ref().map(|tree| tree.roles(layout));
         layout.block_ids().map(role).chain(upper.into_iter().flatten()).collect()
     }
 

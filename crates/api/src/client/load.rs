@@ -98,10 +98,8 @@ impl Client {
             sites.retain(|site| site.reachable && site.machines >= 2 && site.speed > 0.0);
             if !sites.is_empty() {
                 let workers = sites.iter().map(|site| site.workers as usize).sum();
-                return Ok((
-                    sites.into_iter().map(|site| SiteShare { name: site.name, share: site.speed }).collect(),
-                    workers,
-                ));
+                let speeds = sites.into_iter().map(|site| (site.name, site.speed));
+                return Ok((SiteShare::by_speed(speeds.collect()), workers));
             }
             patience
                 .endure(Error::unavailable("no site has the two machines that two copies need; start more workers"))

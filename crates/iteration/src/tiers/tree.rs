@@ -83,7 +83,7 @@ impl Tree {
     pub(crate) fn roles(&self, layout: &Layout) -> Vec<Role> {
         let role = |unit: UnitId| {
             let site = self.tiers[usize::from(unit.tier) - 1][unit.index as usize].site;
-            Role { unit, site, weight: self.weight(layout, unit) }
+            Role { unit, site, weight: self.weight(layout, unit), parent: self.parent(unit) }
         };
         (1..=self.tiers.len()).flat_map(|tier| self.units_of(tier)).map(role).collect()
     }

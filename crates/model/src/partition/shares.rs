@@ -16,6 +16,15 @@ impl SiteShare {
     pub fn equal(names: impl IntoIterator<Item = impl Into<String>>) -> Vec<Self> {
         names.into_iter().map(|name| Self { name: name.into(), share: 1.0 }).collect()
     }
+
+    /// Speeds that differ by no more than their noise count as equal, so that a fleet cuts a system the same way each time.
+    pub fn by_speed(speeds: Vec<(String, f64)>) -> Vec<Self> {
+        let mean = speeds.iter().map(|(_, speed)| speed).sum::<f64>() / speeds.len() as f64;
+        if speeds.iter().all(|(_, speed)| (speed / mean - 1.0).abs() < 0.1) {
+            return Self::equal(speeds.into_iter().map(|(name, _)| name));
+        }
+        speeds.into_iter().map(|(name, share)| Self { name, share }).collect()
+    }
 }
 
 /// Each site's name and number of blocks. With fewer blocks than sites, the last sites are left out.

@@ -102,11 +102,7 @@ impl Driver {
             for output in self.worker.poll(self.started.elapsed()) {
                 self.carry_out(output);
             }
-            if let Some(speed) = self.speedometer.as_mut().and_then(|meter| meter.poll(&self.compute)) {
-                tracing::debug!(speed, "measured a new speed");
-                self.handle(Input::Speed(speed));
-                continue;
-            }
+            self.speedometer.iter_mut().for_each(|meter| meter.poll(&self.compute));
             self.wait().await;
             // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
             tokio::task::yield_now().await;
@@ -155,7 +151,12 @@ impl Driver {
     fn collect(&mut self, finished: Finished) {
         match (finished, &mut self.speedometer) {
             (Finished::Task(computed), _) => self.handle(Input::Computed(computed)),
-            (Finished::Probe(share), Some(meter)) => meter.observe(share),
+            (Finished::Probe(share), Some(meter)) => {
+                if let Some(speed) = meter.observe(share) {
+                    tracing::debug!(speed, "measured a new speed");
+                    self.handle(Input::Speed(speed));
+                }
+            }
             (Finished::Probe(_), None) => {}
         }
     }

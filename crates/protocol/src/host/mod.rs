@@ -6,7 +6,6 @@ mod cut;
 mod resident;
 mod schedule;
 mod shelf;
-mod speed;
 mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -16,7 +15,6 @@ use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use resident::Resident;
 use shelf::Shelf;
-use speed::Speed;
 pub use task::{Computed, Task};
 use task::{Done, Work};
 
@@ -33,7 +31,7 @@ const MOST_CREDIT_S: f64 = 0.05;
 pub(crate) struct Host {
     machine: String,
     api: String,
-    speed: Speed,
+    speed: f64,
     drain: Drain,
     briefing: Arc<Briefing>,
     residents: BTreeMap<UnitId, Resident>,
@@ -74,7 +72,7 @@ impl Host {
         Self {
             machine: config.machine.clone(),
             api: config.api.clone(),
-            speed: Speed::new(config.speed),
+            speed: config.speed,
             drain: Drain::No,
             briefing: Arc::default(),
             residents: BTreeMap::new(),
@@ -112,7 +110,7 @@ impl Host {
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
-            Input::Speed(speed) => self.speed.handle_measurement(now, speed),
+            Input::Speed(speed) => self.speed = speed,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
             _ => return,
         }
@@ -137,7 +135,6 @@ impl Host {
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);
                 self.aged_at = None;
-                self.speed.handle_new_run();
             }
         }
         let snapshot = briefing.work.snapshot.map(|order| order.number);
@@ -217,14 +214,7 @@ impl Host {
             self.shelf.save(name, bytes, mirror, out);
         }
         if std::mem::take(&mut self.changed) | beat | (lead != self.reported_to) {
-            let mut blocks = self.residents.values().filter(|resident| resident.id.block().is_some()).peekable();
-            let has_blocks = blocks.peek().is_some();
-            let has_swept = has_blocks && blocks.all(|resident| resident.progress.sweeps > 1);
-            if self.is_busy() && has_blocks && !has_swept {
-                self.speed.handle_set_up();
-            }
             self.age(now);
-            self.speed.review(now, has_swept.then(|| self.sweep()));
             self.tend_storage(now, out);
             self.reported_to = lead;
             lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
@@ -282,7 +272,7 @@ impl Host {
             term: lead.term,
             machine: self.machine.clone(),
             api: self.api.clone(),
-            speed: self.speed.reported,
+            speed: self.speed,
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
             run: self.briefing.work.run,

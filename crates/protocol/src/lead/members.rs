@@ -3,7 +3,6 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::Duration,
 };
 
 use crate::{
@@ -16,19 +15,13 @@ const HEIRS: usize = 3;
 /// A worker slower than this share of a brisk one should be given no post that others wait for.
 pub(super) const SLUGGISH: f64 = 0.45;
 /// One that holds such a post already gives it up only below this share. Sharing a core halves a worker's speed.
-pub(super) const CRAWL: f64 = 0.28;
-/// With more workers than this, some one always seems far slower than the rest until all have been measured at work.
-const LARGE_SITE: usize = 32;
-/// For how long a change of speed counts as recent.
-const LATELY: Duration = Duration::from_secs(5);
+const CRAWL: f64 = 0.28;
 
 #[derive(Default)]
 pub(super) struct Members {
     /// Every worker that has followed this lead, and those that followed the last.
     pub known: BTreeSet<WorkerId>,
     pub alive: BTreeMap<WorkerId, Member>,
-    /// When each was last setting up or changed its speed, if that was lately.
-    pub doubted_at: BTreeMap<WorkerId, Time>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -64,27 +57,8 @@ impl Members {
         let lost = self.alive.iter().filter(|(id, member)| !survives(*id, member)).map(|(&id, _)| id).collect();
         let changed = alive != self.alive;
         let arrived = alive.keys().filter(|id| !self.alive.contains_key(id)).copied().collect();
-        let has_new_speed =
-            |id, member: &Member| self.alive.get(id).is_some_and(|old| old.profile.speed != member.profile.speed);
-        self.doubted_at
-            .extend(alive.iter().filter(|(id, member)| has_new_speed(*id, member)).map(|(&id, _)| (id, now)));
-        let is_setting_up = |id: &&WorkerId| {
-            let pulse = post.heard(**id).and_then(|heard| heard.pulse.as_ref());
-            let blocks = alive[*id].profile.units.iter().filter(|(unit, _)| unit.block().is_some()).count();
-            pulse.is_some_and(|pulse| (pulse.progress.blocks as usize) < blocks)
-        };
-        if alive.len() > LARGE_SITE {
-            self.doubted_at.extend(alive.keys().filter(is_setting_up).map(|&id| (id, now)));
-        }
-        self.doubted_at.retain(|_, at| now < *at + LATELY);
         self.alive = alive;
         Turnover { changed, lost, arrived }
-    }
-
-    /// When many speeds change together the cause is a common one, and those that have yet to say so only seem faster.
-    /// Those that are setting up do not say so at all.
-    pub fn are_speeds_settled(&self) -> bool {
-        self.doubted_at.len() <= (self.alive.len() / 16).max(8)
     }
 
     /// Those that may be given work and copies.
@@ -106,7 +80,7 @@ impl Members {
     }
 
     /// The upper quartile: on a large site, some worker always seems far faster than the rest.
-    pub fn brisk_speed(&self) -> f64 {
+    fn brisk_speed(&self) -> f64 {
         let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
         speeds.sort_by(f64::total_cmp);
         speeds.get(speeds.len() * 3 / 4).copied().unwrap_or_default()

@@ -4,13 +4,15 @@
 //! A lead keeps nothing that its successor cannot learn from the workers. Two that both believe they lead waste effort,
 //! and can do no other harm.
 
+mod abdication;
+mod arrears;
 mod cast;
 mod census;
 mod members;
 mod placement;
+mod placing;
 mod plan;
 mod repair;
-mod restraint;
 mod summary;
 mod views;
 
@@ -20,18 +22,19 @@ use std::{
     time::Duration,
 };
 
+use abdication::Abdication;
+use arrears::Arrears;
 use cast::Cast;
 use census::Census;
-use freewheel_iteration::{Method, UnitId};
+use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
 use members::{Members, Turnover};
 use placement::Placement;
 use plan::Plan;
-use restraint::{Abdication, Balancing};
 
 use crate::{
     BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
-    notice::{Briefing, Bulletin, ModelOrder, Notice, Orders, Routes, RunOrder, Storage, Tallied, Warm},
+    notice::{Briefing, Bulletin, Notice, Orders, Routes, RunOrder, Storage, Tallied, Warm},
     post::Post,
     worker::Directory,
 };
@@ -65,7 +68,9 @@ pub(crate) struct Lead {
     planned: Option<Arc<Orders>>,
     plan_is_stale: bool,
     next_plan: Time,
-    balancing: Balancing,
+    arrears: Arrears,
+    /// Members that have joined since the last time between jobs.
+    newcomers: BTreeSet<WorkerId>,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
@@ -102,7 +107,8 @@ impl Lead {
             planned: None,
             plan_is_stale: true,
             next_plan: now,
-            balancing: Balancing::default(),
+            arrears: Arrears::default(),
+            newcomers: BTreeSet::new(),
             abdication: Abdication::new(former.is_none()),
             bulletin: None,
             routes: None,
@@ -178,9 +184,9 @@ impl Lead {
         }
         for worker in arrived {
             self.reinstate(worker, post);
+            self.newcomers.extend(self.stage.is_some().then_some(worker));
         }
-        self.balancing.is_owed |= changed;
-        self.plan_is_stale |= self.planned.as_ref().is_some_and(|orders| self.may_balance(now, orders));
+        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post) == Some(true);
         let was_mustering = !self.mustering.is_empty();
         let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
@@ -215,7 +221,7 @@ impl Lead {
     fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
         let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
         self.census = Census::take(&self.members, post);
-        self.place(now, &orders, post);
+        self.place(&orders, post);
 
         let mut plan = Plan::default();
         if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
@@ -254,45 +260,6 @@ impl Lead {
         };
         let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
         newest.filter(can_follow).or(self.planned.as_ref()).cloned()
-    }
-
-    fn place(&mut self, now: Time, orders: &Orders, post: &Post) {
-        self.placements.retain(|model, _| orders.models.contains_key(model));
-        self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
-        for (&model, &ModelOrder { rows, .. }) in &orders.models {
-            let Some(layout) = post.library.layouts.get(&model) else { continue };
-            let run = orders.work.run.filter(|run| run.model == model);
-            let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
-            if self.placements.get(&model).is_none_or(|placement| placement.method != method) {
-                let placement = Placement::new(layout, &self.site, method, self.placements.remove(&model));
-                self.placements.insert(model, placement);
-            }
-            if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {
-                self.stage = Some((model, layout.clone()));
-                self.balancing.is_owed = true;
-                self.adopt(run);
-            }
-            let holders = |unit: UnitId| {
-                let copies = unit.block().map(|block| self.census.versions(rows, block));
-                copies.into_iter().flatten().map(|&(_, holder)| holder).collect()
-            };
-            let placement = self.placements.get_mut(&model).expect("it has just been placed");
-            placement.settle(&self.members, post.me(), holders);
-            if run.is_some() && self.may_balance(now, orders) {
-                let placement = self.placements.get_mut(&model).expect("it has just been placed");
-                let proposal = placement.propose(&self.members, post.me(), holders);
-                if self.balancing.accepts(now, self.members.alive.len(), &proposal) {
-                    placement.carry_out(proposal);
-                    placement.settle(&self.members, post.me(), holders);
-                }
-            }
-        }
-    }
-
-    /// Not while a snapshot is being stored, which is likely to be the job's last.
-    fn may_balance(&self, now: Time, orders: &Orders) -> bool {
-        let is_storing = orders.work.snapshot.is_some_and(|snapshot| snapshot.keep);
-        self.stage.is_some() && self.balancing.is_due(now) && !is_storing && self.members.are_speeds_settled()
     }
 
     /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.

@@ -1,0 +1,145 @@
+//! What each worker has to do, and how long that takes it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+    ops::{Deref, DerefMut},
+};
+
+use freewheel_iteration::UnitId;
+
+use super::Place;
+use crate::{WorkerId, lead::members::SLUGGISH};
+
+/// A sluggish worker's messages and snapshots are slow too, so it counts as this much slower again. It then gets no
+/// block that the brisk ones could take without lengthening the sweep.
+const WARINESS: f64 = 0.7;
+
+/// A worker that may be given units.
+#[derive(Clone, Copy)]
+pub struct Candidate<'a> {
+    pub id: WorkerId,
+    pub machine: &'a str,
+    pub speed: f64,
+    /// Its disk has given no trouble.
+    pub can_store: bool,
+}
+
+/// In order of machine, so that neighbouring runs of blocks tend to share one.
+pub(super) struct Loads {
+    loads: Vec<Load>,
+    index: BTreeMap<WorkerId, usize>,
+}
+
+pub(super) struct Load {
+    pub id: WorkerId,
+    /// Equal for the workers of one machine.
+    pub machine: usize,
+    pub speed: f64,
+    pub is_brisk: bool,
+    pub can_store: bool,
+    pub units: Vec<UnitId>,
+    weight: f64,
+}
+
+pub(super) struct Shares {
+    /// How many more blocks each worker takes.
+    pub counts: Vec<usize>,
+    /// The longest sweep among those that take any.
+    pub sweep: f64,
+}
+
+impl Load {
+    /// How long it would take over a sweep with this much more to do.
+    pub fn sweep_with(&self, weight: f64) -> f64 {
+        (self.weight + weight) / self.speed
+    }
+
+    pub fn add(&mut self, unit: UnitId, weight: f64) {
+        self.weight += weight;
+        self.units.push(unit);
+    }
+
+    pub fn remove(&mut self, unit: UnitId, weight: f64) {
+        self.weight -= weight;
+        self.units.retain(|&other| other != unit);
+    }
+}
+
+impl Loads {
+    pub fn new(candidates: &[Candidate]) -> Self {
+        let mut sorted = candidates.to_vec();
+        sorted.sort_by(|a, b| a.speed.total_cmp(&b.speed));
+        let brisk_speed = sorted.get(sorted.len() * 3 / 4).map_or(0.0, |candidate| candidate.speed);
+        sorted.sort_by_key(|candidate| (candidate.machine, candidate.id));
+        let mut loads = Vec::new();
+        for (machine, mates) in sorted.chunk_by(|a, b| a.machine == b.machine).enumerate() {
+            loads.extend(mates.iter().map(|&Candidate { id, speed, can_store, .. }| {
+                let is_brisk = speed >= SLUGGISH * brisk_speed;
+                let speed = if is_brisk { speed } else { WARINESS * speed };
+                Load { id, machine, speed, is_brisk, can_store, units: Vec::new(), weight: 0.0 }
+            }));
+        }
+        Self { index: loads.iter().enumerate().map(|(index, load)| (load.id, index)).collect(), loads }
+    }
+
+    pub fn bearing<'a>(mut self, places: impl Iterator<Item = (&'a UnitId, &'a Place)>) -> Self {
+        for (&unit, place) in places {
+            if let Some(home) = place.home.and_then(|home| self.find(home)) {
+                self[home].add(unit, place.weight);
+            }
+        }
+        self
+    }
+
+    pub fn find(&self, id: WorkerId) -> Option<usize> {
+        self.index.get(&id).copied()
+    }
+
+    /// The one that would finish a sweep soonest with this much more to do.
+    pub fn soonest(&self, among: impl Iterator<Item = usize>, weight: f64) -> Option<usize> {
+        least(among, |index| self[index].sweep_with(weight))
+    }
+
+    /// Counts out so many blocks of this total weight, each to the worker that would then finish soonest.
+    pub fn share_out(&self, blocks: usize, weight: f64) -> Shares {
+        let mut shares = Shares { counts: vec![0; self.len()], sweep: 0.0 };
+        // Positive numbers are ordered as their bits are.
+        let offer = |index: usize, count: usize| {
+            Reverse((self[index].sweep_with(weight * count as f64 / blocks as f64).to_bits(), index))
+        };
+        let mut offers: BinaryHeap<_> = (0..self.len()).map(|index| offer(index, 1)).collect();
+        for _ in 0..blocks {
+            let Some(Reverse((sweep, index))) = offers.pop() else { break };
+            shares.sweep = f64::from_bits(sweep);
+            shares.counts[index] += 1;
+            offers.push(offer(index, shares.counts[index] + 1));
+        }
+        shares
+    }
+}
+
+pub(super) fn least<T: Copy>(among: impl Iterator<Item = T>, cost: impl Fn(T) -> f64) -> Option<T> {
+    among.map(|each| (each, cost(each))).min_by(|a, b| a.1.total_cmp(&b.1)).map(|(each, _)| each)
+}
+
+/// Those whose cost is too near the least for measured speeds to tell them apart.
+pub(super) fn about_least(among: impl Iterator<Item = usize>, cost: impl Fn(usize) -> f64) -> Vec<usize> {
+    let costs: Vec<_> = among.map(|each| (each, cost(each))).collect();
+    let least = costs.iter().map(|&(_, cost)| cost).fold(f64::INFINITY, f64::min);
+    costs.into_iter().filter(|&(_, cost)| cost <= 1.2 * least).map(|(each, _)| each).collect()
+}
+
+impl Deref for Loads {
+    type Target = [Load];
+
+    fn deref(&self) -> &[Load] {
+        &self.loads
+    }
+}
+
+impl DerefMut for Loads {
+    fn deref_mut(&mut self) -> &mut [Load] {
+        &mut self.loads
+    }
+}

@@ -1,0 +1,58 @@
+//! Who keeps the second copy of each block, and so takes it over when its machine fails.
+//!
+//! A machine's blocks are mirrored on many workers, so that none of them inherits much.
+
+use std::collections::BTreeMap;
+
+use freewheel_iteration::UnitId;
+
+use super::{
+    Placement,
+    loads::{Loads, about_least, least},
+};
+use crate::WorkerId;
+
+/// The whole job waits while a successor sets up and settles, which a sluggish one does no quicker for being idle.
+const SLUGGISH_PENALTY: f64 = 2.0;
+
+impl Placement {
+    pub(super) fn choose_mirrors(&mut self, loads: &Loads, holders: impl Fn(UnitId) -> Vec<WorkerId>) {
+        let suits =
+            |home: usize, mirror: usize| loads[mirror].can_store && loads[mirror].machine != loads[home].machine;
+        let mut mirrored = vec![0.0; loads.len()];
+        // By machine: the weights of its blocks that have a mirror, with that mirror; and those that lack one.
+        let mut estates = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        for (&unit, place) in self.units.iter_mut().take_while(|(unit, _)| unit.block().is_some()) {
+            let Some(home) = place.home.and_then(|home| loads.find(home)) else { continue };
+            let suitable = |id| loads.find(id).filter(|&mirror| suits(home, mirror));
+            let mirror = place.mirror.and_then(suitable).or_else(|| holders(unit).into_iter().find_map(suitable));
+            place.mirror = mirror.map(|mirror| loads[mirror].id);
+            let (willed, lacking) = estates.entry(loads[home].machine).or_default();
+            match mirror {
+                Some(mirror) => {
+                    mirrored[mirror] += place.weight;
+                    willed.push((mirror, place.weight));
+                }
+                None => lacking.push((home, place)),
+            }
+        }
+        for (willed, lacking) in estates.into_values().filter(|(_, lacking)| !lacking.is_empty()) {
+            let mut inherited = vec![0.0; loads.len()];
+            willed.into_iter().for_each(|(mirror, weight)| inherited[mirror] += weight);
+            for (home, place) in lacking {
+                let after_takeover = |index: usize| {
+                    let penalty = if loads[index].is_brisk { 1.0 } else { SLUGGISH_PENALTY };
+                    penalty * loads[index].sweep_with(inherited[index] + place.weight)
+                };
+                let able = about_least((0..loads.len()).filter(|&mirror| suits(home, mirror)), after_takeover);
+                // Among those that could take it over, the one with the least to store.
+                let storing = |index: usize| loads[index].sweep_with(mirrored[index] + inherited[index] + place.weight);
+                if let Some(mirror) = least(able.into_iter(), storing) {
+                    place.mirror = Some(loads[mirror].id);
+                    mirrored[mirror] += place.weight;
+                    inherited[mirror] += place.weight;
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! Which worker runs each of a model's units at this site, and which keeps the second copy.
+//!
+//! No answer is better than its stalest block, so work goes by speed. Each worker gets a run of neighbouring blocks, so
+//! that most rings stay within it and it has few peers. A unit then stays where it is, unless its worker is lost or
+//! [falls behind](super::arrears).
+
+mod homes;
+mod loads;
+mod mirrors;
+mod moves;
+mod runs;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+
+use freewheel_iteration::{Method, Role, UnitId};
+use freewheel_model::Layout;
+pub(super) use loads::Candidate;
+use loads::Loads;
+
+use crate::WorkerId;
+
+pub(super) struct Placement {
+    pub method: Method,
+    /// Those of every site, in order of unit.
+    pub roles: Vec<Role>,
+    pub units: BTreeMap<UnitId, Place>,
+    /// This site's blocks, in an order in which any run is a compact region.
+    line: Vec<UnitId>,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Place {
+    pub weight: f64,
+    /// How far along the line it lies, from 0 to 1. An upper unit lies amid its children.
+    along: f64,
+    /// Where it should run. It may still be running elsewhere while its rows are copied.
+    pub home: Option<WorkerId>,
+    pub mirror: Option<WorkerId>,
+}
+
+impl Placement {
+    /// Blocks stay where they were under the `former` method.
+    pub fn new(layout: &Layout, site: &str, method: Method, former: Option<Self>) -> Self {
+        let (roles, former) = (method.roles(layout), former.map(|former| former.units).unwrap_or_default());
+        let here: Vec<_> = roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site).collect();
+        let place = |role: &&Role| {
+            let kept = former.get(&role.unit).filter(|_| role.unit.block().is_some()).copied().unwrap_or_default();
+            (role.unit, Place { weight: role.weight, ..kept })
+        };
+        let mut units: BTreeMap<_, _> = here.iter().map(place).collect();
+
+        // Blocks with close ids are close in the system, and so are the children of parents with close ids.
+        let mut family = here;
+        family.sort_by_key(|role| (role.unit.tier, role.parent, role.unit));
+        let line: Vec<_> = family.iter().map(|role| role.unit).take_while(|unit| unit.block().is_some()).collect();
+        let mut along: BTreeMap<_, _> =
+            line.iter().enumerate().map(|(index, &unit)| (unit, (index as f64 + 0.5) / line.len() as f64)).collect();
+        for siblings in family.chunk_by(|a, b| a.parent == b.parent) {
+            let middle = along.get(&siblings[siblings.len() / 2].unit).copied();
+            along.extend(siblings[0].parent.zip(middle));
+        }
+        units.iter_mut().for_each(|(unit, place)| place.along = along.get(unit).copied().unwrap_or_default());
+        Self { method, roles, units, line }
+    }
+
+    /// Gives a home and a mirror to every unit that lacks one. `holders` are the workers that have a block's rows.
+    pub fn settle(&mut self, candidates: &[Candidate], holders: impl Fn(UnitId) -> Vec<WorkerId>) {
+        let mut loads = Loads::new(candidates);
+        for (&unit, place) in &mut self.units {
+            match place.home.and_then(|home| loads.find(home)) {
+                Some(home) => loads[home].add(unit, place.weight),
+                None => place.home = None,
+            }
+        }
+        self.house_upper_units(&mut loads);
+        self.house_stored_blocks(&mut loads, &holders);
+        self.house_new_blocks(&mut loads);
+        self.choose_mirrors(&loads, &holders);
+    }
+
+    /// How long the slowest worker would take over a sweep, if the blocks were dealt out afresh.
+    pub fn even_sweep(&self, candidates: &[Candidate]) -> f64 {
+        let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
+        let loads = Loads::new(candidates).bearing(upper_units);
+        let weight = self.line.iter().map(|block| self.units[block].weight).sum();
+        loads.share_out(self.line.len(), weight).sweep
+    }
+
+    fn rehouse(&mut self, unit: UnitId, loads: &mut Loads, to: usize) {
+        let place = self.units.get_mut(&unit).expect("only this site's units are placed");
+        if let Some(from) = place.home.replace(loads[to].id).and_then(|from| loads.find(from)) {
+            loads[from].remove(unit, place.weight);
+        }
+        loads[to].add(unit, place.weight);
+    }
+}

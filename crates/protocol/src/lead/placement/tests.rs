@@ -1,0 +1,144 @@
+use std::collections::BTreeSet;
+
+use freewheel_model::{Gallery, SiteShare};
+
+use super::*;
+
+/// One site of a basin, on workers of which every fourth is five times slower.
+struct Site {
+    layout: Layout,
+    machines: Vec<String>,
+    speeds: Vec<f64>,
+    placement: Placement,
+}
+
+fn worker(number: usize) -> WorkerId {
+    WorkerId(([127, 0, 0, 1], number as u16).into())
+}
+
+fn candidates<'a>(machines: &'a [String], speeds: &[f64]) -> Vec<Candidate<'a>> {
+    let candidate = |(number, machine): (usize, &'a String)| Candidate {
+        id: worker(number),
+        machine,
+        speed: speeds[number],
+        can_store: true,
+    };
+    machines.iter().enumerate().map(candidate).filter(|candidate| candidate.speed > 0.0).collect()
+}
+
+impl Site {
+    fn new(side: u32, blocks: u32, workers: usize, workers_a_machine: usize) -> Self {
+        let layout = Gallery::basin(side, 1).layout(&SiteShare::equal(["a", "b", "c"]), Some(blocks)).unwrap();
+        let machines: Vec<_> = (0..workers).map(|number| format!("{:03}", number / workers_a_machine)).collect();
+        let speeds: Vec<_> = (0..workers).map(|number| if number % 4 == 2 { 0.2 } else { 1.0 }).collect();
+        let mut placement = Placement::new(&layout, "b", Method::GridTiers, None);
+        placement.settle(&candidates(&machines, &speeds), |_| Vec::new());
+        Self { layout, machines, speeds, placement }
+    }
+
+    fn full_size() -> Self {
+        Self::new(15_812, 8000, 336, 16)
+    }
+
+    fn holders(&self) -> impl Fn(UnitId) -> Vec<WorkerId> + use<> {
+        let units = self.placement.units.clone();
+        move |unit| units[&unit].home.into_iter().chain(units[&unit].mirror).collect()
+    }
+
+    fn units_of(&self, number: usize) -> Vec<UnitId> {
+        let own = self.placement.units.iter().filter(|(_, place)| place.home == Some(worker(number)));
+        own.map(|(&unit, _)| unit).collect()
+    }
+
+    /// Over its blocks alone: upper units take turns with them, whatever they weigh.
+    fn slowest_sweep(&self) -> f64 {
+        let blocks = |number| self.units_of(number).into_iter().filter(|unit| unit.tier == 0);
+        let weight = |number| blocks(number).map(|unit| self.placement.units[&unit].weight).sum::<f64>();
+        (0..self.speeds.len()).map(|number| weight(number) / self.speeds[number]).fold(0.0, f64::max)
+    }
+
+    /// The mean number of other workers that one exchanges rings with.
+    fn peers(&self) -> f64 {
+        let grid = self.layout.grid.unwrap();
+        let tile =
+            |(unit, place): (&UnitId, &Place)| Some((self.layout.block(unit.block()?).tile.clone()?, place.home?));
+        let tiles: Vec<_> = self.placement.units.iter().filter_map(tile).collect();
+        let mut pairs = BTreeSet::new();
+        for (tile, home) in &tiles {
+            let patch = grid.around(tile, 1);
+            let touching = tiles.iter().filter(|(other, at)| at != home && patch.intersection(other).area() > 0);
+            pairs.extend(touching.map(|(_, at)| (*home, *at)));
+        }
+        pairs.len() as f64 / tiles.iter().map(|(_, home)| home).collect::<BTreeSet<_>>().len() as f64
+    }
+}
+
+#[test]
+fn a_worker_has_few_peers_and_a_fair_share() {
+    let site = Site::full_size();
+    assert!(site.peers() < 8.0, "{}", site.peers());
+    let weight: f64 = site.placement.units.values().map(|place| place.weight).sum();
+    assert!(site.slowest_sweep() < 1.25 * weight / site.speeds.iter().sum::<f64>());
+}
+
+#[test]
+fn a_new_lead_finds_the_runs_again_from_who_has_the_rows() {
+    let mut site = Site::full_size();
+    let (holders, peers, sweep) = (site.holders(), site.peers(), site.slowest_sweep());
+    site.placement = Placement::new(&site.layout, "b", Method::GridTiers, None);
+    site.placement.settle(&candidates(&site.machines, &site.speeds), holders);
+    assert!(site.peers() < 1.3 * peers && site.slowest_sweep() < 1.15 * sweep, "{}", site.peers());
+}
+
+#[test]
+fn upper_units_have_a_brisk_worker_each_and_middle_blocks_are_near_their_children() {
+    let site = Site::full_size();
+    for (unit, place) in site.placement.units.iter().filter(|(unit, _)| unit.tier > 0) {
+        let home = usize::from(place.home.unwrap().0.port());
+        assert_eq!((site.speeds[home], site.units_of(home).iter().filter(|unit| unit.tier > 0).count()), (1.0, 1));
+        let children = site.placement.roles.iter().filter(|role| role.parent == Some(*unit) && unit.tier == 1);
+        for child in children {
+            assert!(usize::from(site.placement.units[&child.unit].home.unwrap().0.port()).abs_diff(home) < 16);
+        }
+    }
+}
+
+#[test]
+fn a_slow_worker_gets_no_block_that_the_others_can_take_in_their_stride() {
+    let site = Site::new(1732, 96, 8, 1);
+    assert!(site.units_of(2).is_empty() && site.units_of(6).is_empty());
+}
+
+#[test]
+fn the_work_of_a_lost_machine_is_shared_and_nothing_else_moves() {
+    let mut site = Site::full_size();
+    let (holders, before, sweep) = (site.holders(), site.placement.units.clone(), site.slowest_sweep());
+    site.speeds[..16].fill(0.0);
+    site.placement.settle(&candidates(&site.machines, &site.speeds), &holders);
+    for (&unit, place) in site.placement.units.iter().filter(|(unit, _)| unit.tier == 0) {
+        let was_lost = before[&unit].home < Some(worker(16));
+        assert_eq!(place.home, if was_lost { before[&unit].mirror } else { before[&unit].home });
+    }
+    assert!(site.slowest_sweep() < 1.4 * sweep);
+}
+
+#[test]
+fn a_worker_that_has_turned_slow_is_relieved_of_its_top_and_its_blocks() {
+    let mut site = Site::new(1732, 96, 8, 1);
+    let slowed = site.placement.units.values().next_back().unwrap().home.unwrap();
+    let (holders, sweep) = (site.holders(), site.slowest_sweep());
+    site.speeds[usize::from(slowed.0.port())] = 0.2;
+    assert!(site.placement.relieve(&[slowed].into(), &candidates(&site.machines, &site.speeds), holders));
+    assert!(site.slowest_sweep() < 1.4 * sweep);
+    assert!(site.units_of(slowed.0.port().into()).iter().all(|unit| unit.tier == 0));
+}
+
+#[test]
+fn a_newcomer_is_given_its_share() {
+    let mut site = Site::new(1732, 96, 8, 1);
+    let holders = site.holders();
+    site.machines.push("new".into());
+    site.speeds.push(1.0);
+    site.placement.employ(&[worker(8)].into(), &candidates(&site.machines, &site.speeds), holders);
+    assert!((4..=5).contains(&site.units_of(8).len()));
+}

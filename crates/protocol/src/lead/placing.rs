@@ -1,0 +1,107 @@
+//! Keeping each model's placement in step with the orders, the members and their pace.
+
+use freewheel_iteration::{Method, UnitId};
+
+use super::{
+    Lead,
+    arrears::{Arrears, Sighting},
+    census::Census,
+    members::Members,
+    placement::{Candidate, Placement},
+};
+use crate::{
+    DatasetId, ModelId, Time, WorkerId,
+    notice::{Orders, Profile},
+    post::Post,
+};
+
+impl Lead {
+    pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
+        self.placements.retain(|model, _| orders.models.contains_key(model));
+        self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
+        for (&model, order) in &orders.models {
+            let Some(layout) = post.library.layouts.get(&model) else { continue };
+            let run = orders.work.run.filter(|run| run.model == model);
+            let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
+            if self.placements.get(&model).is_none_or(|placement| placement.method != method) {
+                let placement = Placement::new(layout, &self.site, method, self.placements.remove(&model));
+                self.placements.insert(model, placement);
+            }
+            if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {
+                self.stage = Some((model, layout.clone()));
+                self.arrears = Arrears::default();
+                self.adopt(run);
+            }
+            self.settle(model, order.rows, orders, post.me());
+        }
+    }
+
+    fn settle(&mut self, model: ModelId, rows: DatasetId, orders: &Orders, me: WorkerId) {
+        let (candidates, holders) = (candidates(&self.members, &self.arrears, me), holders(&self.census, rows));
+        let placement = self.placements.get_mut(&model).expect("it has just been placed");
+        placement.settle(&candidates, holders);
+        if orders.work.run.is_none_or(|run| run.model != model) {
+            return;
+        }
+        if may_move(orders) && self.arrears.is_move_due() {
+            self.arrears.settle(|laggards| placement.relieve(laggards, &candidates, holders));
+        } else if !orders.work.running && !self.newcomers.is_empty() {
+            // Between jobs, a move costs no sweeps.
+            let mut idle = std::mem::take(&mut self.newcomers);
+            placement.units.values().filter_map(|place| place.home).for_each(|home| _ = idle.remove(&home));
+            placement.employ(&idle, &candidates, holders);
+        } else {
+            return;
+        }
+        placement.settle(&candidates, holders);
+    }
+
+    /// Takes note of the workers' latest sweeps. Returns whether a move is due.
+    pub(super) fn watch_pace(&mut self, now: Time, post: &Post) -> Option<bool> {
+        self.arrears.forget(now, |worker| Some(self.members.usable_profile(worker)?.speed));
+        let orders = self.planned.as_ref().filter(|orders| orders.work.running)?;
+        let run = orders.work.run?;
+        let placement = self.placements.get(&run.model)?;
+        let sight = |(worker, profile): (WorkerId, &Profile)| {
+            let progress = post.heard(worker)?.pulse.as_ref()?.progress;
+            let blocks = profile.units.iter().map(|(unit, _)| unit).filter(|unit| unit.block().is_some());
+            let weights: Vec<_> = blocks.filter_map(|unit| Some(placement.units.get(unit)?.weight)).collect();
+            let has_swept = progress.run == run.run && progress.blocks as usize == weights.len();
+            (has_swept && progress.blocks > 0 && progress.sweep_s.is_normal()).then(|| Sighting {
+                worker,
+                claimed_speed: profile.speed,
+                blocks: progress.blocks,
+                weight: weights.iter().sum(),
+                sweeps: progress.sweeps,
+                sweep_s: progress.sweep_s.abs(),
+            })
+        };
+        let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();
+        let even_sweep = |seen: &Arrears| placement.even_sweep(&candidates(&self.members, seen, post.me()));
+        self.arrears.reckon(now, run.run, &sightings, even_sweep);
+        Some(may_move(orders) && self.arrears.is_move_due())
+    }
+}
+
+/// Not while a snapshot is being stored, which is likely to be the job's last.
+fn may_move(orders: &Orders) -> bool {
+    orders.work.snapshot.is_none_or(|snapshot| !snapshot.keep)
+}
+
+fn holders(census: &Census, rows: DatasetId) -> impl Fn(UnitId) -> Vec<WorkerId> + Copy {
+    move |unit| {
+        let copies = unit.block().map(|block| census.versions(rows, block));
+        copies.into_iter().flatten().map(|&(_, holder)| holder).collect()
+    }
+}
+
+fn candidates<'a>(members: &'a Members, seen: &Arrears, lead: WorkerId) -> Vec<Candidate<'a>> {
+    // How much of its time the lead has for units and copies: with a few workers most, and with hundreds none.
+    let spare = 0.8 / (1.0 + (members.alive.len() as f64 / 50.0).powi(2));
+    let candidate = |(id, profile): (WorkerId, &'a Profile)| {
+        let claimed = if id == lead { spare * profile.speed } else { profile.speed };
+        let speed = seen.speed(id).unwrap_or(claimed);
+        Candidate { id, machine: &profile.machine, speed, can_store: profile.trouble.is_none() }
+    };
+    members.usable().map(candidate).collect()
+}
