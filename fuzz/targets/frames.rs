@@ -59,8 +59,10 @@ impl Cluster {
                 speed: 1.0,
                 copies: 2,
                 checkpoint_interval: 20 * TICK,
+                scrub_interval: 100 * TICK,
+                nonce: index.into(),
             };
-            Worker::new(config, Vec::new())
+            Worker::new(config, Vec::new(), Lineage::default())
         };
         let (workers, disks) = ((0..WORKERS).map(worker).collect(), vec![BTreeMap::new(); WORKERS.into()]);
         let (store, inputs, frames_sent, ended) = Default::default();
@@ -112,7 +114,7 @@ impl Cluster {
                 self.inputs.push_back((index, Input::Transacted(id, Some(self.store.transact(transaction)))));
             }
             Output::Reply(_, reply) => self.answered(reply),
-            Output::Drained => {}
+            Output::Check(_) | Output::Remember(_) | Output::Drained | Output::StoreRolledBack => {}
         }
     }
 
@@ -142,7 +144,7 @@ impl Cluster {
             Ok(Reply::Model(model)) => {
                 let tolerance = Tolerance { relative: 0.0, absolute: 1e-3 };
                 let options =
-                    JobOptions { tolerance, time_limit_s: Some(0.5), method: Some(self.method), audit: false };
+                    JobOptions { tolerance, time_limit_s: Some(0.5), status_share: None, method: Some(self.method), audit: false };
                 Request::Submit(JobSpec {
                     key: "job".into(),
                     model: model.id,

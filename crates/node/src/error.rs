@@ -16,9 +16,14 @@ pub enum Error {
     ForeignFolder(PathBuf),
     #[error(
         "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
-         check the etcd addresses and the prefix, or restore etcd, or empty the data folder to start afresh"
+         check the etcd addresses and the prefix, or start etcd from its own folders, or empty the data folder to start afresh"
     )]
     StoreReplaced,
+    #[error(
+        "etcd has forgotten jobs or models that it confirmed, as if restored from a backup, so carrying on would delete \
+         their data; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh"
+    )]
+    StoreRolledBack,
 }
 
 pub(crate) trait Context<T> {

@@ -1,10 +1,10 @@
 //! All that passes between a [`Worker`](crate::Worker) and whoever drives it: the runtime, or the simulator.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{BlobName, Computed, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
+use crate::{BlobName, Computed, Lineage, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -20,6 +20,10 @@ pub struct Config {
     pub copies: usize,
     /// The least time between checkpoints of the jobs that this worker coordinates.
     pub checkpoint_interval: Duration,
+    /// How long it takes over reading and checking all of its blobs, which it does over and over.
+    pub scrub_interval: Duration,
+    /// Drawn at random for each start.
+    pub nonce: u64,
 }
 
 pub enum Input {
@@ -71,15 +75,21 @@ pub enum Output {
     },
     /// Answer [`Input::Loaded`] or [`Input::Lost`].
     Load(BlobName),
+    /// Read a blob, and answer [`Input::Lost`] unless it is sound.
+    Check(BlobName),
     /// Offer a blob from the disk to a peer. Best effort, and may be repeated while it is under way.
     Copy {
         name: BlobName,
         to: WorkerId,
     },
     Delete(BlobName),
+    /// Keep this on the disk in place of the last, for the next start.
+    Remember(Arc<Lineage>),
     Transact(TransactionId, Transaction),
     Reply(RequestId, Result<Reply, Refusal>),
     Drained,
+    /// The store has forgotten something that it confirmed. End the worker, and leave its disk as it is.
+    StoreRolledBack,
 }
 
 /// An atomic, linearizable step of the store that holds what must be agreed.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::{Entry, Outcome, Transaction};
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct MemoryStore {
     entries: BTreeMap<String, Entry>,
     revision: u64,

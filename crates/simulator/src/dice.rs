@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
+#[derive(Clone)]
 pub struct Dice(fastrand::Rng);
 
 impl Dice {

@@ -16,7 +16,7 @@ mod story;
 mod trace;
 mod world;
 
-pub use audit::{Breach, Promise};
+pub use audit::{Breach, Promise, Setback};
 pub use client::{Client, Order, Problem, Source};
 pub use dice::Dice;
 pub use simulation::{Ending, Simulation, Statistics};

@@ -13,7 +13,7 @@ use futures::{
 };
 
 use crate::{
-    Breach, Dice, Fleet, Order, Promise,
+    Breach, Dice, Fleet, Promise, Setback,
     audit::Auditor,
     trace,
     world::{Cue, World},
@@ -32,8 +32,7 @@ pub struct Simulation {
 
 pub struct Ending {
     pub statistics: Statistics,
-    /// The jobs that stepped down or gave up, and what they said.
-    pub setbacks: Vec<(Rc<Order>, String)>,
+    pub setbacks: Vec<Setback>,
 }
 
 /// What happened, so that a clean run can show that it was not an empty one.

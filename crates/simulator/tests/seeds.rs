@@ -14,7 +14,15 @@ fn the_first_seeds_keep_every_promise() {
     });
     let mut total = Statistics::default();
     even.into_iter().chain(odd).for_each(|statistics| total.include(statistics));
-    for what in ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers", "faults: Destroy"] {
+    for what in [
+        "reports recomputed",
+        "jobs paused",
+        "workers drained",
+        "jobs certified by tiers",
+        "faults: Destroy",
+        "faults: Rot",
+        "workers that refused a backup",
+    ] {
         assert!(total.counts.contains_key(what), "no {what} in any run");
     }
 }

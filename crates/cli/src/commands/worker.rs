@@ -51,6 +51,9 @@ pub struct Worker {
     /// The least time between a job's checkpoints
     #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = seconds)]
     checkpoint_interval: Duration,
+    /// How long to take over reading and checking all of its data, which it does over and over
+    #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
+    scrub_interval: Duration,
     /// How long to spend on handing over after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     drain_limit: Duration,
@@ -122,7 +125,7 @@ impl Worker {
         let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         logs::start(self.log_format, LevelFilter::INFO);
         let Seat { site, machine, data, listen, api_listen, etcd, credentials } = self.seat()?;
-        let Self { prefix, checkpoint_interval, by_hand: ByHand { advertise, .. }, .. } = self;
+        let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let credentials = Credentials::load(&credentials)?;
 
         let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
@@ -142,6 +145,7 @@ impl Worker {
             prefix,
             copies: COPIES,
             checkpoint_interval,
+            scrub_interval,
         };
         let worker = tokio::select! {
             worker = freewheel_node::start(options.clone()) => std::mem::ManuallyDrop::new(worker?),

@@ -121,8 +121,8 @@ impl Etcd {
             return Ok(None);
         }
         self.revision.fetch_max(revision, Relaxed);
-        // Only the coordinator gets past this guard, so two sites never pull for long.
-        if held && transaction.guard.as_ref().is_some_and(|(key, _)| key == keys::COORDINATOR_SEAT) {
+        // Only the coordinator makes this write, so two sites never pull for long.
+        if held && transaction.writes.iter().any(|(key, _)| key == keys::RESERVATION) {
             self.leadership.attract(&self.gateway);
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect() }))

@@ -190,7 +190,7 @@ async fn leadership_follows_the_coordinator_and_loses_none_of_its_writes() {
     let cluster = Cluster::start(3);
     for order in [[0, 1, 2], [1, 2, 0]] {
         let etcd = cluster.join(&order, "", None).await.unwrap();
-        let commit = Transaction { guard: Some((keys::COORDINATOR_SEAT.into(), 0)), ..put("catalog/job/1", "") };
+        let commit = put(keys::RESERVATION, "");
         insist(&etcd, commit.clone()).await.unwrap();
         let leads = async {
             let status = async || leadership::status(&etcd.gateway.endpoints[0]).await;

@@ -16,6 +16,7 @@ use super::{
 };
 use crate::{
     Credentials, Error, Result,
+    credentials::random,
     error::Context,
     etcd::Etcd,
     storage::{Folder, Shelf, off_thread},
@@ -39,6 +40,7 @@ pub struct NodeOptions {
     pub prefix: String,
     pub copies: usize,
     pub checkpoint_interval: Duration,
+    pub scrub_interval: Duration,
 }
 
 impl NodeOptions {
@@ -72,8 +74,9 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     let (id, services, inbox) = opened.await.trying_to("start the worker")??;
     let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
 
-    let NodeOptions { site, machine, api, copies, checkpoint_interval, .. } = options;
-    let config = Config { id, site, machine, api, speed: speedometer.speed(), copies, checkpoint_interval };
+    let NodeOptions { site, machine, api, copies, checkpoint_interval, scrub_interval, .. } = options;
+    let (speed, nonce) = (speedometer.speed(), u64::from_le_bytes(random().0.as_chunks().0[0]));
+    let config = Config { id, site, machine, api, speed, copies, checkpoint_interval, scrub_interval, nonce };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
     Ok(launch(thread, config, services, inbox, compute, Some(speedometer)))
 }

@@ -66,7 +66,7 @@ pub fn launch(
     let services = Arc::new(services);
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
     let driver = Driver {
-        worker: Worker::new(config.clone(), services.shelf.holdings()),
+        worker: Worker::new(config.clone(), services.shelf.holdings(), services.shelf.lineage()),
         started: Instant::now(),
         services: services.clone(),
         inbox,
@@ -182,8 +182,10 @@ impl Driver {
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
+            Output::Check(name) => detach(async move { services.shelf.load(name).await.is_ok() }),
             Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
+            Output::Remember(lineage) => detach(services.shelf.remember(lineage)),
             Output::Transact(id, transaction) => {
                 let (completions, commands) = (self.inbox.senders.completions.clone(), self.own_commands.clone());
                 detach(async move {
@@ -199,6 +201,7 @@ impl Driver {
                 }
             }
             Output::Drained => drop(self.life.send_replace(Life::Drained)),
+            Output::StoreRolledBack => self.obey(Command::Fail(Error::StoreRolledBack)),
         }
     }
 }

@@ -47,6 +47,9 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             speed: 1.0,
             copies: 1,
             checkpoint_interval: CHECKPOINT_INTERVAL,
+            // There is no disk to rot, and no store to restore.
+            scrub_interval: Duration::MAX,
+            nonce: 0,
         };
         let services = Services {
             shelf: household.0[&id].shelf.clone(),

@@ -17,7 +17,7 @@ use crate::{Result, error::Context};
 pub struct Disk {
     blobs: PathBuf,
     directory: File,
-    _folder: Folder,
+    pub folder: Folder,
 }
 
 impl Disk {
@@ -25,7 +25,7 @@ impl Disk {
         let blobs = folder.path().join("blobs");
         let created = fs::create_dir_all(&blobs).and_then(|()| File::open(folder.path())?.sync_all());
         let directory = created.and_then(|()| File::open(&blobs)).trying_to(format_args!("use {}", blobs.display()))?;
-        Ok(Self { blobs, directory, _folder: folder })
+        Ok(Self { blobs, directory, folder })
     }
 
     /// The blobs that match their hashes. What a crash left half written, or has rotted since, is removed.
@@ -37,12 +37,7 @@ impl Disk {
                 match name_of(&path).filter(|&name| self.path(name) == path) {
                     Some(name) => match read(&path, name.hash) {
                         Ok(_) => sound.push(name),
-                        Err(error)
-                            if error.kind() == ErrorKind::InvalidData || error.raw_os_error() == Some(libc::EIO) =>
-                        {
-                            self.discard(name, &error.to_string())
-                        }
-                        // Such as a folder that belongs to another user, which is no reason to delete anything.
+                        Err(error) if is_damage(&error) => self.discard(name, &error.to_string()),
                         Err(error) => return Err(error),
                     },
                     None if path.extension() == Some("part".as_ref()) => fs::remove_file(path)?,
@@ -88,8 +83,12 @@ impl Disk {
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
                     std::thread::sleep(Duration::from_millis(100));
                 }
-                Err(error) => {
+                Err(error) if is_damage(&error) => {
                     self.discard(name, &error.to_string());
+                    return None;
+                }
+                Err(error) => {
+                    tracing::warn!("cannot read {}: {error}", self.path(name).display());
                     return None;
                 }
             }
@@ -109,6 +108,11 @@ impl Disk {
     fn path(&self, BlobName { dataset, block, hash }: BlobName) -> PathBuf {
         self.blobs.join(format!("{dataset}-{}-{hash}", block.0))
     }
+}
+
+/// Any other error, such as a file that belongs to another user, is no reason to delete anything.
+fn is_damage(error: &io::Error) -> bool {
+    error.kind() == ErrorKind::InvalidData || error.raw_os_error() == Some(libc::EIO)
 }
 
 fn name_of(path: &Path) -> Option<BlobName> {

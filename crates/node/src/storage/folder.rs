@@ -1,6 +1,7 @@
 //! A worker's data folder: locked, and labelled with the cluster that it belongs to.
 //!
-//! A worker deletes the blobs that the catalog does not name. So it must never meet the wrong catalog, or an empty one.
+//! A worker deletes the blobs that the catalog does not name. So it must never obey the wrong catalog, an empty one or
+//! an old one. The label tells the first two, and the [`Lineage`] the last.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -9,12 +10,14 @@ use std::{
 };
 
 use freewheel_model::Hash;
+use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, error::Context};
 
 const FORMAT: u32 = 1;
 const LABEL: &str = "cluster.json";
+const LINEAGE: &str = "lineage.json";
 
 pub struct Folder {
     path: PathBuf,
@@ -31,6 +34,12 @@ struct Label {
     /// The identity that the cluster's first worker wrote in etcd.
     store: Hash,
     /// The hash of the three above. Without it a flipped bit would read as another cluster's label.
+    seal: Hash,
+}
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct SealedLineage {
+    lineage: Lineage,
     seal: Hash,
 }
 
@@ -66,6 +75,24 @@ impl Folder {
         }
         Ok(Self { store: Some(store), ..self })
     }
+
+    /// The last that was remembered. Like a label, one that is damaged counts as none.
+    pub fn lineage(&self) -> Result<Lineage> {
+        let sealed = read(&self.path.join(LINEAGE))?.and_then(|text| serde_json::from_slice(&text).ok());
+        let sound = sealed.filter(|sealed: &SealedLineage| *sealed == SealedLineage::of(sealed.lineage.clone()));
+        Ok(sound.map(|sealed| sealed.lineage).unwrap_or_default())
+    }
+
+    pub fn remember(&self, lineage: Lineage) -> Result<()> {
+        let path = self.path.join(LINEAGE);
+        replace(&path, &SealedLineage::of(lineage)).trying_to(format_args!("write {}", path.display()))
+    }
+}
+
+impl SealedLineage {
+    fn of(lineage: Lineage) -> Self {
+        Self { seal: Hash::of(&serde_json::to_vec(&lineage).expect("a lineage has a JSON form")), lineage }
+    }
 }
 
 impl Label {
@@ -75,10 +102,7 @@ impl Label {
 
     /// A damaged label counts as none: a worker must be able to return from a corrupt disk unaided.
     fn read(path: &Path) -> Result<Option<Self>> {
-        let text = match fs::read(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            text => text.trying_to(format_args!("read {}", path.display()))?,
-        };
+        let Some(text) = read(path)? else { return Ok(None) };
         let label = serde_json::from_slice::<Self>(&text).ok();
         match label.filter(|label| *label == Self::sealed(label.format, label.authority, label.store)) {
             Some(Self { format, .. }) if format != FORMAT => Err(Error::Invalid(format!(
@@ -94,11 +118,7 @@ impl Label {
     }
 
     fn write(&self, folder: &Path) -> io::Result<()> {
-        let draft = folder.join(LABEL).with_extension("part");
-        let mut file = File::create(&draft)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(self)?)?;
-        file.sync_all()?;
-        fs::rename(draft, folder.join(LABEL))?;
+        replace(&folder.join(LABEL), self)?;
         // The folder may be new, and its parents too, and then their own names are not yet durable.
         let folder = folder.canonicalize()?;
         for parent in folder.ancestors().skip(1) {
@@ -106,4 +126,20 @@ impl Label {
         }
         File::open(folder)?.sync_all()
     }
+}
+
+fn read(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        text => text.map(Some).trying_to(format_args!("read {}", path.display())),
+    }
+}
+
+/// A crash leaves the old file or the new one.
+fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
+    let draft = path.with_extension("part");
+    let mut file = File::create(&draft)?;
+    writeln!(file, "{}", serde_json::to_string_pretty(contents)?)?;
+    file.sync_all()?;
+    fs::rename(draft, path)
 }

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use disk::Disk;
 pub use folder::Folder;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input, Refusal};
+use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 
 use crate::Result;
@@ -29,6 +29,9 @@ pub const MAX_BLOB_BYTES: usize = 1 << 30;
 pub struct Shelf {
     held: Mutex<HashMap<BlobName, Place>>,
     disk: Option<Arc<Disk>>,
+    /// The latest that it was told to remember, and the turn to write that down.
+    lineage: Mutex<Arc<Lineage>>,
+    remembering: Turn<()>,
     /// Operations on one name take turns, so that a slow deletion cannot remove a later save.
     turns: [Turn<()>; 256],
     worker: UnboundedSender<Input>,
@@ -42,18 +45,37 @@ enum Place {
 
 impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
-        Self { held: Mutex::default(), disk: None, turns: std::array::from_fn(|_| Turn::new(())), worker }
+        let (held, lineage, remembering) = Default::default();
+        Self { held, disk: None, lineage, remembering, turns: std::array::from_fn(|_| Turn::new(())), worker }
     }
 
     /// Reads the whole folder, and keeps what is sound.
     pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
+        let lineage = Mutex::new(Arc::new(folder.lineage()?));
         let disk = Arc::new(Disk::open(folder)?);
         let held = disk.scrub()?.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect();
-        Ok(Self { held: Mutex::new(held), disk: Some(disk), ..Self::in_memory(worker) })
+        Ok(Self { held: Mutex::new(held), disk: Some(disk), lineage, ..Self::in_memory(worker) })
     }
 
     pub fn holdings(&self) -> Vec<BlobName> {
         self.held.lock().unwrap().keys().copied().collect()
+    }
+
+    pub fn lineage(&self) -> Lineage {
+        Lineage::clone(&self.lineage.lock().unwrap())
+    }
+
+    /// The future writes whichever lineage is the latest by then, so that a slow write cannot undo a later one.
+    pub fn remember(self: &Arc<Self>, lineage: Arc<Lineage>) -> impl Future<Output = ()> + use<> {
+        *self.lineage.lock().unwrap() = lineage;
+        let shelf = self.clone();
+        async move {
+            let _turn = shelf.remembering.lock().await;
+            let (Some(disk), lineage) = (shelf.disk.clone(), shelf.lineage()) else { return };
+            if let Err(error) = off_thread(move || disk.folder.remember(lineage)).await {
+                tracing::warn!("{error}");
+            }
+        }
     }
 
     pub fn holds(&self, name: &BlobName) -> bool {

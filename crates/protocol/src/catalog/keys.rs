@@ -7,12 +7,14 @@ pub const JOBS: &str = "catalog/job/";
 pub const MODELS: &str = "catalog/model/";
 pub const LAYOUTS: &str = "catalog/layout/";
 pub const MANIFESTS: &str = "catalog/manifest/";
+pub const LINEAGE: &str = "catalog/lineage";
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
 pub(crate) const LEAD_SEATS: &str = "seat/lead/";
-/// Written only to raise the revision, and so to reserve more numbers.
-pub(crate) const RESERVATION: &str = "reservation";
+/// Written by each claim to coordinate and with each change to the catalog. Its revision fences the next change, and
+/// reserves numbers.
+pub const RESERVATION: &str = "reservation";
 
 pub fn job(id: JobId) -> String {
     format!("{JOBS}{:020}", id.0)

@@ -3,12 +3,14 @@
 //! Records are JSON, for an operator to read. Layouts and manifests are large, and are binary.
 
 pub mod keys;
+mod lineage;
 mod records;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::Layout;
+pub use lineage::Lineage;
 pub use records::{Checkpoint, Dataset, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Report};
 use serde::Serialize;
 
@@ -20,6 +22,7 @@ pub struct Catalog {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
+    pub lineage: Arc<Lineage>,
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -37,6 +40,9 @@ impl Catalog {
     }
 
     fn include(&mut self, Entry { key, value, .. }: &Entry) -> Option<()> {
+        if key == keys::LINEAGE {
+            return serde_json::from_slice(value).ok().map(|lineage| self.lineage = lineage);
+        }
         let (kind, number) = key.split_at(key.rfind('/')? + 1);
         let number = number.parse().ok()?;
         match kind {
@@ -55,6 +61,13 @@ impl Catalog {
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
     }
 
+    /// Whether a model or a job has come, ended or gone since `before`: what clients rely on for good.
+    pub(crate) fn confirms_more_than(&self, before: &Self) -> bool {
+        let standing = |job: &Arc<JobRecord>| (job.id, job.state.has_ended());
+        self.models.keys().ne(before.models.keys())
+            || self.jobs.values().map(standing).ne(before.jobs.values().map(standing))
+    }
+
     /// The writes that turn `before` into this.
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
         fn json(record: &impl Serialize) -> Bytes {
@@ -64,6 +77,7 @@ impl Catalog {
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
         writes.extend(changes(&before.layouts, &self.layouts, keys::layout, crate::post::encode));
         writes.extend(changes(&before.manifests, &self.manifests, keys::manifest, crate::post::encode));
+        writes.extend((self.lineage != before.lineage).then(|| (keys::LINEAGE.into(), Some(json(&self.lineage)))));
         writes
     }
 }

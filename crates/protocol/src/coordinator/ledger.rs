@@ -1,8 +1,9 @@
 //! The coordinator's copy of the catalog, and the only way that it is written.
 //!
-//! Every write is a compare-and-swap on the coordinator's term, and one is outstanding at a time. If one is refused, or
-//! its outcome is unknown, the coordinator gives up its office: the next claim fences that write off, and reads what
-//! really happened. Clients are told only what is [`Ledger::agreed`].
+//! Every write is a compare-and-swap on the coordinator's write before it, the first on its claim, and one is
+//! outstanding at a time. So none is made after another coordinator's claim, or on a store that was rolled back. If one
+//! is refused, or its outcome is unknown, the coordinator gives up its office: the next claim fences that write off, and
+//! reads what really happened. Clients are told only what is [`Ledger::agreed`].
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -22,6 +23,10 @@ const MOST_CHANGES: usize = 32;
 
 pub(super) struct Ledger {
     pub term: Term,
+    /// Names this reign in the catalog's [`Lineage`](crate::Lineage).
+    token: u64,
+    /// That of its latest write.
+    revision: u64,
     pub agreed: Catalog,
     /// What the catalog is to become.
     pub wanted: Catalog,
@@ -34,9 +39,21 @@ pub(super) struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(term: Term, catalog: Catalog) -> Self {
+    pub fn new(term: Term, nonce: u64, catalog: Catalog) -> Self {
         let (agreed, wanted, numbers) = (catalog.clone(), catalog, reserved_by(term.0));
-        Self { term, agreed, wanted, writing: None, changes: 0, writes_begun: 0, writes_confirmed: 0, numbers }
+        let (token, revision) = (nonce ^ term.0, term.0);
+        Self {
+            term,
+            token,
+            revision,
+            agreed,
+            wanted,
+            writing: None,
+            changes: 0,
+            writes_begun: 0,
+            writes_confirmed: 0,
+            numbers,
+        }
     }
 
     /// Whether there are numbers left, and room in the next write, for one more step.
@@ -95,9 +112,12 @@ impl Ledger {
         let unneeded = self.wanted.manifests.extract_if(.., |dataset, _| !needed.contains(dataset));
         self.changes = usize::from(unneeded.take(MOST_CHANGES).count() == MOST_CHANGES);
 
+        if self.wanted.confirms_more_than(&self.agreed) {
+            Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
+        }
         let mut writes = self.wanted.changes_since(&self.agreed);
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
-        let guard = Some((keys::COORDINATOR_SEAT.into(), self.term.0));
+        let guard = Some((keys::RESERVATION.into(), self.revision));
         let id =
             out.transact(|_| Transaction { guard, writes, reads: Vec::new(), otherwise: vec![keys::SEATS.into()] });
         self.writing = Some((id, self.wanted.clone()));
@@ -108,7 +128,7 @@ impl Ledger {
     pub fn handle_outcome(&mut self, id: TransactionId, held: Option<&Outcome>) -> bool {
         let Some((_, catalog)) = self.writing.take_if(|(writing, _)| *writing == id) else { return true };
         let Some(outcome) = held else { return false };
-        self.agreed = catalog;
+        (self.agreed, self.revision) = (catalog, outcome.revision);
         self.writes_confirmed += 1;
         if self.is_short_of_numbers() {
             self.numbers = reserved_by(outcome.revision);
@@ -121,6 +141,6 @@ impl Ledger {
     }
 }
 
-fn reserved_by(revision: u64) -> std::ops::Range<u64> {
+pub(crate) fn reserved_by(revision: u64) -> std::ops::Range<u64> {
     revision * NUMBERS_PER_REVISION..(revision + 1) * NUMBERS_PER_REVISION
 }

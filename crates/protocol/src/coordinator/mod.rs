@@ -22,6 +22,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use drafts::Drafts;
 use ledger::Ledger;
+pub(crate) use ledger::reserved_by;
 use requests::Waiting;
 use run::Run;
 use sites::Sites;
@@ -55,7 +56,7 @@ pub(crate) struct Coordinator {
 
 impl Coordinator {
     pub fn new(now: Time, config: &Config, term: Term, catalog: Catalog) -> Self {
-        let ledger = Ledger::new(term, catalog);
+        let ledger = Ledger::new(term, config.nonce, catalog);
         Self {
             me: config.id,
             copies: config.copies,

@@ -22,7 +22,11 @@ impl Coordinator {
         let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
         let orders = Arc::new(Orders {
             term: self.ledger.term,
-            live: Arc::new(Live { horizon: self.ledger.horizon(), numbers }),
+            live: Arc::new(Live {
+                horizon: self.ledger.horizon(),
+                numbers,
+                lineage: self.ledger.agreed.lineage.clone(),
+            }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
             work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order) },

@@ -5,6 +5,7 @@
 mod cut;
 mod resident;
 mod schedule;
+mod scrub;
 mod shelf;
 mod task;
 
@@ -14,12 +15,13 @@ use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use resident::Resident;
+use scrub::Scrub;
 use shelf::Shelf;
 pub use task::{Computed, Task};
 use task::{Done, Work};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Output, SnapshotNumber, Time,
+    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time,
     notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
@@ -36,6 +38,7 @@ pub(crate) struct Host {
     briefing: Arc<Briefing>,
     residents: BTreeMap<UnitId, Resident>,
     shelf: Shelf,
+    scrub: Scrub,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
     unsaved: Vec<(BlobName, bytes::Bytes, Option<crate::WorkerId>)>,
@@ -68,7 +71,7 @@ enum Drain {
 }
 
 impl Host {
-    pub fn new(config: &Config, holdings: Vec<BlobName>) -> Self {
+    pub fn new(config: &Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
             machine: config.machine.clone(),
             api: config.api.clone(),
@@ -76,7 +79,8 @@ impl Host {
             drain: Drain::No,
             briefing: Arc::default(),
             residents: BTreeMap::new(),
-            shelf: Shelf::new(holdings),
+            shelf: Shelf::new(holdings, lineage),
+            scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
             unsaved: Vec::new(),
             computing: None,
@@ -88,6 +92,15 @@ impl Host {
             changed: true,
             wake: None,
         }
+    }
+
+    pub fn lineage(&self) -> &Arc<Lineage> {
+        &self.shelf.lineage
+    }
+
+    /// The highest number of any dataset on its disk.
+    pub fn newest_dataset(&self) -> Option<DatasetId> {
+        self.shelf.on_disk().last().map(|name| name.dataset)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -255,6 +268,7 @@ impl Host {
         }
         self.shelf.offer(now, copies, out);
         self.shelf.discard_dead(live, out);
+        self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm.as_ref(), out, |name| {
             let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
             let unused_guess = duties[&resident.id].guess == Some(*name) && !resident.has_begun(run.run);

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freewheel_model::Patch;
 
 use crate::{
-    BlobName, DatasetId, Output, Time, WorkerId,
+    BlobName, DatasetId, Lineage, Output, Time, WorkerId,
     notice::{Live, Warm},
     worker::Outputs,
 };
@@ -23,6 +23,8 @@ const TROUBLE_LASTS: Duration = Duration::from_secs(5);
 pub(super) struct Shelf {
     /// Only what the driver has said is synced. This is the worker's receipt.
     on_disk: Arc<BTreeSet<BlobName>>,
+    /// The history of the store that these blobs belong to, as far as this worker has heard it.
+    pub lineage: Arc<Lineage>,
     saving: BTreeSet<BlobName>,
     loading: BTreeSet<BlobName>,
     in_memory: BTreeMap<BlobName, Bytes>,
@@ -33,10 +35,11 @@ pub(super) struct Shelf {
 }
 
 impl Shelf {
-    pub fn new(holdings: Vec<BlobName>) -> Self {
+    pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         let (saving, loading, in_memory, patches, offered, trouble) = Default::default();
         Self {
             on_disk: Arc::new(holdings.into_iter().collect()),
+            lineage: Arc::new(lineage),
             saving,
             loading,
             in_memory,
@@ -123,7 +126,18 @@ impl Shelf {
         }
     }
 
+    /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     pub fn discard_dead(&mut self, live: &Live, out: &mut Outputs) {
+        if !live.lineage.includes(&self.lineage) {
+            if !self.lineage.includes(&live.lineage) {
+                out.push(Output::StoreRolledBack);
+            }
+            return;
+        }
+        if live.lineage != self.lineage {
+            self.lineage = live.lineage.clone();
+            out.push(Output::Remember(live.lineage.clone()));
+        }
         let dead: Vec<_> = self.on_disk.iter().filter(|name| live.is_dead(name.dataset.0)).copied().collect();
         for name in dead {
             Arc::make_mut(&mut self.on_disk).remove(&name);

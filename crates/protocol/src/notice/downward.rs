@@ -9,7 +9,9 @@ use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobName, DatasetId, Incarnation, JobId, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId};
+use crate::{
+    BlobName, DatasetId, Incarnation, JobId, Lineage, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Orders {
@@ -94,6 +96,8 @@ pub(crate) struct Live {
     pub horizon: u64,
     /// Models and datasets.
     pub numbers: BTreeSet<u64>,
+    /// All of that holds only within one history of the store: this one, as far as it is committed.
+    pub lineage: Arc<Lineage>,
 }
 
 impl Live {

@@ -14,8 +14,9 @@ pub(crate) use outputs::Outputs;
 use seat::Seat;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Output, Refusal, RequestId, Time, Transaction, TransactionId,
-    coordinator::Coordinator,
+    BlobName, Catalog, Config, Incarnation, Input, Lineage, Outcome, Output, Refusal, RequestId, Time, Transaction,
+    TransactionId,
+    coordinator::{Coordinator, reserved_by},
     host::Host,
     keys,
     lead::Lead,
@@ -67,6 +68,8 @@ struct Running {
     directory: Directory,
     lead_seat: Seat,
     coordinator_seat: Seat,
+    /// What it knew of the store's history when it last claimed to coordinate. The claim must find all of that there.
+    lineage_at_claim: Arc<Lineage>,
     next_seat_check: Time,
     /// The latest from any lead. They stand in until a new lead has issued its own.
     bulletin: Option<Arc<Bulletin>>,
@@ -81,15 +84,19 @@ struct Running {
 }
 
 impl Worker {
-    /// `holdings` are the blobs on its disk, each checked against its hash.
-    pub fn new(config: Config, holdings: Vec<BlobName>) -> Self {
-        let (host, (out, attempt, next_attempt, asked)) = (Host::new(&config, holdings), Default::default());
+    /// `holdings` are the blobs on its disk, each checked against its hash, and `lineage` is the last that it
+    /// [remembered](Output::Remember) there.
+    pub fn new(config: Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
+        let (host, (out, attempt, next_attempt, asked)) = (Host::new(&config, holdings, lineage), Default::default());
         Self(Stage::Registering(Box::new(Registering { config, host, out, attempt, next_attempt, asked })))
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
         match (&mut self.0, input) {
             (Stage::Running(running), input) => running.handle(now, input),
+            (Stage::Registering(start), Input::Transacted(_, Some(outcome))) if start.is_ahead_of(&outcome) => {
+                start.out.push(Output::StoreRolledBack);
+            }
             (Stage::Registering(start), Input::Transacted(_, Some(outcome))) => {
                 let mut running = Running::new(now, start, Incarnation(outcome.revision));
                 running.directory.learn_from_store(&outcome.entries);
@@ -121,6 +128,16 @@ impl Worker {
 }
 
 impl Registering {
+    /// Whether its disk knows of something that the store does not. The numbers tell even if the lineage was lost.
+    fn is_ahead_of(&self, store: &Outcome) -> bool {
+        let unknown = self.host.newest_dataset().filter(|dataset| dataset.0 >= reserved_by(store.revision).end);
+        if let Some(dataset) = unknown {
+            tracing::error!("this disk has dataset {dataset}, a number that the store has yet to give out");
+        }
+        unknown.is_some()
+            || Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self.host.lineage()))
+    }
+
     fn poll(&mut self, now: Time) -> Vec<Output> {
         for (id, ..) in self.asked.extract_if(.., |(_, deadline, _)| now >= *deadline) {
             self.out.push(Output::Reply(id, Err(Refusal::Unavailable)));
@@ -129,7 +146,8 @@ impl Registering {
             self.next_attempt = now + IDLE_BEAT;
             let Config { id, site, machine, api, .. } = &self.config;
             let description = serde_json::json!({ "site": site, "machine": machine, "api": api }).to_string();
-            let (writes, reads) = (vec![(keys::worker(*id), Some(description.into()))], vec![keys::SEATS.into()]);
+            let writes = vec![(keys::worker(*id), Some(description.into()))];
+            let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
             let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
             self.attempt.get_or_insert_with(register);
         }
@@ -146,12 +164,13 @@ impl Running {
             post: Post::new(config.id, incarnation),
             mailbox: Mailbox::default(),
             out: std::mem::take(&mut start.out),
-            host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new())),
+            host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
             lead: None,
             coordinator: None,
             directory: Directory::default(),
             lead_seat: Seat::new(keys::lead_seat(&config.site)),
             coordinator_seat: Seat::new(keys::COORDINATOR_SEAT.into()),
+            lineage_at_claim: Arc::default(),
             next_seat_check: now,
             bulletin: None,
             routes: None,

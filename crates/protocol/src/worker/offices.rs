@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+
 use super::{Running, directory::Holder};
 use crate::{
-    Catalog, Outcome, Term, Time, Transaction, TransactionId, coordinator::Coordinator, keys, lead::Lead,
+    Catalog, Outcome, Output, Term, Time, Transaction, TransactionId, coordinator::Coordinator, keys, lead::Lead,
     notice::Notice,
 };
 
@@ -82,7 +84,7 @@ impl Running {
         let delay =
             (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
         if self.lead_seat.is_due(now, me, holder, in_office, delay) {
-            self.out.transact(|id| self.lead_seat.claim(id, me, None));
+            self.out.transact(|id| self.lead_seat.claim(id, me));
         }
     }
 
@@ -98,7 +100,13 @@ impl Running {
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
         if self.coordinator_seat.is_due(now, me, holder, in_office, TURN * rank) {
-            self.out.transact(|id| self.coordinator_seat.claim(id, me, Some(keys::CATALOG)));
+            self.lineage_at_claim = self.host.lineage().clone();
+            self.out.transact(|id| {
+                let mut claim = self.coordinator_seat.claim(id, me);
+                claim.writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
+                claim.reads.push(keys::CATALOG.into());
+                claim
+            });
         }
         if now >= self.next_seat_check {
             self.next_seat_check = now + SEAT_CHECK;
@@ -123,6 +131,9 @@ impl Running {
             }
         } else if self.coordinator_seat.settle(now, id) {
             match held.map(|outcome| (Term(outcome.revision), Catalog::decode(&outcome.entries))) {
+                Some((_, Ok(catalog))) if !catalog.lineage.includes(&self.lineage_at_claim) => {
+                    self.out.push(Output::StoreRolledBack);
+                }
                 Some((term, Ok(catalog))) => {
                     tracing::info!(%term, "coordinating");
                     self.coordinator = Some(Coordinator::new(now, &self.config, term, catalog));

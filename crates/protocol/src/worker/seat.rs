@@ -56,13 +56,13 @@ impl Seat {
         self.vacant_since.is_some()
     }
 
-    pub fn claim(&mut self, id: TransactionId, me: WorkerId, also_read: Option<&str>) -> Transaction {
+    pub fn claim(&mut self, id: TransactionId, me: WorkerId) -> Transaction {
         self.claim = Some(id);
         let name = serde_json::to_vec(&me).expect("an address has a JSON form");
         Transaction {
             guard: Some((self.key.clone(), self.holder.map_or(0, |holder| holder.term.0))),
             writes: vec![(self.key.clone(), Some(name.into()))],
-            reads: [keys::SEATS].into_iter().chain(also_read).map(String::from).collect(),
+            reads: vec![keys::SEATS.into()],
             otherwise: vec![keys::SEATS.into()],
         }
     }

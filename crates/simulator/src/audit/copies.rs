@@ -40,6 +40,8 @@ impl Auditor {
             require!(Durable, machines != 1, "the last copy of {name:?} was never copied again");
         }
         for node in world.nodes() {
+            let rotten = world[node].disk.rotten.first();
+            require!(Durable, rotten.is_none(), "{node} never noticed that {rotten:?} has rotted");
             let garbage = world[node].disk.synced.keys().find(|name| !needed.contains(&name.dataset));
             require!(Tidy, garbage.is_none(), "{node} still has {garbage:?}");
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use freewheel_iteration::Method;
 use freewheel_protocol::{Dataset, JobRecord, JobState, Report, Request};
 
 use super::{
@@ -11,8 +10,6 @@ use super::{
 };
 use crate::{Order, Source, world::World};
 
-/// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
-const HOPELESS: f64 = 1e-17;
 const LONG: Duration = Duration::from_secs(10);
 
 impl Auditor {
@@ -73,27 +70,10 @@ impl Auditor {
             let is_excused = world.longest_fault > LONG && world.now < world.calm_from + LONG;
             require!(Progress, is_excused || !event.text.contains("up anew"), "job {}: {}", job.id, event.text);
         }
-        // A method that sees at once that it does not suit a system has not been misjudged.
-        let ladder =
-            job.options.method.map_or(Method::ladder(&self.orders[&job.key].0.problem.layout), |only| vec![only]);
-        let steps = ladder.iter().take_while(|&&method| method != job.method);
-        let unsuited = job.events.iter().filter(|event| event.text.contains("does not suit"));
-        if last.is_none_or(|last| last.method != job.method) && steps.count() > unsuited.count() {
-            self.note_setback(job, &format!("it stepped down to {}: {:?}", job.method, job.events.last()));
+        if last.is_none_or(|last| last.method != job.method) {
+            self.note_steps_down(job);
         }
         Ok(())
-    }
-
-    pub fn note_setback(&mut self, job: &JobRecord, what: &str) {
-        let mut order = Order::clone(&self.orders[&job.key].0);
-        // So that it can be tried again by itself.
-        order.options.time_limit_s = None;
-        if let Source::ResultOf(earlier) = order.guess {
-            order.guess = Source::File(self.results[&earlier].clone());
-        }
-        if order.options.tolerance.relative > HOPELESS {
-            self.setbacks.entry(job.key.clone()).or_insert((order.into(), format!("job {}: {what}", job.id)));
-        }
     }
 
     fn judge_end(&mut self, job: &JobRecord, order: &Order, asked_at: Duration, world: &World) -> Result<(), Breach> {
@@ -111,9 +91,8 @@ impl Auditor {
             require!(EndsOnce, self.cancelled.contains(&id), "job {id} was cancelled unasked");
             self.count("jobs cancelled");
         } else if job.state == JobState::NotCertified {
-            let why = job.message.as_deref().unwrap_or_default();
-            if !options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit) && !why.contains("does not suit") {
-                self.note_setback(job, why);
+            if !options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit) {
+                self.note_setback(job, job.method, Some(job.message.as_deref().unwrap_or_default()));
             }
             self.count("jobs not certified");
         }

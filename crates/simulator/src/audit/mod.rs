@@ -5,6 +5,7 @@
 mod copies;
 mod jobs;
 mod residual;
+mod setbacks;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,7 +15,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use freewheel_iteration::Method;
 use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
+pub use setbacks::Setback;
 
 use crate::{
     Order, Problem,
@@ -82,8 +85,8 @@ pub(crate) struct Auditor {
     pub counts: BTreeMap<String, u64>,
     pub longest_stall: Duration,
     committed_at: Duration,
-    /// The jobs that stepped down or gave up, by key. That is right only if they would have without faults too.
-    pub setbacks: BTreeMap<String, (Rc<Order>, String)>,
+    /// The jobs that stepped down or gave up, by key and the method that failed. That is right only if they would have without faults too.
+    pub setbacks: BTreeMap<(String, Method), Setback>,
     /// Every record that has been committed, and when.
     history: BTreeMap<JobId, Vec<(Duration, JobRecord)>>,
     /// What the users have asked for, by name or key, and when they first did.
@@ -123,6 +126,11 @@ impl Auditor {
                 Ok(())
             }
             Sighting::Drained { node, asked_at } => self.judge_drain(node, asked_at, world),
+            Sighting::Stopped(node) => {
+                require!(Progress, world.store.set_aside.is_some(), "{node} stopped, though the store is sound");
+                self.count("workers that refused a backup");
+                Ok(())
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 
 use crate::{
     Breach, Client, Dice, Fleet, Node, Simulation,
-    world::{Cue, Death},
+    world::{Cue, Death, Image},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -144,16 +144,16 @@ impl Strike<'_> {
         let others: Vec<_> = world().nodes().filter(|node| !victims.contains(node)).collect();
         match fault {
             Fault::Crash => self.crash(|_| None).await,
-            Fault::CrashWithEmptyDisk => self.crash(|_| Some(BTreeMap::new())).await,
+            Fault::CrashWithEmptyDisk => self.crash(|_| Some(Image::default())).await,
             Fault::CrashWithOldDisk => {
-                let images = BTreeMap::from_iter(victims.iter().map(|&node| (node, world()[node].disk.synced.clone())));
+                let images = BTreeMap::from_iter(victims.iter().map(|&node| (node, world()[node].disk.image())));
                 self.simulation.sleep(self.dice.seconds(0.1, 2.0)).await;
                 self.crash(|node| images.get(&node).cloned()).await;
             }
             Fault::Destroy => {
                 let now = world().now;
                 world().crash(target, Death::PowerLoss);
-                world()[target].disk.restore(now, BTreeMap::new());
+                world()[target].disk.restore(now, Image::default());
                 self.join();
                 world()[target].retired = true;
                 self.last().await;
@@ -228,7 +228,7 @@ impl Strike<'_> {
     }
 
     /// `image` gives what a victim's disk holds afterwards, if not what it held.
-    async fn crash(&mut self, image: impl Fn(Node) -> Option<BTreeMap<freewheel_protocol::BlobName, bytes::Bytes>>) {
+    async fn crash(&mut self, image: impl Fn(Node) -> Option<Image>) {
         let (death, now) = (self.dice.pick(&[Death::Killed, Death::PowerLoss]), self.simulation.now());
         for &node in &self.victims {
             let mut world = self.simulation.world();

@@ -1,14 +1,15 @@
 //! What a seed stands for: a fleet, its users' work, and what goes wrong meanwhile.
 
+mod backup;
 mod faults;
 mod trials;
 mod users;
 
-use std::{panic::catch_unwind, rc::Rc, time::Duration};
+use std::{panic::catch_unwind, time::Duration};
 
 use futures::future::try_join;
 
-use crate::{Breach, Client, Dice, Fleet, Order, Promise, Simulation, Source, Statistics, audit::require};
+use crate::{Breach, Client, Dice, Fleet, Order, Promise, Setback, Simulation, Source, Statistics, audit::require};
 
 /// How long repair and collection may take once all else is over.
 const TIME_TO_TIDY: Duration = Duration::from_secs(90);
@@ -21,9 +22,9 @@ pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
         tracing::info!("{fleet:?}");
         let (world_dice, story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async |simulation| tell(&simulation, story_dice).await)?;
-        for (order, what) in &ending.setbacks {
-            require!(Progress, fails_in_peace(&fleet, order, &mut dice)?, "in peace it certifies, but {what}");
-            *ending.statistics.counts.entry("jobs whose method fails in peace too".into()).or_default() += 1;
+        for setback in &ending.setbacks {
+            require!(Progress, recurs_in_peace(&fleet, setback, &mut dice)?, "never in peace, but here, {setback}");
+            *ending.statistics.counts.entry("setbacks that recur in peace".into()).or_default() += 1;
         }
         Ok(ending.statistics)
     };
@@ -38,6 +39,8 @@ async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
     match dice.count(0..=19) {
         0 => trials::pause_one_worker(simulation, &client, dice).await?,
         1 => trials::lose_every_copy(simulation, &client, dice).await?,
+        // Drawn apart, so that the other stories keep their seeds.
+        _ if dice.clone().fork().chance(0.03) => backup::restore_the_store(simulation, &client, dice).await?,
         _ => {
             let (last_fault, storm) = faults::storm(simulation, dice.fork());
             try_join(users::work(simulation, last_fault, dice), storm).await?;
@@ -48,17 +51,13 @@ async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
     settle(simulation).await
 }
 
-/// Whether a job has a setback without any fault. An asynchronous method may have one only at some timings.
+/// Whether the same method fails the same job for the same cause, without any fault. An asynchronous method may do so
+/// only at some timings.
 ///
-/// Every other retrial starts from zero and goes one digit further, since a good guess, or a lucky snapshot just at the
-/// tolerance, can end a job before its method's weakness shows.
-fn fails_in_peace(fleet: &Fleet, order: &Rc<Order>, dice: &mut Dice) -> Result<bool, Breach> {
-    let mut harder = Order { guess: Source::Default, ..Order::clone(order) };
-    harder.options.tolerance.relative /= 10.0;
-    if matches!(&order.rhs, Source::File(b) if b.iter().all(|&b| b == 0.0)) {
-        harder.rhs = Source::Default;
-    }
-    for order in [order.clone(), harder.into()].into_iter().cycle().take(RETRIALS) {
+/// Every other retrial starts from zero, as a job does once faults have taken its guess.
+fn recurs_in_peace(fleet: &Fleet, setback: &Setback, dice: &mut Dice) -> Result<bool, Breach> {
+    let unguessed = Order { guess: Source::Default, ..Order::clone(&setback.order) };
+    for order in [setback.order.clone(), unguessed.into()].into_iter().cycle().take(RETRIALS) {
         let client_dice = dice.fork();
         tracing::info!("RETRIAL of order {} in peace", order.key);
         let ending = Simulation::run(fleet, dice.fork(), async move |simulation| {
@@ -67,7 +66,7 @@ fn fails_in_peace(fleet: &Fleet, order: &Rc<Order>, dice: &mut Dice) -> Result<b
             let job = client.submit(client.load(&order.problem).await?, &order).await?;
             client.see_through(job, &order).await.map(drop)
         })?;
-        if !ending.setbacks.is_empty() {
+        if ending.setbacks.iter().any(|in_peace| in_peace.explains(setback)) {
             return Ok(true);
         }
     }

@@ -96,7 +96,7 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
     Ok(())
 }
 
-async fn start_job(
+pub(super) async fn start_job(
     simulation: &Simulation,
     client: &Client,
     dice: &mut Dice,

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Hash;
-use freewheel_protocol::{BlobName, Input};
+use freewheel_protocol::{BlobName, Input, Lineage};
 
 use super::{Cue, Happening, Node, Sighting, World};
 use crate::Dice;
@@ -19,6 +19,7 @@ pub(crate) struct Disk {
     pub rotten: BTreeSet<BlobName>,
     /// Synced blobs that a fault took, and when.
     pub destroyed: BTreeMap<BlobName, (Duration, Bytes)>,
+    pub lineage: Lineage,
     pub is_full: bool,
     /// Nothing is synced before this time.
     pub stalled_until: Duration,
@@ -26,6 +27,10 @@ pub(crate) struct Disk {
     /// Deletions are not synced either.
     unlinked: Vec<(BlobName, Bytes)>,
 }
+
+/// What a disk held at some time. The default is an empty one.
+#[derive(Clone, Default)]
+pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage);
 
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
@@ -39,9 +44,20 @@ impl Disk {
         Vec::from_iter(self.synced.keys().copied()).into_iter().filter(|&name| self.read(now, name).is_some()).collect()
     }
 
-    /// Puts an old image in its place, or an empty one.
-    pub fn restore(&mut self, now: Duration, image: BTreeMap<BlobName, Bytes>) {
-        let taken = std::mem::replace(&mut self.synced, image);
+    /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
+    pub(super) fn remember(&mut self, lineage: &Lineage) {
+        if !self.is_full && lineage.includes(&self.lineage) {
+            self.lineage = lineage.clone();
+        }
+    }
+
+    pub fn image(&self) -> Image {
+        Image(self.synced.clone(), self.lineage.clone())
+    }
+
+    pub fn restore(&mut self, now: Duration, Image(blobs, lineage): Image) {
+        self.lineage = lineage;
+        let taken = std::mem::replace(&mut self.synced, blobs);
         self.destroyed.extend(taken.into_iter().map(|(name, bytes)| (name, (now, bytes))));
         self.rotten.clear();
     }

@@ -7,13 +7,13 @@ mod network;
 mod process;
 mod store;
 
-use std::{collections::BTreeMap, fmt, net::SocketAddr, time::Duration};
+use std::{collections::BTreeMap, fmt, net::SocketAddr, sync::Arc, time::Duration};
 
 use agenda::Agenda;
 use bytes::Bytes;
-pub(crate) use disk::Disk;
+pub(crate) use disk::{Disk, Image};
 pub use fleet::Fleet;
-use freewheel_protocol::{BlobName, Input, Transaction, TransactionId, WorkerId};
+use freewheel_protocol::{BlobName, Input, Lineage, Transaction, TransactionId, WorkerId};
 use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
@@ -82,7 +82,12 @@ pub(crate) struct Slot {
 pub(crate) enum Sighting {
     Committed(Vec<(String, Option<Bytes>)>),
     Deleted(Node, BlobName),
-    Drained { node: Node, asked_at: Duration },
+    Drained {
+        node: Node,
+        asked_at: Duration,
+    },
+    /// It took the store for one that was rolled back.
+    Stopped(Node),
 }
 
 /// The moments at which a fault is most likely to find a bug.
@@ -114,6 +119,8 @@ enum Happening {
     Offered { name: BlobName, bytes: Bytes, mirror: Option<Node> },
     Synced(BlobName),
     Read(BlobName),
+    Check(BlobName),
+    Remembered(Arc<Lineage>),
 }
 
 impl World {

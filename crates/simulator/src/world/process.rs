@@ -7,6 +7,9 @@ use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
 
+/// Long enough that jobs still come upon rotten blobs first.
+const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+
 pub(super) struct Process {
     life: Life,
     worker: Worker,
@@ -55,9 +58,11 @@ impl World {
             speed: self[node].slowdown.recip(),
             copies: 2,
             checkpoint_interval: self.fleet.checkpoint_interval,
+            scrub_interval: SCRUB_INTERVAL,
+            nonce: life << 32,
         };
-        let (worker, clock) =
-            (Worker::new(config, self[node].disk.scrub(now)), Clock { started: now, rate, jumped: Duration::ZERO });
+        let worker = Worker::new(config, self[node].disk.scrub(now), self[node].disk.lineage.clone());
+        let clock = Clock { started: now, rate, jumped: Duration::ZERO };
         let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
         self[node].process = Some(Process {
             life,
@@ -133,9 +138,12 @@ impl World {
         reply
     }
 
-    /// The longest that it has gone between two tasks since this was last asked.
+    /// The longest that it has gone without a task since this was last asked, counting a rest that has yet to end.
     pub fn take_longest_rest(&mut self, node: Node) -> Duration {
-        self[node].process.as_mut().map(|process| std::mem::take(&mut process.longest_rest)).unwrap_or_default()
+        let now = self.now;
+        let Some(process) = &mut self[node].process else { return Duration::ZERO };
+        let resting_for = now.saturating_sub(process.task_ends.unwrap_or(process.clock.started));
+        std::mem::take(&mut process.longest_rest).max(resting_for)
     }
 
     pub(super) fn life(&self, node: Node) -> Option<Life> {
@@ -155,6 +163,11 @@ impl World {
             Happening::Offered { name, bytes, mirror } => return self.save(node, name, bytes, mirror),
             Happening::Synced(name) => self.finish_saving(node, name),
             Happening::Read(name) => self.finish_reading(node, name),
+            Happening::Check(name) => match self.finish_reading(node, name) {
+                Input::Loaded(..) => return,
+                lost => lost,
+            },
+            Happening::Remembered(lineage) => return self[node].disk.remember(&lineage),
         };
         let process = self[node].process.as_mut().expect("it is running");
         process.worker.handle(process.clock.read(now), input);
@@ -196,8 +209,13 @@ impl World {
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
             Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),
+            Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Delete(name) => self.delete(node, name),
+            Output::Remember(lineage) => {
+                let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
+                self.schedule(took, node, Some(life), Happening::Remembered(lineage));
+            }
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),
             Output::Reply(id, reply) => {
                 process.callers.remove(&id).expect("a request gets one reply").send(reply).ok();
@@ -209,6 +227,11 @@ impl World {
                 (slot.process, slot.retired, slot.refuses) = (None, true, true);
                 self.story_can_go_on = true; // its callers are disconnected
                 self.sightings.push(Sighting::Drained { node, asked_at });
+            }
+            Output::StoreRolledBack => {
+                tracing::info!("stopped, since the store was rolled back");
+                self.crash(node, Death::Killed);
+                self.sightings.push(Sighting::Stopped(node));
             }
         }
     }

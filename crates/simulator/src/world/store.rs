@@ -8,7 +8,9 @@ use super::{Cue, Event, Happening, Life, Node, Sighting, World};
 
 #[derive(Default)]
 pub(crate) struct Store {
-    contents: MemoryStore,
+    pub contents: MemoryStore,
+    /// The true contents, while a backup stands in their place. What is written to that is no part of the record.
+    pub set_aside: Option<MemoryStore>,
     /// Those that cannot reach a majority of its members, once for each fault that keeps them from it.
     pub out_of_reach: Vec<Node>,
     /// The chance that a transaction's outcome is unknown.
@@ -36,7 +38,7 @@ impl World {
         let cues = [(keys::CATALOG, Cue::Committed), ("seat/", Cue::Elected)];
         let cue = cues.into_iter().find(|(prefix, _)| writes_under(&transaction, prefix));
         let (writes, outcome) = (transaction.writes.clone(), self.store.contents.transact(transaction));
-        if let Some((_, cue)) = cue.filter(|_| outcome.held) {
+        if let Some((_, cue)) = cue.filter(|_| outcome.held && self.store.set_aside.is_none()) {
             self.sightings.push(Sighting::Committed(writes));
             self.give(cue);
         }

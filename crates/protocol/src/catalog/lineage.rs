@@ -1,0 +1,68 @@
+//! Which history of the catalog is the true one.
+//!
+//! A store that was restored from a backup looks sound, and its revision soon passes any that a worker has seen. Its
+//! catalog would then call the newer data dead, and give out their numbers again. So the catalog counts what it has
+//! confirmed to clients, and by whose hand, as a timeline history does in PostgreSQL. Each worker keeps on its disk the
+//! longest lineage that it has heard of, and serves no store whose own does not include it.
+
+use serde::{Deserialize, Serialize};
+
+/// A lineage travels in every briefing, so only the latest reigns are named.
+const MOST_REIGNS: usize = 32;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// The oldest first.
+    reigns: Vec<Reign>,
+}
+
+/// The confirmations that one coordinator made, counted from the cluster's first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Reign {
+    /// Random, because a restored store gives out the same terms again.
+    token: u64,
+    from: u64,
+    to: u64,
+}
+
+impl Lineage {
+    /// Whether this history went through `earlier`. Of two that have forked, neither includes the other.
+    pub fn includes(&self, earlier: &Self) -> bool {
+        let Some(last) = earlier.reigns.last() else { return true };
+        let is_forgotten = self.reigns.first().is_some_and(|first| last.to <= first.from);
+        is_forgotten || self.reigns.iter().any(|reign| reign.token == last.token && reign.to >= last.to)
+    }
+
+    pub(crate) fn add_confirmation(&mut self, token: u64) {
+        let count = self.reigns.last().map_or(0, |reign| reign.to);
+        let from = self.reigns.pop_if(|reign| reign.token == token).map_or(count, |reign| reign.from);
+        self.reigns.push(Reign { token, from, to: count + 1 });
+        self.reigns.drain(..self.reigns.len().saturating_sub(MOST_REIGNS));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn confirmed_by(tokens: impl IntoIterator<Item = u64>) -> Lineage {
+        let mut lineage = Lineage::default();
+        tokens.into_iter().for_each(|token| lineage.add_confirmation(token));
+        lineage
+    }
+
+    #[test]
+    fn a_backup_does_not_include_what_came_after_it_however_far_it_goes_on() {
+        let (backup, original) = (confirmed_by([1, 1]), confirmed_by([1, 1, 1, 2]));
+        assert!(original.includes(&backup) && !backup.includes(&original));
+        let restored = confirmed_by([1, 1, 3, 3, 3, 3]);
+        assert!(!restored.includes(&original) && !original.includes(&restored));
+        assert!(!restored.includes(&confirmed_by([1, 1, 1])));
+    }
+
+    #[test]
+    fn a_worker_may_return_after_any_number_of_coordinators() {
+        let now = confirmed_by(0..100);
+        assert!((0..=100).all(|reigns| now.includes(&confirmed_by(0..reigns))));
+    }
+}

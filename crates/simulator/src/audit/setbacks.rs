@@ -1,0 +1,59 @@
+//! A method that failed a job. No fault may cause that, so it must fail in the same way without any.
+
+use std::{fmt, rc::Rc};
+
+use freewheel_iteration::Method;
+use freewheel_protocol::JobRecord;
+
+use super::Auditor;
+use crate::{Order, Source};
+
+/// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
+const HOPELESS: f64 = 1e-17;
+/// How jobs say that a method failed. Any other words stand for themselves.
+const CAUSES: [&str; 5] = ["does not suit", "diverged", "stalled", "rounding in float64", "inconsistent"];
+
+#[derive(Clone)]
+pub struct Setback {
+    /// It can be tried again by itself.
+    pub order: Rc<Order>,
+    pub method: Method,
+    /// `None` if the coordinator fell before it had said.
+    cause: Option<String>,
+}
+
+impl Setback {
+    pub fn explains(&self, other: &Self) -> bool {
+        self.method == other.method && (other.cause.is_none() || self.cause == other.cause)
+    }
+}
+
+impl fmt::Display for Setback {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} failed order {}: {}", self.method, self.order.key, self.cause.as_deref().unwrap_or("unexplained"))
+    }
+}
+
+impl Auditor {
+    /// Each method on the job's ladder before its present one has failed.
+    pub(super) fn note_steps_down(&mut self, job: &JobRecord) {
+        let ladder = Method::ladder(&self.orders[&job.key].0.problem.layout);
+        for method in ladder.into_iter().take_while(|&method| job.options.method.is_none() && method != job.method) {
+            let tells =
+                |text: &&str| text.starts_with(&format!("the {method} method")) && text.contains("stepped down");
+            self.note_setback(job, method, job.events.iter().map(|event| event.text.as_str()).find(tells));
+        }
+    }
+
+    pub fn note_setback(&mut self, job: &JobRecord, method: Method, words: Option<&str>) {
+        let mut order = Order::clone(&self.orders[&job.key].0);
+        order.options.time_limit_s = None;
+        if let Source::ResultOf(earlier) = order.guess {
+            order.guess = Source::File(self.results[&earlier].clone());
+        }
+        if order.options.tolerance.relative > HOPELESS {
+            let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
+            self.setbacks.entry((job.key.clone(), method)).or_insert(Setback { order: order.into(), method, cause });
+        }
+    }
+}
