@@ -25,6 +25,8 @@ pub(super) struct Shelf {
     on_disk: Arc<BTreeSet<BlobName>>,
     /// The history of the store that these blobs belong to, as far as this worker has heard it.
     pub lineage: Arc<Lineage>,
+    /// Of the latest list that included it. Any list with a higher one was made later, and so must include it too.
+    horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
     loading: BTreeSet<BlobName>,
     in_memory: BTreeMap<BlobName, Bytes>,
@@ -40,6 +42,7 @@ impl Shelf {
         Self {
             on_disk: Arc::new(holdings.into_iter().collect()),
             lineage: Arc::new(lineage),
+            horizon: None,
             saving,
             loading,
             in_memory,
@@ -129,11 +132,12 @@ impl Shelf {
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
     pub fn discard_dead(&mut self, live: &Live, out: &mut Outputs) {
         if !live.lineage.includes(&self.lineage) {
-            if !self.lineage.includes(&live.lineage) {
+            if !self.lineage.includes(&live.lineage) || self.horizon.is_some_and(|horizon| live.horizon > horizon) {
                 out.push(Output::StoreRolledBack);
             }
             return;
         }
+        self.horizon = self.horizon.max(Some(live.horizon));
         if live.lineage != self.lineage {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));

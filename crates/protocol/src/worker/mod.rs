@@ -128,14 +128,13 @@ impl Worker {
 }
 
 impl Registering {
-    /// Whether its disk knows of something that the store does not. The numbers tell even if the lineage was lost.
+    /// Whether its disk knows of something that the store does not.
     fn is_ahead_of(&self, store: &Outcome) -> bool {
-        let unknown = self.host.newest_dataset().filter(|dataset| dataset.0 >= reserved_by(store.revision).end);
-        if let Some(dataset) = unknown {
-            tracing::error!("this disk has dataset {dataset}, a number that the store has yet to give out");
+        if **self.host.lineage() == Lineage::default() {
+            // It may have been lost. Numbers that the store has yet to give out still tell.
+            return self.host.newest_dataset().is_some_and(|dataset| dataset.0 >= reserved_by(store.revision).end);
         }
-        unknown.is_some()
-            || Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self.host.lineage()))
+        Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self.host.lineage()))
     }
 
     fn poll(&mut self, now: Time) -> Vec<Output> {
