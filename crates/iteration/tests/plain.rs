@@ -23,16 +23,20 @@ fn gauss_seidel_converges_whatever_the_delays() {
 
 #[test]
 fn a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work() {
-    let parts = line(3000, 6);
-    let mut rehearsal = Rehearsal::new(&parts, Method::Plain, Fleet::default());
-    rehearsal.solve(1e-7, 100.0);
-    let answer = rehearsal.values();
-    rehearsal.begin(parts.rhs.clone(), |block| Some(answer[block].clone()));
-    assert!(rehearsal.worst_residual_over(0.3) < 1e-6);
+    // Plain relaxation gains a digit in hundreds of sweeps on a basin, so the tiers find that one's guess.
+    for (parts, finder) in [(basin(24, 6), Method::Tiers), (line(3000, 6), Method::Plain)] {
+        let mut finding = Rehearsal::new(&parts, finder, Fleet::default());
+        assert!(finding.solve(1e-7, 100.0).residual <= 1e-7);
+        let (answer, mut rehearsal) = (finding.values(), Rehearsal::new(&parts, Method::Plain, Fleet::default()));
+        rehearsal.run_for(0.1);
+        rehearsal.begin(parts.rhs.clone(), |block| Some(answer[block].clone()));
+        let worst = rehearsal.worst_residual_over(0.3);
+        assert!(worst < 1e-6, "{worst:e} from the guess that {finder} found");
 
-    rehearsal.lose(&[block(2)], 0.1);
-    rehearsal.run_for(0.4);
-    assert!(rehearsal.residual() < 1e-6);
+        rehearsal.lose(&[block(2)], 0.1);
+        rehearsal.run_for(0.4);
+        assert!(rehearsal.residual() < 1e-6, "{:e} after the loss", rehearsal.residual());
+    }
 }
 
 #[test]

@@ -44,8 +44,8 @@ proptest! {
 fn tiles_are_even_and_square_and_close_ids_are_close() {
     for (side, blocks) in [(1732, 96), (1000, 37), (15_812, 8000)] {
         let layout = Layout::tiled(Grid { rows: side, columns: side, layers: 8 }, &three_sites(), blocks, 8).unwrap();
-        // Two edges in each direction move to multiples of 16.
-        assert!(unevenness(&layout) < 1.2);
+        // Edges move to multiples of 16, which costs a little: without that, tiles are even to a tenth.
+        assert!(unevenness(&layout) < 1.11);
         let tiles: Vec<_> = layout.blocks.iter().map(|block| block.tile.clone().unwrap()).collect();
         assert!(tiles.iter().all(|tile| (0.6..1.7).contains(&(tile.rows.len() as f64 / tile.columns.len() as f64))));
         let step = |pair: &[Tile]| pair[0].distance(pair[1].rows.start, pair[1].columns.start) as usize;

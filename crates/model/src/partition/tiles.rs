@@ -123,3 +123,18 @@ fn position_along_curve(band: &Tile, tile: &Tile) -> u64 {
     }
     position
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tiles_that_need_not_be_aligned_are_even_to_a_tenth() {
+        for (side, blocks) in [(1732, 96), (1000, 37), (15_812, 8000)] {
+            let grid = Grid { rows: side, columns: side, layers: 8 };
+            let (_, tiles) = tiles(grid, &SiteShare::equal(["a", "b", "c"]), blocks, false).unwrap();
+            let largest = tiles.iter().map(|(_, tile)| tile.area()).max().unwrap();
+            assert!(largest as f64 * f64::from(blocks) < 1.1 * grid.whole().area() as f64, "side {side}");
+        }
+    }
+}
