@@ -2,24 +2,14 @@
 
 import json
 
-from .build import tool
+from .build import program, tool
 from .https import exchange
-from .waiting import wait_until
 
-CLIENT_PORT, PEER_PORT = 2379, 2380
-SETTINGS = (
-    "--heartbeat-interval 100 --election-timeout 1000 --pre-vote"
-    " --auto-compaction-mode revision --auto-compaction-retention 10000"
-    " --max-txn-ops 4096 --max-request-bytes 10485760 --logger zap --log-level warn"
-).split()
+CLIENT_PORT = 2379
 
 
 def client_url(member):
     return f"https://{member.address}:{CLIENT_PORT}"
-
-
-def peer_url(member):
-    return f"https://{member.address}:{PEER_PORT}"
 
 
 class Etcd:
@@ -28,7 +18,7 @@ class Etcd:
 
     def start(self):
         for member in self.members:
-            member.start(self.command(member, "new"))
+            member.start(self.command(member))
 
     def urls(self, site):
         """The nearest member first."""
@@ -48,29 +38,16 @@ class Etcd:
     def replace(self, member):
         """Wipes a member and adds it anew. It must not come back under its old identity: it has forgotten its votes."""
         member.wipe()
+        member.start([*self.command(member), "--replace"])
+        member.command = self.command(member)
 
-        def listed():
-            answer = self._ask_any("cluster/member/list")
-            return answer and [entry for entry in answer["members"] if entry["peerURLs"] == [peer_url(member)]]
-
-        # Judged by the list, because a request that got no answer may still have taken effect.
-        def removed():
-            for entry in listed() or []:
-                self._ask_any("cluster/member/remove", ID=entry["ID"])
-            return listed() == []
-
-        def added():
-            return self._ask_any("cluster/member/add", peerURLs=[peer_url(member)]) or listed()
-
-        wait_until(removed, f"{member} to be removed")
-        wait_until(added, f"{member} to be added")
-        member.start(self.command(member, "existing"))
+    def write_elsewhere(self):
+        """Writes a key that is none of the cluster's, as another user of etcd might. Returns the revision, if any."""
+        answer = self._ask(self.members[0], "kv/put", key="AA==")
+        return answer and int(answer["header"]["revision"])
 
     def _running(self):
         return [member for member in self.members if member.alive and not member.paused]
-
-    def _ask_any(self, path, **body):
-        return next(filter(None, (self._ask(member, path, **body) for member in self._running())), None)
 
     def _ask(self, member, path, **body):
         try:
@@ -80,16 +57,14 @@ class Etcd:
             return None
         return json.loads(answer) if status == 200 else None
 
-    def command(self, member, state):
-        if not (etcd := tool("etcd")):
+    def command(self, member):
+        """Also writes the cluster file that it reads. Workers are told their places by hand, so it lists none."""
+        if not tool("etcd"):
             raise FileNotFoundError("etcd is missing: install Debian's etcd-server, or run `make tools`")
-        command = [etcd, "--name", member.name, "--data-dir", member.data, *SETTINGS]
-        command += ["--listen-client-urls", client_url(member), "--advertise-client-urls", client_url(member)]
-        command += ["--listen-peer-urls", peer_url(member), "--initial-advertise-peer-urls", peer_url(member)]
-        command += ["--initial-cluster", ",".join(f"{other.name}={peer_url(other)}" for other in self.members)]
-        command += ["--initial-cluster-state", state]
-        for side in ("--", "--peer-"):
-            command += [f"{side}client-cert-auth", f"{side}trusted-ca-file", self._credentials / "authority.pem"]
-            command += [f"{side}cert-file", self._credentials / "etcd.pem"]
-            command += [f"{side}key-file", self._credentials / "etcd.key"]
-        return command
+        lines = [f'credentials = "{self._credentials.resolve()}"', f'data = "{member.data.resolve()}"']
+        for other in self.members:
+            lines += [f"[sites.site{other.site}]", f'etcd = "{other.address}"']
+            lines += [f'machines = {{ "{other.name}" = "{other.address}" }}']
+        (file := member.data.with_suffix(".toml")).parent.mkdir(parents=True, exist_ok=True)
+        file.write_text("\n".join(lines))
+        return [program("freewheel"), "etcd", "--cluster", file, "--site", f"site{member.site}"]
