@@ -43,7 +43,7 @@ class Story:
         self.call("submit", self.started, key="job-1")
         self.call("submit", self.queued, key="job-2")
         self.call("jobs", [self.started, self.queued])
-        self.stall(sweeps=(10, 20))
+        self.stall(sweeps=(10, 20, 30, 40))
         self.call("cancel", self.cancelled, job=2)
         self.call("watch", self.started, self.halfway, self.converged, job=1)
         self.call("delete", self.cancelled, job=2)
@@ -113,6 +113,21 @@ def overtaken(story):
     story.call("status", job, job=3)
 
 
+def idle_during_the_stall(story):
+    for line in story.lines:
+        if line["kind"] == "answer" and "workers" in line["value"]:
+            line["value"]["workers"][1]["blocks"] = []
+
+
+def resubmit(story, before=None, after=None, kind="not-found"):
+    """Is refused, between requests to delete these models."""
+    if before:
+        story.call("delete", {}, model=before)
+    story.refuse("submit", kind, key="job-2")
+    if after:
+        story.call("delete", {}, model=after)
+
+
 FORGERIES = [
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch((1 + 1.1e-8) * s.exact)),
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch(np.full(JUNCTIONS, np.nan))),
@@ -132,6 +147,7 @@ FORGERIES = [
     ("a_job_without_a_block_pauses", Story.lose_every_copy),
     ("lost_copies_are_made_again", lambda s: s.note("unrepaired", seconds=60, cluster=[])),
     ("others_iterate_during_a_stall", lambda s: s.stall(sweeps=(30, 30))),
+    ("a_stall_is_seen_with_a_job_under_way", idle_during_the_stall),
     ("every_job_ends_once_faults_heal", lambda s: (s.another_job(), s.note("settled", seconds=60))),
     ("no_job_gives_up", lambda s: s.another_job("not-certified")),
     ("no_job_gives_up", lambda s: s.another_job("cancelled")),
@@ -149,6 +165,10 @@ FORGERIES = [
     ("jobs_run_one_at_a_time_in_order", overtaken),
     ("cancelled_and_deleted_jobs_stay_so", lambda s: s.call("status", s.cancelled, job=2)),
     ("sound_requests_are_not_called_wrong", lambda s: s.refuse("submit", "invalid", key="job-1")),
+    ("sound_requests_are_not_called_wrong", resubmit),
+    ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, before="another")),
+    ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, after="pipes")),
+    ("sound_requests_are_not_called_wrong", lambda s: resubmit(s, before="pipes", kind="conflict")),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=101)),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=None, hung=True)),
     ("the_record_is_complete", lambda s: s.lines.pop()),
@@ -157,6 +177,11 @@ FORGERIES = [
 
 def test_an_honest_record_passes(tmp_path):
     assert Story(tmp_path).breaches() == set()
+
+
+def test_a_model_that_was_deleted_may_be_called_missing(tmp_path):
+    resubmit(story := Story(tmp_path), before="pipes")
+    assert story.breaches() == set()
 
 
 @pytest.mark.parametrize("check, forge", FORGERIES, ids=[check for check, _ in FORGERIES])

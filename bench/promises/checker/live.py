@@ -4,6 +4,7 @@ from collections import defaultdict
 
 SPAN_SECONDS = 2
 """Far longer than a sweep, or than a worker's count takes to reach the coordinator."""
+LEAST_COMPARISONS = 3
 
 
 def has_work(history, call):
@@ -48,6 +49,12 @@ def others_iterate_during_a_stall(history):
             yield f"{machine} had blocks, and stood at {before} sweeps in {start} and {after} in {end}"
 
 
+def a_stall_is_seen_with_a_job_under_way(history):
+    """So that the check above cannot pass for want of anything to compare."""
+    if history.notes["stalled"] and (count := len(list(sweeps_during_stalls(history)))) < LEAST_COMPARISONS:
+        yield f"only {count} sweep counts could be compared during the stalls"
+
+
 def every_job_ends_once_faults_heal(history):
     for note in history.notes["settled"]:
         for job, sights in history.sights.items():
@@ -86,6 +93,7 @@ def no_process_ends_by_itself(history):
 
 CHECKS = [
     others_iterate_during_a_stall,
+    a_stall_is_seen_with_a_job_under_way,
     every_job_ends_once_faults_heal,
     no_job_gives_up,
     no_job_steps_down,

@@ -48,8 +48,14 @@ def cancelled_and_deleted_jobs_stay_so(history):
 
 def sound_requests_are_not_called_wrong(history):
     """A fault may make a request fail, but not as the user's mistake: nobody would repeat it."""
+
+    def names_a_deleted_model(call):
+        if call.verb != "submit" or call.refusal != "not-found":
+            return False
+        return history.first_sent("delete", model=history.requests[call.about["key"]]["model"]) < call.ended
+
     for call in history.calls:
-        expected = call.about.get("misuse") or call.verb in ("fetch", "delete")
+        expected = call.about.get("misuse") or call.verb in ("fetch", "delete") or names_a_deleted_model(call)
         if call.status == BAD_INPUT and not (expected and call.refusal in ("conflict", "not-found")):
             yield f"{call}: {call.value or call.stderr}"
 

@@ -8,6 +8,7 @@ from contextlib import suppress
 from lab import SITES, wait_until
 from lab.client import api_url
 
+from ..checker.live import a_stall_is_seen_with_a_job_under_way
 from ..history import History
 from ..recorder.user import ENDED, load, submit
 from .stage import CUES
@@ -15,6 +16,7 @@ from .storm import ROLES, storm
 
 CUE_SECONDS = 15
 STALL_SECONDS = 7
+MOST_STALLS = 3
 PATIENCE_SECONDS = 60
 
 
@@ -28,6 +30,14 @@ def stall_a_site(stage, crowd, chance):
 
 
 def _stall(stage, crowd, chance, choose):
+    """Again if the last job ended just before it, since a stalled site lets no new one in. Every stall is judged."""
+    for _ in range(MOST_STALLS):
+        _stall_once(stage, crowd, chance, choose)
+        if not any(a_stall_is_seen_with_a_job_under_way(History.of(stage.record.folder))):
+            return
+
+
+def _stall_once(stage, crowd, chance, choose):
     stage.cluster.wait_for_workers()
     cue = stage.wait_for(chance.choice(["set-up", "report"]), CUE_SECONDS)
     victims = choose()

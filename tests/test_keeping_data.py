@@ -1,0 +1,101 @@
+"""Two slow ways to lose data, on real processes: copies that rot unread, and an etcd that has forgotten what it confirmed."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from lab import Cluster, Fleet, Lab, Link, wait_until
+from lab.client import CommandFailed
+from support import aquifer, relative_residual, save_system
+
+A, B = aquifer()
+
+
+@pytest.fixture
+def lab(tmp_path):
+    with Lab(Fleet(workers=6, link=Link(delay_ms=1), slow_quarter=False), keep=tmp_path / "logs") as lab:
+        yield lab
+
+
+def solve_from_files(cluster, tmp_path):
+    """Unlike a gallery model, these cannot be made again."""
+    cluster.client("load", save_system(tmp_path / "aquifer", A, B), "--blocks", 6)
+    return cluster.client("submit", "aquifer", "--wait")
+
+
+def assert_fetches(cluster, job, tmp_path):
+    cluster.client("fetch", job["id"], "--out", tmp_path / "x.npy")
+    assert relative_residual(A, B, np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def blobs(workers):
+    """The bytes of each, by path."""
+    paths = [path for worker in workers for path in worker.data.glob("blobs/*") if not path.suffix]
+    try:
+        return {path: path.read_bytes() for path in paths}
+    except FileNotFoundError:
+        return blobs(workers)
+
+
+def settled_blobs(cluster):
+    """Once the snapshots that were not kept are gone: the rows, right-hand side and result of six blocks, twice."""
+    return wait_until(lambda: len(found := blobs(cluster.workers)) == 3 * 6 * 2 and found, "garbage to be collected")
+
+
+def test_copies_that_rot_unread_are_replaced_before_the_others_rot_too(lab, tmp_path):
+    cluster = Cluster(lab, ["--scrub-interval", 1])
+    job = solve_from_files(cluster, tmp_path)
+    sound = settled_blobs(cluster)
+    for one_at_each_site in (cluster.workers[::2], cluster.workers[1::2]):
+        for path, content in blobs(one_at_each_site).items():
+            path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+        wait_until(lambda: blobs(cluster.workers) == sound, "the rotten copies to be replaced")
+    assert_fetches(cluster, job, tmp_path)
+    cluster.check_for_crashes()
+
+
+def swap_folders(etcd, suffix):
+    """Restarts every member from the folder beside its own."""
+    for member in etcd.members:
+        member.kill()
+    for member in etcd.members:
+        other, aside = member.data.with_suffix(suffix), member.data.with_suffix(".aside")
+        for old, new in ((member.data, aside), (other, member.data), (aside, other)):
+            old.rename(new)
+        member.start()
+    wait_until(lambda: all(map(etcd.serves, etcd.members)), "etcd to serve")
+
+
+@pytest.mark.parametrize("backup, complaint", [("old", "restored from a backup"), ("empty", "no longer holds")])
+def test_workers_refuse_an_etcd_that_has_forgotten_a_job_and_delete_nothing(lab, tmp_path, backup, complaint):
+    cluster = Cluster(lab)
+    etcd = cluster.etcd
+    for member in etcd.members:
+        member.pause()
+    for member in etcd.members:
+        shutil.copytree(member.data, member.data.with_suffix(".old"))
+        member.data.with_suffix(".empty").mkdir()
+        member.resume()
+    job = solve_from_files(cluster, tmp_path)
+    confirmed, revision = settled_blobs(cluster), etcd.write_elsewhere()
+    lineages = [worker.data / "lineage.json" for worker in cluster.workers]
+    wait_until(lambda: all(path.exists() for path in lineages), "every worker to hear of the model")
+
+    swap_folders(etcd, f".{backup}")
+    # From then on its revision no longer gives it away.
+    wait_until(lambda: (etcd.write_elsewhere() or 0) > revision + 10, "etcd to pass its old revision", pause=0)
+    with pytest.raises(CommandFailed):
+        cluster.client("submit", "aquifer", "--patience", 2)
+    wait_until(lambda: any(worker.crashed for worker in cluster.workers), "a running worker to notice")
+    for worker in cluster.workers:
+        worker.restart()
+    for worker in cluster.workers:
+        assert worker.process.wait(60) == 1 and complaint in worker.log.read_text()
+    assert confirmed.items() <= blobs(cluster.workers).items()
+
+    swap_folders(etcd, f".{backup}")
+    for worker in cluster.workers:
+        worker.restart()
+    cluster.wait_for_workers()
+    assert_fetches(cluster, job, tmp_path)
