@@ -1,9 +1,10 @@
 # Each target installs what it lacks. All that they assume is Debian, Rust and Python 3.11.
 
 PYTHON := .venv/bin/python
+TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build demo test lint test-rust test-processes simulate python tools clean
+.PHONY: build demo test lint compile test-rust test-processes simulate python tools clean
 
 build:
 	cargo build --release --quiet --bins
@@ -22,11 +23,17 @@ lint: python
 	$(PYTHON) -m ruff format --quiet --check
 	$(PYTHON) -m mypy --no-error-summary
 
-test-rust: tools
+# The programs and the tests at once, which keeps more cores busy than one after the other.
+compile:
+	cargo build --release --workspace --all-targets
+
+test-rust: compile tools
 	cargo test --release --workspace
 
-test-processes: build tools python
-	$(PYTHON) -m pytest
+# They mostly wait for timeouts, so one runs on every five cores. They use copies of the programs, which one rebuilds.
+test-processes: compile tools python
+	install -D -t $(TARGET)/tested $(TARGET)/release/freewheel $(TARGET)/release/freewheel-links
+	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$(($$(nproc) / 5)) --dist loadfile
 
 # The long forms of what `test` runs a slice of: about two hours of one core.
 simulate:
