@@ -95,12 +95,12 @@ def test_a_closed_basin_rises_by_its_recharge_over_its_yield(valley):
 
 
 def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, monkeypatch):
-    from freewheel.groundwater import picard
+    from freewheel.groundwater import settling
 
-    def solve_as_grid(*system, solve=picard.solve, **options):
+    def solve_as_grid(*system, solve=settling.solve, **options):
         return solve(*system, **options, method="grid-tiers")
 
-    monkeypatch.setattr(picard, "solve", solve_as_grid)
+    monkeypatch.setattr(settling, "solve", solve_as_grid)
     assert layered.solve(valley).relative_residual <= 1e-8
 
 

@@ -61,7 +61,9 @@ def test_a_water_table_under_recharge_is_dupuits_ellipse(build):
     assert run.heads.ravel() == pytest.approx(np.sqrt(100 + 1e-3 / 2 * x * (1000 - x)), abs=5e-3)
     assert run.budget["recharge"] == pytest.approx((99 * 30 * 1e-3, 0))
     assert run.budget["fixed heads"] == pytest.approx((0, 99 * 30 * 1e-3))
-    assert run.steps[0].relative_residual <= 1e-8 and len(run.steps[0].certificates) > 2
+    assert (
+        run.steps[0].relative_residual <= 1e-8 and run.steps[0].certificate.absolute_residual <= run.steps[0].residual
+    )
 
 
 @pytest.mark.parametrize(
@@ -170,10 +172,22 @@ def test_a_cluster_gives_the_same_heads(build, connected):
 
 
 def test_heads_that_have_not_settled_are_not_returned_or_written(build, tmp_path):
-    simulation = build(dis=strip(30), npf={"icelltype": 1}, chd=[at(0, 10.0)], rcha={"recharge": 1e-3})
-    with pytest.raises(NotCertified, match="not settled in 2 iterations"):
-        heads(simulation, max_iterations=2, hds=tmp_path / "out.hds")
+    """The well wants more than the river can ever give, so there is no steady state."""
+    simulation = build(dis=strip(30), riv=[at(0, 10.0, 6.0, 9.0)], wel=[at(29, -7.0)])
+    with pytest.raises(NotCertified):
+        heads(simulation, hds=tmp_path / "out.hds")
     assert not (tmp_path / "out.hds").exists()
+
+
+def test_a_drain_alone_holds_the_heads_even_if_they_start_below_it(build):
+    found = heads(build(dis=strip(3), drn=[at(0, 15.0, 6.0)], wel=[at(2, 12.0)]))
+    assert found == pytest.approx([17, 18, 19])
+
+
+def test_a_well_that_runs_dry_stops_and_its_neighbours_recover(build):
+    simulation = build(dis=strip(9), npf={"k": 2.0, "icelltype": 1}, chd=[at(0, 10.0)], wel=[at(8, -50.0)])
+    with pytest.warns(RuntimeWarning, match=r"dry \(1, .*column 9"):
+        assert heads(simulation) == pytest.approx([10] * 8 + [np.nan], nan_ok=True)
 
 
 @pytest.mark.parametrize(

@@ -9,15 +9,18 @@
 from .cluster import Cluster, connect
 from .embedded import solve
 from .errors import BadInput, Error, NotCertified, Unavailable
+from .nonlinear import DecisionProcess, Nonlinear
 from .records import Certificate, Job, Model, Result
 
 __all__ = [
     "BadInput",
     "Certificate",
     "Cluster",
+    "DecisionProcess",
     "Error",
     "Job",
     "Model",
+    "Nonlinear",
     "NotCertified",
     "Result",
     "Unavailable",

@@ -25,7 +25,7 @@ def solve(
 
     Args:
         A: A square SciPy matrix in any format, with no zero on its diagonal. Or the path of a SciPy, Matrix Market or
-            PETSc file, or a gallery name such as `"basin:side=200"`.
+            PETSc file, or a gallery name such as `"basin:side=200"`. Or a `DecisionProcess` or a `Nonlinear` system.
         b: The right-hand side. It may be left out only if `A` names something that brings its own.
         x0: A starting guess.
         time_limit_s: Give up after solving for this long.

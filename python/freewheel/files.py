@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 from scipy import sparse
 
 from .errors import BadInput
+from .nonlinear import DecisionProcess, Nonlinear
 
 Matrix: TypeAlias = Any
 """A SciPy sparse matrix or array, or a dense one; or else a file, a folder or a gallery name, as the command takes."""
@@ -26,6 +27,9 @@ class Files:
     def matrix(self, a: Matrix) -> str:
         if isinstance(a, str | os.PathLike):
             return os.fspath(a)
+        if isinstance(a, DecisionProcess | Nonlinear):
+            a.save(self.folder)
+            return str(self.folder)
         a = a if sparse.issparse(a) else np.asarray(a)
         if a.ndim != 2:
             raise BadInput(f"A must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
@@ -56,7 +60,7 @@ def temporary_files() -> Iterator[Files]:
             message = str(error).replace(folder + os.sep + "A.npz", "A")
             for name in ("b", "x0"):
                 message = message.replace(f"{folder}{os.sep}{name}.npy", name)
-            raise BadInput(message) from None
+            raise BadInput(message.replace(folder + os.sep, "").removeprefix(folder + ": ")) from None
 
 
 def _require_real(name: str, dtype: np.dtype[Any]) -> None:

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike
 
 from .cluster import Cluster
 from .errors import BadInput
-from .groundwater import Aquifer, Barriers, Boundary, Flow, Picard, Plan, State, Storage, Stresses
+from .groundwater import Aquifer, Barriers, Boundary, Flow, Plan, Solver, State, Storage, Stresses
 from .groundwater.aquifer import Cells
 from .records import Vector
 
@@ -33,7 +33,7 @@ def solve(
     model: xr.Dataset | str | os.PathLike[str],
     *,
     rtol: float = 1e-8,
-    max_iterations: int = 100,
+    time_limit_s: float | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
 ) -> xr.Dataset:
@@ -44,9 +44,9 @@ def solve(
 
     Returns:
         `head`, with the model's coordinates and NaN where a cell is inactive or dry; `inflow` and `outflow` by kind of
-        `boundary`; and the `residual`, `relative_residual` and number of `iterations` of the outer loop.
+        `boundary`; and the certified `residual` and `relative_residual`.
     """
-    picard = Picard(rtol, max_iterations, cluster, progress)
+    solver = Solver(rtol, time_limit_s, cluster, progress)
     dataset = model if isinstance(model, xr.Dataset) else _open(Path(model))
     if unknown := sorted(map(str, set(dataset.data_vars) - {*GROUND, *STRESSES, "initial_head"})):
         raise BadInput(f"not supported: the variables {', '.join(unknown)}; drop them, or see docs/python.md for names")
@@ -55,7 +55,7 @@ def solve(
     heads = reader.cells("initial_head", aquifer.top[:: reader.layers].repeat(reader.layers))
     aquifer.require(np.isfinite(heads), "must have an initial_head")
     if "time" not in dataset.dims:
-        return reader.result(picard.settle(aquifer, reader.stresses(aquifer), heads))
+        return reader.result(solver.settle(aquifer, reader.stresses(aquifer), heads))
 
     if aquifer.storage is None or "initial_head" not in dataset:
         raise BadInput("a model with a time needs a specific_storage and an initial_head")
@@ -64,7 +64,7 @@ def solve(
         raise BadInput("time must be rising numbers above 0: the end of each step, in the unit that k is in")
     results = []
     for step, duration in enumerate(durations):
-        state = picard.settle(aquifer, _Reader(dataset.isel(time=step)).stresses(aquifer), heads, float(duration))
+        state = solver.settle(aquifer, _Reader(dataset.isel(time=step)).stresses(aquifer), heads, float(duration))
         heads = state.heads
         results.append(reader.result(state))
     return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
@@ -121,7 +121,6 @@ class _Reader:
             "outflow": ("boundary", flows[:, 1]),
             "residual": state.residual,
             "relative_residual": state.relative_residual,
-            "iterations": len(state.certificates),
         }
         coordinates = {name: values for name, values in self._dataset.coords.items() if set(values.dims) <= set(AXES)}
         result = xr.Dataset(variables, {**coordinates, "boundary": np.array(list(state.budget), dtype=object)})

@@ -5,8 +5,8 @@ Langevin et al. (2017), Documentation for the MODFLOW 6 Groundwater Flow Model, 
 
 from .aquifer import Aquifer, Faces, Storage
 from .balance import Flow
-from .picard import Picard, State
 from .plan import Plan
+from .settling import Solver, State
 from .stresses import Barriers, Boundary, Stresses
 
-__all__ = ["Aquifer", "Barriers", "Boundary", "Faces", "Flow", "Picard", "Plan", "State", "Storage", "Stresses"]
+__all__ = ["Aquifer", "Barriers", "Boundary", "Faces", "Flow", "Plan", "Solver", "State", "Storage", "Stresses"]

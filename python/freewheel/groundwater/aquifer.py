@@ -79,12 +79,10 @@ class Aquifer:
     def wet_thickness(self, heads: Vector, convertible: Mask) -> Vector:
         return np.where(convertible, np.clip(heads, self.bottom, self.top), self.top) - self.bottom
 
-    def stored(self, heads: Vector) -> tuple[Vector, Vector]:
-        """The volume of water in each cell, from a level of its own, and how fast that rises with the head."""
+    def stored(self, heads: Vector) -> Vector:
+        """The volume of water in each cell, from a level of its own."""
         assert self.storage, "only an aquifer with storage is transient"
         convertible, wet = self.storage.convertible, self.wet_thickness(heads, self.storage.convertible)
         elastic = self.storage.coefficient * wet / (self.top - self.bottom)
         pores = np.where(convertible, self.storage.specific_yield, 0.0)
-        volume = elastic * (heads - self.bottom - wet / 2) + pores * wet
-        slope = elastic + pores * ((heads >= self.bottom) & (heads < self.top))
-        return self.area * volume, self.area * slope
+        return self.area * (elastic * (heads - self.bottom - wet / 2) + pores * wet)

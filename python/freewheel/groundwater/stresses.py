@@ -7,7 +7,7 @@ import numpy as np
 
 from ..errors import BadInput
 from ..records import Vector
-from .aquifer import Aquifer, Cells
+from .aquifer import Aquifer, Cells, Mask
 
 
 @dataclass(frozen=True)
@@ -22,6 +22,13 @@ class Boundary:
     floor: Vector | float = -np.inf
     sinks: bool = False
     """Whether its water passes through dry cells to the first wet one below."""
+
+    def reached(self, aquifer: Aquifer, wet: Mask) -> Cells:
+        """The cells that get its water."""
+        cells = self.cells
+        while self.sinks and (passes := ~wet[cells] & (aquifer.below[cells] >= 0)).any():
+            cells = np.where(passes, aquifer.below[cells], cells)
+        return cells
 
     @classmethod
     def wells(cls, cells: Cells, rate: Vector) -> Self:

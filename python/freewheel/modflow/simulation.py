@@ -11,7 +11,7 @@ import numpy as np
 
 from ..cluster import Cluster
 from ..errors import BadInput
-from ..groundwater import Flow, Picard, State
+from ..groundwater import Flow, Solver, State
 from ..records import Vector
 from . import periods, support
 from .grid import Grid
@@ -54,7 +54,7 @@ def run(
     *,
     hds: str | os.PathLike[str] | None = None,
     rtol: float = 1e-8,
-    max_iterations: int = 100,
+    time_limit_s: float | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
 ) -> Run:
@@ -64,15 +64,15 @@ def run(
         simulation: A folder with `mfsim.nam`, or FloPy's simulation. Nothing is written there.
         hds: Where to write every step's heads, for `flopy.utils.HeadFile`, once all have been found.
         rtol: Each step ends when its `relative_residual` is at most this, or as small as float64 heads allow.
-        max_iterations: The most linear solves for one step.
-        cluster: Where to do the linear solves. The default is this machine.
+        time_limit_s: Give up if one solve takes this long.
+        cluster: Where to solve. The default is this machine.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
 
     Raises:
         BadInput: The model is wrong, or has packages or options that are not supported. The message names them.
-        NotCertified: A linear solve was not certified, or the heads did not settle.
+        NotCertified: Some step's heads were not certified.
     """
-    picard = Picard(rtol, max_iterations, cluster, progress)
+    solver = Solver(rtol, time_limit_s, cluster, progress)
     if hds is not None and not Path(hds).parent.is_dir():
         raise BadInput(f"cannot write {hds}: there is no such folder")
     loaded: Any = _load(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
@@ -86,7 +86,7 @@ def run(
             raise BadInput(f"period {period + 1} is transient, so its length must be positive")
         period_time = 0.0
         for step, duration in enumerate(durations):
-            state = picard.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
+            state = solver.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
             heads, period_time, time = state.heads, period_time + duration, time + duration
             shaped: dict[str, Any] = vars(state) | {"heads": grid.shaped(heads)}
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
