@@ -53,7 +53,7 @@ class Mishap:
             victim.throttle()
             record.setdefault("slowed", []).append(victim.name)
         self.record = record
-        print(f"nightly: {record}", file=sys.stderr)
+        print(f"fault: {record}", file=sys.stderr)
 
     def _busy_workers(self):
         """All but the coordinator, the busier half first, each half in the seed's order."""

@@ -1,0 +1,91 @@
+"""The residual `b − f(x)` of a saved system of any kind, by NumPy alone and in the precision of `x`.
+
+Written from docs/nonlinear.md, and sharing nothing with the solver.
+"""
+
+import numpy as np
+
+
+class Saved:
+    """A folder with A.npz, b.npy and perhaps terms.npz."""
+
+    def __init__(self, folder):
+        with np.load(folder / "A.npz") as matrix:
+            self.indptr, self.indices, self.data = (matrix[name] for name in ("indptr", "indices", "data"))
+        self.b, self.kind = np.load(folder / "b.npy"), None
+        self.rows = np.repeat(np.arange(self.b.size, dtype=np.int32), np.diff(self.indptr))
+        if (folder / "terms.npz").exists():
+            with np.load(folder / "terms.npz") as terms:
+                self.kind, self.starts, self.numbers = str(terms["kind"].astype(str)), terms["starts"], terms["numbers"]
+
+    def residual(self, x):
+        linear = np.add.reduceat(self.data * x[self.indices], self.indptr[:-1])
+        if self.kind is None:
+            return self.b - linear
+        return self.b - np.where(np.diff(self.starts) > 0, KINDS[self.kind](self, x), linear)
+
+    def relative_residual(self, x):
+        return float(np.linalg.norm(self.residual(x)) / np.linalg.norm(self.residual(np.zeros_like(x))))
+
+
+def decision(system, x):
+    """Walks through all the states' terms at once, an action and an outcome at a time."""
+    numbers, best = system.numbers, np.full_like(x, -np.inf)
+    states = np.flatnonzero(np.diff(system.starts))
+    at = system.starts[states] + 1
+    while states.size:
+        counts, expected = numbers[at + 1].astype(np.int64), np.zeros(states.size, x.dtype)
+        for outcome in range(counts.max()):
+            has = counts > outcome
+            pair = at[has] + 2 + 2 * outcome
+            reached = system.indices[system.indptr[states[has]] + numbers[pair].astype(np.int64)]
+            expected[has] += numbers[pair + 1] * x[reached]
+        best[states] = np.maximum(best[states], numbers[at] + numbers[system.starts[states]] * expected)
+        at = at + 2 + 2 * counts
+        more = at < system.starts[states + 1]
+        states, at = states[more], at[more]
+    return x - best
+
+
+def groundwater(system, h):
+    terms, cells = system.numbers.reshape(-1, 8), np.repeat(np.arange(h.size), np.diff(system.starts) // 8)
+    out, unnamed = np.zeros_like(h), np.diff(system.starts)[system.rows] > 0
+
+    def tagged(tag):
+        return cells[terms[:, 0] == tag], *terms[terms[:, 0] == tag, 1:].T.astype(h.dtype)
+
+    def beyond(cell, entry, fixed_head):
+        place = system.indptr[cell] + np.maximum(entry, 0).astype(np.int64)
+        unnamed[place[entry >= 0]] = False
+        return np.where(entry >= 0, h[system.indices[place]], fixed_head)
+
+    def wet(head, bottom, thickness, least=1e-6):
+        return np.clip(head - bottom, least * thickness, thickness)
+
+    cell, bottom, thickness, *_ = tagged(0)
+    own_wet = np.zeros_like(h)
+    own_wet[cell] = wet(h[cell], bottom, thickness)
+
+    cell, conductance, stage, floor, *_ = tagged(1)
+    np.add.at(out, cell, conductance * (np.maximum(h[cell], floor) - stage))
+
+    cell, entry, fixed_head, bottom, thickness, near, far, wall = tagged(2)
+    other = beyond(cell, entry, fixed_head)
+    t, u = own_wet[cell], wet(other, bottom, thickness)
+    np.add.at(out, cell, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
+
+    cell, entry, fixed_head, conductance, is_upper, top, lip, _ = tagged(3)
+    other = beyond(cell, entry, fixed_head)
+    upper, lower = np.where(is_upper, h[cell], other), np.where(is_upper, other, h[cell])
+    np.add.at(out, cell, np.where(is_upper, 1, -1) * conductance * (upper - np.where(lower < top, lip, lower)))
+
+    cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)
+    t = wet(h[cell], bottom, thickness, 0)
+    np.add.at(out, cell, elastic * t / thickness * (h[cell] - bottom - t / 2) + pores * t - past)
+
+    cell = system.rows[unnamed]
+    np.add.at(out, cell, -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))
+    return out
+
+
+KINDS = {"decision": decision, "groundwater": groundwater}
