@@ -142,7 +142,7 @@ impl Cluster {
         let request = match reply {
             Ok(Reply::Loading { model, .. }) => Request::FinishLoad { model, uploaded: None },
             Ok(Reply::Model(model)) => {
-                let tolerance = Tolerance { relative: 0.0, absolute: 1e-3 };
+                let tolerance = Tolerance { absolute: 1e-3, ..Tolerance::default() };
                 let options =
                     JobOptions { tolerance, time_limit_s: Some(0.5), status_share: None, method: Some(self.method), audit: false };
                 Request::Submit(JobSpec {

@@ -13,7 +13,7 @@ from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
-from .records import UNENDED, Job, Model, Result, Vector, read
+from .records import UNENDED, Job, Model, Norm, Result, Vector, read
 
 
 def connect(
@@ -54,15 +54,18 @@ class Cluster:
         model: Model | str,
         b: Values | None = None,
         *,
-        rtol: float = 1e-8,
+        rtol: float | None = None,
         atol: float = 0.0,
+        reduction: float | None = None,
+        norm: Norm = "two",
+        max_error: float | None = None,
         x0: Values | Job | None = None,
         night: int | None = None,
         key: str | None = None,
         time_limit_s: float | None = None,
         method: str | None = None,
     ) -> Job:
-        """Queues a job, and returns once the cluster has committed it.
+        """Queues a job, and returns once the cluster has committed it. The tolerances are those of `freewheel.solve`.
 
         Args:
             b: Another right-hand side than the model's own.
@@ -79,6 +82,9 @@ class Cluster:
                 from_job=x0.id if isinstance(x0, Job) else None,
                 rtol=rtol,
                 atol=atol,
+                reduction=reduction,
+                norm=norm,
+                max_error=max_error,
                 night=night,
                 key=key,
                 time_limit=time_limit_s,
@@ -117,8 +123,11 @@ class Cluster:
         A: Matrix,
         b: Values | None = None,
         *,
-        rtol: float = 1e-8,
+        rtol: float | None = None,
         atol: float = 0.0,
+        reduction: float | None = None,
+        norm: Norm = "two",
+        max_error: float | None = None,
         x0: Values | None = None,
         time_limit_s: float | None = None,
         blocks: int | None = None,
@@ -129,7 +138,17 @@ class Cluster:
         with contextlib.ExitStack() as afterwards:
             model = self.load(f"solve-{uuid.uuid4().hex[:12]}", A, b, blocks=blocks)
             afterwards.callback(self._discard, model)
-            job = self.submit(model, rtol=rtol, atol=atol, x0=x0, time_limit_s=time_limit_s, method=method)
+            job = self.submit(
+                model,
+                rtol=rtol,
+                atol=atol,
+                reduction=reduction,
+                norm=norm,
+                max_error=max_error,
+                x0=x0,
+                time_limit_s=time_limit_s,
+                method=method,
+            )
             job = self.watch(job, progress=progress)
             return Result(self.fetch(job), job.certified(), job)
 

@@ -5,15 +5,18 @@ import numpy as np
 from . import command
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
-from .records import Job, Result
+from .records import Job, Norm, Result
 
 
 def solve(
     A: Matrix,
     b: Values | None = None,
     *,
-    rtol: float = 1e-8,
+    rtol: float | None = None,
     atol: float = 0.0,
+    reduction: float | None = None,
+    norm: Norm = "two",
+    max_error: float | None = None,
     x0: Values | None = None,
     time_limit_s: float | None = None,
     workers: int | None = None,
@@ -21,12 +24,16 @@ def solve(
     method: str | None = None,
     progress: bool | None = None,
 ) -> Result:
-    """Solves `A x = b` on this machine's cores, and certifies that `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`.
+    """Solves `A x = b` on this machine's cores, and certifies the answer.
 
     Args:
         A: A square SciPy matrix in any format, with no zero on its diagonal. Or the path of a SciPy, Matrix Market or
             PETSc file, or a gallery name such as `"basin:side=200"`. Or a `DecisionProcess` or a `Nonlinear` system.
         b: The right-hand side. It may be left out only if `A` names something that brings its own.
+        rtol, atol, reduction: Certify that `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x0‖)`. `rtol` is 1e-8
+            unless it, `reduction` or `max_error` is given.
+        norm: That of those three tolerances.
+        max_error: Certify that no unknown is further than this from the exact solution.
         x0: A starting guess.
         time_limit_s: Give up after solving for this long.
         workers: How many threads solve. The default is one a core, or fewer for a small system.
@@ -38,7 +45,7 @@ def solve(
         BadInput: The system or an option is wrong. It is a `ValueError`.
         NotCertified: The tolerance was not reached. An uncertified vector is never returned.
     """
-    with temporary_files() as files, Descent(progress, rtol) as descent:
+    with temporary_files() as files, Descent(progress) as descent:
         out = files.folder / "x.npy"
         answer = command.run(
             "solve",
@@ -47,6 +54,9 @@ def solve(
             x0=files.vector("x0", x0),
             rtol=rtol,
             atol=atol,
+            reduction=reduction,
+            norm=norm,
+            max_error=max_error,
             time_limit=time_limit_s,
             workers=workers,
             blocks=blocks,

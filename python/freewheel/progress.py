@@ -42,7 +42,7 @@ class Descent:
             self.show("solving ≈", estimate)
         if "state" not in news:
             return
-        self._tolerance = max(news["rtol"], news["atol"] / (news.get("rhs_norm") or 1.0))
+        self._tolerance = news["target_relative_residual"]
         if (residual := news.get("relative_residual")) is not None:
             self.show(f"{news['state']}, snapshot", residual)
         # Also where no bar is shown: a job that is paused, or is waiting for a machine, must say what to do.

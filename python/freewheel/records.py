@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 from .errors import NotCertified
 
 Vector = NDArray[np.float64]
+Norm = Literal["two", "max"]
 Record = TypeVar("Record", "Certificate", "Model")
 UNENDED = ("queued", "running", "paused")
 
@@ -19,15 +20,22 @@ def read(kind: type[Record], json: dict[str, Any]) -> Record:
 
 @dataclass(frozen=True)
 class Certificate:
-    """Says that `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`, rounding included, for the data with these hashes."""
+    """Says that `x` meets its tolerance, rounding included, for the data with these hashes."""
 
     relative_residual: float
     """`‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0."""
     absolute_residual: float
     rounding_bound: float
     """How far the exact absolute residual, or one computed in float64 in any order, can be from ours."""
+    error_bound: float | None
+    """No unknown is further than this from the exact solution. Ask for it with `max_error`."""
     rtol: float
     atol: float
+    reduction: float = field(repr=False)
+    norm: Norm = field(repr=False)
+    max_error: float | None = field(repr=False)
+    starting_residual: float | None = field(repr=False)
+    """With a `reduction`: the least that `‖b − A x0‖` can be."""
     unknowns: int
     rhs_norm: float = field(repr=False)
     worst_row: int = field(repr=False)

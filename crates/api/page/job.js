@@ -11,6 +11,14 @@ const MOST_ESTIMATES = 2000;
 export const stateName = (job) => (job.certified ? "certified" : job.state.replace("-", " "));
 const hasEnded = (job) => ["converged", "not-certified", "cancelled"].includes(job.state);
 
+/** What the job was asked for. A plain number is a relative tolerance in the 2-norm. */
+function wording(job) {
+  const parts = [[job.rtol, ""], [job.atol, " absolute"], [job.reduction, " of the start"]];
+  const residual = parts.filter(([value]) => value > 0).map(([value, of]) => scientific(value, 0) + of).join(" or ");
+  const inNorm = residual && job.norm === "max" ? `${residual}, max norm` : residual;
+  return [inNorm, job.max_error && `error ${scientific(job.max_error, 0)}`].filter(Boolean).join(" and ");
+}
+
 export class JobView {
   estimates = [];
   closing = new AbortController();
@@ -60,7 +68,7 @@ export class JobView {
     if (this.closing.signal.aborted) return;
     const { job, model } = this;
     const live = job.state === "running" ? this.estimates.at(-1) : undefined;
-    const tolerance = Math.max(job.rtol, job.atol / (job.rhs_norm || 1));
+    const tolerance = job.target_relative_residual;
     const reports = job.history.filter((report) => report.snapshot !== job.snapshot).map((report) => [report.elapsed_s, report.relative_residual]);
     if (job.snapshot !== undefined) reports.push([job.tallied_s, job.relative_residual]);
     const estimates = this.estimates.filter((it) => it.estimated_relative_residual !== null).map((it) => [it.elapsed_s, it.estimated_relative_residual]);
@@ -76,7 +84,8 @@ export class JobView {
     const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"));
     show(byId("figures"),
       figure(job.certified ? "certified residual" : "reported residual", job.snapshot === undefined ? null : scientific(job.relative_residual)),
-      figure("tolerance", scientific(tolerance, 0)),
+      figure("tolerance", wording(job)),
+      job.error_bound && figure("error at most", scientific(job.error_bound)),
       figure("time", duration(now)),
       figure("sweeps", (live ?? job).sweeps?.toFixed(0)),
       live && figure("estimated residual", live.estimated_relative_residual?.toExponential(1)),
@@ -97,6 +106,7 @@ function showRecord(job) {
     ["snapshot", job.snapshot],
     ["absolute residual", `${scientific(job.absolute_residual)} ± ${scientific(job.rounding_bound, 0)}`],
     ["worst row", `${scientific(job.worst_residual)} in row ${count(job.worst_row)}`],
+    ...(job.error_bound ? [["error at most", `${scientific(job.error_bound)}${job.amplification ? `, by ${job.amplification.proof.replace("-", " ")}` : ""}`]] : []),
     ["budget error", scientific(job.budget_error)],
     ["work on snapshots", `${(100 * job.detection_share).toFixed(1)}%`],
     ["hash of A", hash(job.matrix_hash)],

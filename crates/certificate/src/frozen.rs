@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab, kind::Rounded};
 
-use crate::{Tally, checksum::Checksum};
+use crate::{Tally, checksum::Checksum, sums::Row};
 
 /// A block's equations as they were stored, and the hashes that they were read under.
 #[derive(Clone, Debug)]
@@ -99,19 +99,22 @@ impl Frozen {
                 let is_finite = near.iter().all(|value| value.is_finite());
                 let residual =
                     Rounded::exact(if is_finite { rhs[row] } else { f64::NAN }) - kind.value(equation, &near);
-                tally.sums.include(ids[row], of_zero.least_size(), residual.value(), residual.error());
+                let (rhs, residual, rounding) = (of_zero.least_size(), residual.value(), residual.error());
+                let diagonal = equation.entries[equation.own];
+                tally.sums.include(Row { id: ids[row], rhs, value: own[row], diagonal, residual, rounding });
                 continue;
             }
-            let (mut residual, mut magnitude) = (rhs[row], rhs[row].abs());
+            let (mut residual, mut magnitude, mut diagonal) = (rhs[row], rhs[row].abs(), 0.0);
             for (&column, &entry) in columns[span.clone()].iter().zip(&entries[span.clone()]) {
                 let term = entry * x(column as usize);
                 residual -= term;
                 magnitude += term.abs();
+                diagonal = if column as usize == row { entry } else { diagonal };
             }
             // In any order, a sum of k terms is off by at most k·u times their magnitudes (Higham 2002, §3.1), with
             // u = ε/2. That counts once for us and once for whoever checks. One more term covers the higher orders.
             let rounding = (span.len() + 2) as f64 * (f64::EPSILON * magnitude + underflow);
-            tally.sums.include(ids[row], rhs[row], residual, rounding);
+            tally.sums.include(Row { id: ids[row], rhs: rhs[row], value: own[row], diagonal, residual, rounding });
         }
         Ok(tally)
     }

@@ -7,17 +7,29 @@
 //! 3. Tallies are merged in any order and any grouping. A block cannot be counted twice.
 //! 4. A tally of every block becomes a [`Residual`], if it used the pinned input and every border used is one that
 //!    was sent. Otherwise it is [`Void`].
-//! 5. A residual that is under a [`Tolerance`], rounding included, becomes a [`Certificate`].
+//! 5. A residual that meets a [`Criterion`], rounding included, becomes a [`Certificate`].
 //!
 //! Step 4 rests on hashes alone. It does not matter how the values were found, how many processes believed that they
 //! held a block, or what was lost on the way.
+//!
+//! A bound on the error needs an [`Amplification`] too, which is proved once for a matrix by a snapshot of the same kind.
 
+mod amplification;
 mod checksum;
+mod dominance;
 mod frozen;
 mod norm;
 mod residual;
+mod sums;
 mod tally;
+mod tolerance;
+mod verdict;
 
+pub use amplification::{Amplification, Proof};
+pub use dominance::{Dominance, Weighed};
 pub use frozen::{BadBorder, Equations, Frozen};
-pub use residual::{Certificate, Residual, Tolerance};
+pub use residual::Residual;
+pub use sums::Size;
 pub use tally::{CountedTwice, Tally, Void};
+pub use tolerance::{Norm, Tolerance};
+pub use verdict::{Certificate, Criterion, Demand, Quantity};

@@ -1,20 +1,15 @@
-//! The verdict: is a residual under the tolerance, for anyone who recomputes it?
+//! The residual of a whole frozen vector, in every norm that a verdict may need.
 
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-/// Asks for `‖b − A x‖₂ ≤ max(relative · ‖b‖₂, absolute)`.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Tolerance {
-    pub relative: f64,
-    pub absolute: f64,
-}
+use crate::{Norm, Size};
 
-/// The residual `b − A x` of one consistent vector.
+/// The residual `r = b − A x` of one consistent vector.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Residual {
     pub rows: u64,
-    /// `‖b − A x‖₂`, as we computed it.
+    /// `‖r‖₂`, as we computed it.
     pub norm: f64,
     /// `‖b‖₂`.
     pub rhs_norm: f64,
@@ -22,39 +17,21 @@ pub struct Residual {
     pub rounding_bound: f64,
     pub worst_row: u64,
     pub worst_residual: f64,
+    /// `‖b‖∞`, and the largest of the rows' bounds on rounding.
+    pub largest_rhs: f64,
+    pub largest_rounding: f64,
+    /// `maxᵢ |rᵢ / aᵢᵢ|`.
+    pub scaled: Size,
+    /// `‖r‖₁`.
+    pub total: Size,
     /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
     pub imbalance: f64,
+    /// Of `x`.
+    pub least_value: f64,
+    pub greatest_value: f64,
     pub matrix_hash: Hash,
     pub rhs_hash: Hash,
     pub vector_hash: Hash,
-}
-
-/// A residual that meets a tolerance. [`Residual::certify`] is the only way to make one.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[non_exhaustive]
-pub struct Certificate {
-    pub residual: Residual,
-    pub tolerance: Tolerance,
-}
-
-impl Tolerance {
-    pub fn validate(self) -> Result<Self, String> {
-        let Self { relative, absolute } = self;
-        if !(0.0..1.0).contains(&relative) {
-            Err(format!("the relative tolerance is {relative}, but must be at least 0 and less than 1; 1e-8 is usual"))
-        } else if !(0.0..f64::INFINITY).contains(&absolute) {
-            Err(format!("the absolute tolerance is {absolute}, but must be finite and at least 0"))
-        } else if relative == 0.0 && absolute == 0.0 {
-            Err("both tolerances are 0, which rounding cannot meet; give a positive one, such as 1e-8".into())
-        } else {
-            Ok(self)
-        }
-    }
-
-    /// The largest norm that meets it.
-    pub fn limit(self, rhs_norm: f64) -> f64 {
-        (self.relative * rhs_norm).max(self.absolute)
-    }
 }
 
 impl Residual {
@@ -64,13 +41,39 @@ impl Residual {
     }
 
     pub fn is_finite(&self) -> bool {
-        [self.norm, self.rhs_norm, self.rounding_bound, self.imbalance, self.relative()].iter().all(|x| x.is_finite())
+        let Self { norm, rhs_norm, rounding_bound, imbalance, scaled, total, .. } = *self;
+        let sizes = [scaled.computed, scaled.rounding, total.computed, total.rounding];
+        [norm, rhs_norm, rounding_bound, imbalance, self.relative()].iter().chain(&sizes).all(|x| x.is_finite())
     }
 
-    pub fn certify(self, tolerance: Tolerance) -> Option<Certificate> {
-        // The two norms are rounded too, here and by a checker: each by at most half a unit for every row summed.
-        let slack = 1.0 + 2.0 * (self.rows as f64 + 16.0) * f64::EPSILON;
-        let passes = self.is_finite() && (self.norm + self.rounding_bound) * slack <= tolerance.limit(self.rhs_norm);
-        passes.then_some(Certificate { residual: self, tolerance })
+    pub fn size(&self, norm: Norm) -> Size {
+        match norm {
+            Norm::Two => Size { computed: self.norm, rounding: self.rounding_bound },
+            Norm::Max => Size { computed: self.worst_residual.abs(), rounding: self.largest_rounding },
+        }
+    }
+
+    pub fn rhs_size(&self, norm: Norm) -> f64 {
+        match norm {
+            Norm::Two => self.rhs_norm,
+            Norm::Max => self.largest_rhs,
+        }
+    }
+
+    /// The exact norm is at least this, and so is one that a checker computes.
+    pub fn at_least(&self, norm: Norm) -> f64 {
+        let (Size { computed, rounding }, slack) = (self.size(norm), self.slack());
+        (computed / slack - rounding * slack).max(0.0) / slack
+    }
+
+    /// The exact value of one of its sizes is at most this, and so is one that a checker computes.
+    pub(crate) fn at_most(&self, size: Size) -> f64 {
+        (size.computed + size.rounding) * self.slack()
+    }
+
+    /// Norms are rounded too, here and by a checker: each by at most half a unit for every row summed. The spare units
+    /// cover the few operations that a verdict adds.
+    fn slack(&self) -> f64 {
+        1.0 + 2.0 * (self.rows as f64 + 16.0) * f64::EPSILON
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Residual, checksum::Checksum, norm::SumOfSquares};
+use crate::{Dominance, Residual, Weighed, checksum::Checksum, sums::Sums};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -15,17 +15,7 @@ pub struct Tally {
     pub(crate) borders_sent: Checksum,
     pub(crate) borders_used: Checksum,
     pub(crate) sums: Sums,
-}
-
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Sums {
-    rows: u64,
-    rhs: SumOfSquares,
-    residual: SumOfSquares,
-    rounding: SumOfSquares,
-    imbalance: f64,
-    worst_row: u64,
-    worst_residual: f64,
+    pub(crate) dominance: Dominance,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -62,11 +52,40 @@ impl Tally {
         self.borders_sent += other.borders_sent;
         self.borders_used += other.borders_used;
         self.sums.merge(other.sums);
+        self.dominance.merge(other.dominance);
         Ok(())
     }
 
     /// The residual of the whole frozen vector, given each block's pinned `rows` and `rhs`.
     pub fn residual(&self, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
+        self.check(rows, rhs)?;
+        let sums = self.sums;
+        Ok(Residual {
+            rows: sums.rows,
+            norm: sums.residual.root(),
+            rhs_norm: sums.rhs.root(),
+            rounding_bound: sums.rounding.root(),
+            worst_row: sums.worst_row,
+            worst_residual: sums.worst_residual,
+            largest_rhs: sums.largest_rhs,
+            largest_rounding: sums.largest_rounding,
+            scaled: sums.scaled,
+            total: sums.total,
+            imbalance: sums.imbalance,
+            least_value: sums.least_value,
+            greatest_value: sums.greatest_value,
+            matrix_hash: Hash::of_list(rows),
+            rhs_hash: Hash::of_list(rhs),
+            vector_hash: Hash::of_list(self.frozen.values()),
+        })
+    }
+
+    /// Of the whole matrix, if every block was [`Weighed`].
+    pub fn dominance(&self, rows: &[Hash]) -> Result<Dominance, Void> {
+        self.check(rows, &vec![Weighed::hash(); rows.len()]).map(|()| self.dominance)
+    }
+
+    fn check(&self, rows: &[Hash], rhs: &[Hash]) -> Result<(), Void> {
         assert_eq!(rows.len(), rhs.len());
         if !self.frozen.keys().map(|block| block.index()).eq(0..rows.len()) {
             return Err(Void::Incomplete);
@@ -81,18 +100,7 @@ impl Tally {
         if self.borders_sent != self.borders_used {
             return Err(Void::MixedBorders);
         }
-        Ok(Residual {
-            rows: self.sums.rows,
-            norm: self.sums.residual.root(),
-            rhs_norm: self.sums.rhs.root(),
-            rounding_bound: self.sums.rounding.root(),
-            worst_row: self.sums.worst_row,
-            worst_residual: self.sums.worst_residual,
-            imbalance: self.sums.imbalance,
-            matrix_hash: Hash::of_list(rows),
-            rhs_hash: Hash::of_list(rhs),
-            vector_hash: Hash::of_list(self.frozen.values()),
-        })
+        Ok(())
     }
 }
 
@@ -100,33 +108,5 @@ impl Tally {
 impl PartialEq for Tally {
     fn eq(&self, other: &Self) -> bool {
         (&self.frozen, self.inputs, self.borders_used) == (&other.frozen, other.inputs, other.borders_used)
-    }
-}
-
-impl Sums {
-    #[inline]
-    pub fn include(&mut self, row: u64, rhs: f64, residual: f64, rounding: f64) {
-        self.rows += 1;
-        self.rhs.include(rhs);
-        self.residual.include(residual);
-        self.rounding.include(rounding);
-        self.imbalance += residual;
-        self.consider_worst(row, residual);
-    }
-
-    fn merge(&mut self, other: Self) {
-        self.rows += other.rows;
-        self.rhs.merge(other.rhs);
-        self.residual.merge(other.residual);
-        self.rounding.merge(other.rounding);
-        self.imbalance += other.imbalance;
-        self.consider_worst(other.worst_row, other.worst_residual);
-    }
-
-    #[inline]
-    fn consider_worst(&mut self, row: u64, residual: f64) {
-        if residual.abs() > self.worst_residual.abs() {
-            (self.worst_row, self.worst_residual) = (row, residual);
-        }
     }
 }

@@ -2,11 +2,16 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_certificate::{BadBorder, CountedTwice, Equations, Frozen, Residual, Tally, Tolerance, Void};
+use freewheel_certificate::{
+    BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Tolerance, Void,
+};
 use freewheel_model::{BlockId, Hash, System};
 
 const ROWS: usize = 12;
-const TOLERANCE: Tolerance = Tolerance { relative: 1e-8, absolute: 0.0 };
+
+fn certify(residual: Residual, tolerance: Tolerance) -> Option<Certificate> {
+    Criterion::from(tolerance).certify(residual)
+}
 
 /// `scale · (3 xᵢ − xᵢ₋₁ − xᵢ₊₁)`.
 fn multiply(scale: f64, x: &[f64]) -> Vec<f64> {
@@ -72,15 +77,21 @@ fn the_residual_is_that_of_the_whole_vector() {
     let residual = Chain::solvable(1.0).residual(&solution_off_by(4, 0.5));
     assert!((residual.norm - 2.75f64.sqrt()).abs() < 1e-14);
     assert_eq!((residual.rows, residual.worst_row, residual.worst_residual, residual.imbalance), (12, 4, -1.5, -0.5));
-    assert_eq!(residual.certify(TOLERANCE), None);
+    assert_eq!(certify(residual, Tolerance::relative(1e-8)), None);
 }
 
 #[test]
 fn a_solution_is_certified_and_a_near_miss_is_not_at_any_scale() {
     for scale in [1e-200, 1.0, 1e200] {
         let chain = Chain::solvable(scale);
-        assert!(chain.residual(&solution_off_by(7, 1e-9)).certify(TOLERANCE).is_some(), "at {scale:e}");
-        assert!(chain.residual(&solution_off_by(7, 1e-6)).certify(TOLERANCE).is_none(), "at {scale:e}");
+        assert!(
+            certify(chain.residual(&solution_off_by(7, 1e-9)), Tolerance::relative(1e-8)).is_some(),
+            "at {scale:e}"
+        );
+        assert!(
+            certify(chain.residual(&solution_off_by(7, 1e-6)), Tolerance::relative(1e-8)).is_none(),
+            "at {scale:e}"
+        );
     }
 }
 
@@ -122,9 +133,9 @@ fn a_missing_border_gives_no_tally() {
 
 #[test]
 fn what_is_not_a_number_is_never_certified() {
-    let generous = Tolerance { relative: 0.5, absolute: f64::MAX };
+    let generous = Tolerance { relative: 0.5, absolute: f64::MAX, ..Tolerance::default() };
     for error in [f64::NAN, f64::INFINITY] {
-        assert_eq!(Chain::solvable(1.0).residual(&solution_off_by(5, error)).certify(generous), None);
+        assert_eq!(certify(Chain::solvable(1.0).residual(&solution_off_by(5, error)), generous), None);
     }
 }
 
@@ -132,10 +143,10 @@ fn what_is_not_a_number_is_never_certified() {
 fn a_computed_residual_of_zero_does_not_meet_a_tolerance_below_rounding() {
     let residual = Chain::solvable(1.0).residual(&solution());
     assert_eq!(residual.norm, 0.0);
-    assert_eq!(residual.certify(Tolerance { relative: 1e-16, absolute: 0.0 }), None);
+    assert_eq!(certify(residual, Tolerance::relative(1e-16)), None);
 }
 
 #[test]
 fn zero_is_certified_for_a_right_hand_side_of_zero() {
-    assert!(Chain::new(1.0, vec![0.0; ROWS]).residual(&[0.0; ROWS]).certify(TOLERANCE).is_some());
+    assert!(certify(Chain::new(1.0, vec![0.0; ROWS]).residual(&[0.0; ROWS]), Tolerance::relative(1e-8)).is_some());
 }

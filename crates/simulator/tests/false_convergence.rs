@@ -28,7 +28,7 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
     let chain = System::from_triplets(&entries, vec![1.0; 16]).unwrap();
     let problem = Rc::new(Problem::in_strips("chain", &chain, 2, 0, &fleet.shares()));
     // Under audit, the residual of every report is recomputed from the frozen vector.
-    let tolerance = Tolerance { relative: TOLERANCE, absolute: 0.0 };
+    let tolerance = Tolerance::relative(TOLERANCE);
     let options =
         JobOptions { tolerance, time_limit_s: None, status_share: None, method: Some(Method::Plain), audit: true };
     let order = Rc::new(Order { key: "trap".into(), problem, rhs: Source::Default, guess: Source::Default, options });

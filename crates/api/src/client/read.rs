@@ -48,6 +48,10 @@ impl Client {
 }
 
 impl Reader {
+    pub fn job(&self) -> &Job {
+        &self.job
+    }
+
     pub fn layout(&self) -> &Layout {
         &self.layout
     }

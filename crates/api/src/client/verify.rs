@@ -56,14 +56,15 @@ impl Reader {
         let reported = reports.find(|&(number, _)| number == snapshot).map(|(_, relative)| relative);
         // Each block's sums are the same to the bit, but they may be merged in another order.
         let agrees = reported.is_none_or(|reported| (residual.relative() - reported).abs() <= 1e-9 * reported);
-        let passes = !self.certified || residual.certify(job.tolerance()).is_some();
+        let passes = !self.certified || job.criterion().certify(residual).is_some();
         Ok(Verification {
             job: job.id,
             snapshot,
             verified: agrees && passes && residual.vector_hash == self.hash(),
             residual: residual.into(),
             reported_relative_residual: reported,
-            limit: job.tolerance().limit(residual.rhs_norm),
+            limit: job.limit(&residual.into()),
+            error_bound: job.criterion().error_bound(&residual),
         })
     }
 

@@ -1,13 +1,13 @@
 //! Jobs, from the submission to the certificate.
 
-use freewheel_certificate as certificate;
+use freewheel_certificate::{self as certificate, Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Estimate, Pinned};
+use super::{Amplification, Estimate, Pinned};
 
 /// A job to run. Only the model must be given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -27,10 +27,18 @@ pub struct Submission {
     pub from_job: Option<u64>,
     /// Start from a vector that was uploaded under the same key.
     pub x0: Option<Pinned>,
-    /// Certify `‖b − A x‖₂ ≤ max(rtol · ‖b‖₂, atol)`. The default is 1e-8.
+    /// Certify `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x₀‖)`. The default is 1e-8, or 0 if `reduction` or
+    /// `max_error` is given.
     pub rtol: Option<f64>,
     /// The default is 0.
     pub atol: Option<f64>,
+    /// The tolerance relative to the starting residual. The default is 0.
+    pub reduction: Option<f64>,
+    /// The norm of those three tolerances: `two`, which is the default, or `max`.
+    #[schema(value_type = Option<String>, example = "max")]
+    pub norm: Option<Norm>,
+    /// Certify that no unknown is further than this from the exact solution.
+    pub max_error: Option<f64>,
     pub time_limit_s: Option<f64>,
     /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
     /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
@@ -64,6 +72,16 @@ pub struct Job {
     pub elapsed_s: f64,
     pub rtol: f64,
     pub atol: f64,
+    pub reduction: f64,
+    #[schema(value_type = String, example = "two")]
+    pub norm: Norm,
+    pub max_error: Option<f64>,
+    /// With a `reduction`: the least that `‖b − A x₀‖` can be, once it has been measured.
+    pub starting_residual: Option<f64>,
+    /// What the certificate's `error_bound` rests on.
+    pub amplification: Option<Amplification>,
+    /// For progress bars: about the relative residual at which the tolerance will be met. Nothing is promised of it.
+    pub target_relative_residual: f64,
     pub time_limit_s: Option<f64>,
     /// The latest report. Its fields are absent until there is one.
     #[serde(flatten)]
@@ -96,6 +114,8 @@ pub struct Report {
     pub snapshot: u64,
     #[serde(flatten)]
     pub residual: Residual,
+    /// No unknown is further than this from the exact solution. Present once some job on the model has had `max_error`.
+    pub error_bound: Option<f64>,
     /// The mean over blocks.
     pub sweeps: f64,
     /// The share of the workers' computing that has gone to snapshots.
@@ -120,7 +140,10 @@ pub struct Residual {
     /// How far the exact absolute residual, or one computed in float64 in any order, can be from ours.
     pub rounding_bound: f64,
     pub worst_row: u64,
+    /// That row's residual. Its size is `‖b − A x‖∞`.
     pub worst_residual: f64,
+    /// `‖b‖∞`.
+    pub largest_rhs: f64,
     /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
     pub budget_error: f64,
     #[schema(value_type = String)]
@@ -162,8 +185,9 @@ pub struct Verification {
     pub residual: Residual,
     /// What the job said of this snapshot, if it still remembers.
     pub reported_relative_residual: Option<f64>,
-    /// The largest absolute residual that meets the job's tolerance.
-    pub limit: f64,
+    /// The largest residual that meets the job's tolerance, in its norm, if it has one for the residual.
+    pub limit: Option<f64>,
+    pub error_bound: Option<f64>,
 }
 
 /// Every `stride`th cell of one layer, each way.
@@ -197,9 +221,33 @@ impl JobState {
     }
 }
 
+impl Submission {
+    pub fn tolerance(&self) -> Result<Tolerance, String> {
+        Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
+    }
+}
+
 impl Job {
-    pub fn tolerance(&self) -> certificate::Tolerance {
-        certificate::Tolerance { relative: self.rtol, absolute: self.atol }
+    pub fn criterion(&self) -> Criterion {
+        let Self { rtol: relative, atol: absolute, reduction, norm, max_error, .. } = *self;
+        let tolerance = Tolerance { relative, absolute, reduction, norm, max_error };
+        Criterion { tolerance, start: self.starting_residual, amplification: self.amplification.map(Into::into) }
+    }
+
+    /// The largest residual that meets the tolerance, in its norm, for a right-hand side like that of `residual`.
+    pub fn limit(&self, residual: &Residual) -> Option<f64> {
+        let Criterion { tolerance, start, .. } = self.criterion();
+        let rhs = if self.norm == Norm::Max { residual.largest_rhs } else { residual.rhs_norm };
+        tolerance.limits_residual().then(|| tolerance.limit(rhs, start.unwrap_or(0.0)))
+    }
+
+    /// For a progress bar: about the relative residual at which the job will end, going by its latest report.
+    fn expected_relative_residual(&self) -> Option<f64> {
+        let Report { residual, error_bound, .. } = self.report?;
+        let size = if self.norm == Norm::Max { residual.worst_residual.abs() } else { residual.absolute_residual };
+        let of_residual = self.limit(&residual).map_or(0.0, |limit| size / limit);
+        let of_error = error_bound.zip(self.max_error).map_or(0.0, |(bound, limit)| bound / limit);
+        Some(residual.relative_residual / of_residual.max(of_error)).filter(|it| it.is_normal())
     }
 }
 
@@ -211,7 +259,8 @@ impl From<&JobRecord> for Job {
             relative_residual,
         };
         let event = |event: &protocol::Event| Event { elapsed_s: event.elapsed_s, text: event.text.clone() };
-        Self {
+        let Tolerance { relative: rtol, absolute: atol, reduction, norm, max_error } = record.options.tolerance;
+        let job = Self {
             id: record.id.0,
             version: record.version,
             key: record.key.clone(),
@@ -222,8 +271,14 @@ impl From<&JobRecord> for Job {
             missing_blocks: record.missing_blocks.iter().map(|block| block.0).collect(),
             method: record.method,
             elapsed_s: record.elapsed_s,
-            rtol: record.options.tolerance.relative,
-            atol: record.options.tolerance.absolute,
+            rtol,
+            atol,
+            reduction,
+            norm,
+            max_error,
+            starting_residual: record.start,
+            amplification: record.certificate.and_then(|it| it.criterion.amplification).map(Into::into),
+            target_relative_residual: Some(rtol.max(reduction)).filter(|&relative| relative > 0.0).unwrap_or(1e-8),
             time_limit_s: record.options.time_limit_s,
             report: record.report.map(Report::from),
             best_relative_residual: record.best.map(|best| best.residual.relative()),
@@ -231,6 +286,10 @@ impl From<&JobRecord> for Job {
             events: record.events.iter().map(event).collect(),
             checkpoint: record.checkpoint.map(|checkpoint| checkpoint.vector.id.0),
             audited: record.audited.iter().map(|dataset| dataset.id.0).collect(),
+        };
+        Self {
+            target_relative_residual: job.expected_relative_residual().unwrap_or(job.target_relative_residual),
+            ..job
         }
     }
 }
@@ -250,9 +309,27 @@ impl From<protocol::JobState> for JobState {
 
 impl From<protocol::Report> for Report {
     fn from(report: protocol::Report) -> Self {
-        let protocol::Report { snapshot, residual, called_s, tallied_s, stored_s, sweeps, detection_share, .. } =
-            report;
-        Self { snapshot: snapshot.0, residual: residual.into(), sweeps, detection_share, called_s, tallied_s, stored_s }
+        let protocol::Report {
+            snapshot,
+            residual,
+            error_bound,
+            called_s,
+            tallied_s,
+            stored_s,
+            sweeps,
+            detection_share,
+            ..
+        } = report;
+        Self {
+            snapshot: snapshot.0,
+            residual: residual.into(),
+            error_bound,
+            sweeps,
+            detection_share,
+            called_s,
+            tallied_s,
+            stored_s,
+        }
     }
 }
 
@@ -266,6 +343,7 @@ impl From<certificate::Residual> for Residual {
             rounding_bound: residual.rounding_bound,
             worst_row: residual.worst_row,
             worst_residual: residual.worst_residual,
+            largest_rhs: residual.largest_rhs,
             budget_error: residual.imbalance,
             matrix_hash: residual.matrix_hash,
             rhs_hash: residual.rhs_hash,

@@ -9,7 +9,7 @@ mod transfer;
 pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use job::{Event, Job, JobState, Map, Milestone, News, Report, Residual, Submission, Verification};
-pub use model::{GalleryLoad, Model};
+pub use model::{Amplification, GalleryLoad, Model};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

@@ -1,5 +1,6 @@
 //! Stored models.
 
+use freewheel_certificate::{self as certificate, Proof};
 use freewheel_model::Hash;
 use freewheel_protocol::ModelRecord;
 use serde::{Deserialize, Serialize};
@@ -19,6 +20,31 @@ pub struct Model {
     pub matrix_hash: Hash,
     #[schema(value_type = String)]
     pub rhs_hash: Hash,
+    /// Proved for the first job that asked for `max_error`. Every later job has an error bound at no cost.
+    pub amplification: Option<Amplification>,
+}
+
+/// No unknown's error exceeds `factor` times the largest `|rᵢ / aᵢᵢ|`, or times `‖r‖₁` if the proof is by columns.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Amplification {
+    /// `dominant-rows`, `dominant-columns` or `witness`.
+    #[schema(value_type = String)]
+    pub proof: Proof,
+    pub factor: f64,
+    #[schema(value_type = String)]
+    pub matrix_hash: Hash,
+}
+
+impl From<certificate::Amplification> for Amplification {
+    fn from(certificate::Amplification { proof, factor, matrix_hash }: certificate::Amplification) -> Self {
+        Self { proof, factor, matrix_hash }
+    }
+}
+
+impl From<Amplification> for certificate::Amplification {
+    fn from(Amplification { proof, factor, matrix_hash }: Amplification) -> Self {
+        Self { proof, factor, matrix_hash }
+    }
 }
 
 /// A gallery model for the workers to generate.
@@ -43,6 +69,7 @@ impl From<&ModelRecord> for Model {
             gallery: record.gallery.as_ref().map(ToString::to_string),
             matrix_hash: record.rows.hash,
             rhs_hash: record.rhs.hash,
+            amplification: record.amplification.map(Into::into),
         }
     }
 }

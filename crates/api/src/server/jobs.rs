@@ -7,7 +7,6 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
-use freewheel_certificate::Tolerance;
 use freewheel_model::Gallery;
 use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Reply, Request, Rhs, keys};
 use serde::Deserialize;
@@ -20,8 +19,6 @@ use crate::{
     client::fresh_key,
     json::{BeginUpload, Job, Submission, Uploading},
 };
-
-const DEFAULT_RTOL: f64 = 1e-8;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -83,9 +80,8 @@ async fn acknowledge(gateway: Arc<Gateway>, mut submission: Submission) -> Resul
 }
 
 fn spec(submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
-    let Submission { key, night, gallery, rhs, from_job, x0, rtol, atol, time_limit_s, method, audit, .. } = submission;
-    let tolerance = Tolerance { relative: rtol.unwrap_or(DEFAULT_RTOL), absolute: atol.unwrap_or(0.0) };
-    let tolerance = tolerance.validate().map_err(Error::invalid)?;
+    let tolerance = submission.tolerance().map_err(Error::invalid)?;
+    let Submission { key, night, gallery, rhs, from_job, x0, time_limit_s, method, audit, .. } = submission;
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }

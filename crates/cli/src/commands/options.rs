@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::{Cut, Source, json::Submission};
-use freewheel_certificate::Tolerance;
+use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
 use freewheel_model::{Gallery, System, Vector};
 
@@ -58,12 +58,21 @@ pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<
 
 #[derive(clap::Args)]
 pub struct JobOptions {
-    /// Certify ‖b − Ax‖₂ ≤ max(rtol · ‖b‖₂, atol)
-    #[arg(long, value_name = "R", default_value = "1e-8", allow_hyphen_values = true)]
-    rtol: f64,
-    /// The absolute tolerance
-    #[arg(long, value_name = "T", default_value = "0", allow_hyphen_values = true)]
-    atol: f64,
+    /// Certify ‖b − Ax‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − Ax₀‖) [default: 1e-8, or 0 with --reduction or --max-error]
+    #[arg(long, value_name = "R", allow_hyphen_values = true)]
+    rtol: Option<f64>,
+    /// The absolute tolerance [default: 0]
+    #[arg(long, value_name = "T", allow_hyphen_values = true)]
+    atol: Option<f64>,
+    /// The tolerance relative to the starting residual [default: 0]
+    #[arg(long, value_name = "R", allow_hyphen_values = true)]
+    reduction: Option<f64>,
+    /// The norm of those three tolerances [default: two]
+    #[arg(long, value_parser = PossibleValuesParser::new(["two", "max"]).map(|name| if name == "max" { Norm::Max } else { Norm::Two }))]
+    norm: Option<Norm>,
+    /// Certify that no unknown is further than this from the exact solution
+    #[arg(long, value_name = "E", allow_hyphen_values = true)]
+    max_error: Option<f64>,
     /// A starting guess (.npy or .mtx)
     #[arg(long, value_name = "FILE")]
     pub x0: Option<PathBuf>,
@@ -81,22 +90,25 @@ pub struct JobOptions {
 impl JobOptions {
     /// Checked here as well as by the server, so that a slip shows before any work is done.
     pub fn submission(&self, model: &str) -> Result<Submission> {
-        let Self { rtol, atol, time_limit, status_share, method, .. } = *self;
-        Tolerance { relative: rtol, absolute: atol }.validate().map_err(Failure::bad_input)?;
+        let Self { rtol, atol, reduction, norm, max_error, time_limit, status_share, method, .. } = *self;
         if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
             return Err(Failure::bad_input(format!(
                 "--time-limit is {limit}, but must be a positive number of seconds"
             )));
         }
-        let (rtol, atol) = (Some(rtol), Some(atol));
-        Ok(Submission {
+        let submission = Submission {
             model: model.into(),
             rtol,
             atol,
+            reduction,
+            norm,
+            max_error,
             time_limit_s: time_limit,
             status_share,
             method,
             ..Submission::default()
-        })
+        };
+        submission.tolerance().map_err(Failure::bad_input)?;
+        Ok(submission)
     }
 }

@@ -122,7 +122,7 @@ impl Verify {
     pub async fn run(self, output: Output) -> Result {
         let reader = self.choice.reader(&self.connection).await?;
         let verification = reader.verify(&Steps::new("verifying").progress()).await?;
-        output.result(&verification, || display::verification(&verification, reader.is_certified()));
+        output.result(&verification, || display::verification(reader.job(), &verification, reader.is_certified()));
         Ok(if verification.verified { Exit::Done } else { Exit::NotCertified })
     }
 }

@@ -108,8 +108,7 @@ impl Descent {
         let Some(job) = &self.job else { return };
         let reported = job.report.map(|report| report.residual.relative_residual);
         let estimated = self.estimate.and_then(|estimate| estimate.estimated_relative_residual);
-        let rhs_norm = job.report.map(|report| report.residual.rhs_norm).filter(|&norm| norm > 0.0).unwrap_or(1.0);
-        let tolerance = job.tolerance().limit(rhs_norm) / rhs_norm;
+        let tolerance = job.target_relative_residual;
         let digits = estimated.or(reported).map_or(0.0, |residual| residual.ln() / tolerance.min(0.5).ln());
         self.bar.set_position((digits.clamp(0.0, 1.0) * Self::STEPS) as u64);
         self.bar.set_prefix(match (job.state, estimated.or(reported)) {

@@ -2,6 +2,7 @@
 
 use console::style;
 use freewheel_api::json::{Estimate, Job, JobState, Residual, Verification};
+use freewheel_certificate::{Norm, Proof};
 
 use super::{count, hint, seconds, table::facts};
 
@@ -39,7 +40,8 @@ fn describe(job: &Job, subject: &str, wall_s: Option<f64>, more: Option<(&str, S
 
     let mut list = Vec::new();
     if let Some(report) = job.report {
-        list.extend(residual(&report.residual, job.tolerance().limit(report.residual.rhs_norm)));
+        list.extend(error(job, report.error_bound));
+        list.extend(residual(job, &report.residual));
         let best =
             job.best_relative_residual.filter(|&best| best < report.residual.relative_residual && !job.certified);
         list.extend(best.map(|best| ("best so far", format!("{best:.3e}"))));
@@ -58,24 +60,37 @@ fn aside(text: String) -> impl std::fmt::Display {
     style(format!("({text})")).dim()
 }
 
-fn residual(residual: &Residual, limit: f64) -> [(&'static str, String); 4] {
+fn error(job: &Job, bound: Option<f64>) -> Option<(&'static str, String)> {
+    let proof = job.amplification.map_or("proved", |amplification| match amplification.proof {
+        Proof::DominantRows => "proved by dominant rows",
+        Proof::DominantColumns => "proved by dominant columns",
+        Proof::Witness => "proved by a witness",
+    });
+    let tolerance = job.max_error.map(|limit| format!("tolerance {limit:.1e}, ")).unwrap_or_default();
+    Some(("error at most", format!("{}  {}", style(format!("{:.3e}", bound?)).bold(), aside(tolerance + proof))))
+}
+
+/// The tolerance is shown beside the norm that it is of.
+fn residual(job: &Job, residual: &Residual) -> [(&'static str, String); 4] {
     let Residual { absolute_residual, rounding_bound, rhs_norm, worst_row, worst_residual, budget_error, .. } =
         residual;
-    let relative = style(format!("{:.3e}", residual.relative_residual)).bold();
-    let tolerance = if *rhs_norm > 0.0 { limit / rhs_norm } else { limit };
+    let mut relative = style(format!("{:.3e}", residual.relative_residual)).bold().to_string();
+    let mut place = format!("row {} of {}", count(*worst_row), count(residual.unknowns));
+    match (job.limit(residual), job.norm) {
+        (Some(limit), Norm::Two) => {
+            let tolerance = if *rhs_norm > 0.0 { limit / rhs_norm } else { limit };
+            relative += &format!("  {}", aside(format!("tolerance {tolerance:.1e}")));
+        }
+        (Some(limit), Norm::Max) => place += &format!(", tolerance {limit:.1e}"),
+        (None, _) => {}
+    }
     [
-        ("relative residual", format!("{relative}  {}", aside(format!("tolerance {tolerance:.1e}")))),
+        ("relative residual", relative),
         (
             "absolute residual",
             format!("{absolute_residual:.3e}  {}", aside(format!("± {rounding_bound:.1e} for rounding"))),
         ),
-        (
-            "worst row",
-            format!(
-                "{worst_residual:.3e}  {}",
-                aside(format!("row {} of {}", count(*worst_row), count(residual.unknowns)))
-            ),
-        ),
+        ("worst row", format!("{worst_residual:.3e}  {}", aside(place))),
         ("budget error", format!("{budget_error:.3e}")),
     ]
 }
@@ -98,8 +113,8 @@ pub fn estimate(estimate: Option<Estimate>) -> String {
     }))
 }
 
-pub fn verification(verification: &Verification, is_result: bool) -> String {
-    let Verification { job, snapshot, verified, limit, .. } = *verification;
+pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> String {
+    let Verification { job, snapshot, verified, error_bound, .. } = *verification;
     let subject =
         if is_result { format!("The result of job {job}") } else { format!("Snapshot {snapshot} of job {job}") };
     let headline = match (verified, is_result) {
@@ -107,5 +122,6 @@ pub fn verification(verification: &Verification, is_result: bool) -> String {
         (true, false) => super::done(format!("{subject} is as it was reported. It is not a certified result.")),
         (false, _) => format!("{} {subject} is not what the job reported.\n", style("✗").red().bold()),
     };
-    headline + &facts(residual(&verification.residual, limit)) + &facts([("hashes", hashes(&verification.residual))])
+    let figures = error(of, error_bound).into_iter().chain(residual(of, &verification.residual));
+    headline + &facts(figures.chain([("hashes", hashes(&verification.residual))]))
 }

@@ -71,4 +71,10 @@ impl Patch {
         let entries = self.starts[point] as usize..self.starts[point + 1] as usize;
         (&self.columns[entries.clone()], &self.values[entries])
     }
+
+    /// The diagonal entry of one stored row.
+    pub fn diagonal(&self, point: usize) -> f64 {
+        let (columns, values) = self.row(point);
+        columns.iter().position(|&column| column as usize == point).map_or(0.0, |at| values[at])
+    }
 }

@@ -28,6 +28,15 @@ pub struct Remedy {
     pub pins: Slab<u32>,
 }
 
+impl Remedy {
+    /// The remedy for the comparison matrix, whose diagonal is positive already.
+    pub fn unsigned(&self) -> Self {
+        let unsigned = |scales: &[f64]| scales.iter().map(|scale| scale.abs()).collect();
+        let (row_scales, column_scales) = (unsigned(&self.row_scales), unsigned(&self.column_scales));
+        Self { row_scales, column_scales, pins: self.pins.clone() }
+    }
+}
+
 /// The remedy for a whole matrix.
 pub(crate) struct Prescription {
     scales: Option<Scales>,

@@ -57,7 +57,7 @@ impl Catalog {
 
     /// Every dataset that some record needs, and the model that it belongs to.
     pub fn datasets(&self) -> impl Iterator<Item = (DatasetId, ModelId)> {
-        let of_models = self.models.values().flat_map(|model| [(model.rows.id, model.id), (model.rhs.id, model.id)]);
+        let of_models = self.models.values().flat_map(|model| model.datasets().map(|it| (it.id, model.id)));
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_certificate::{Certificate, Residual};
+use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,16 @@ pub struct ModelRecord {
     pub rhs: Dataset,
     /// Only so that other right-hand sides can be generated. The solver never sees it.
     pub gallery: Option<Gallery>,
+    /// Proved for the first job that asked for a bound on the error, and kept for all later ones.
+    pub amplification: Option<Amplification>,
+    /// The vector that proved it, if one was needed.
+    pub witness: Option<Dataset>,
+}
+
+impl ModelRecord {
+    pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {
+        [self.rows, self.rhs].into_iter().chain(self.witness)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -49,6 +59,8 @@ pub struct JobRecord {
     pub rhs_gallery: Option<Gallery>,
     pub guess: Option<Dataset>,
     pub options: JobOptions,
+    /// If the tolerance is relative to it: the least that the starting residual can be, once that has been measured.
+    pub start: Option<f64>,
 
     pub state: JobState,
     /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
@@ -97,6 +109,8 @@ impl JobState {
 pub struct Report {
     pub snapshot: SnapshotNumber,
     pub residual: Residual,
+    /// No unknown is further than this from the exact solution. Present once the model has an amplification.
+    pub error_bound: Option<f64>,
     /// Seconds into the job at which the snapshot was called, its residual was known, and it was stored if it was kept.
     pub called_s: f64,
     pub tallied_s: f64,
@@ -137,6 +151,7 @@ impl JobRecord {
             rhs_gallery: None,
             guess: None,
             options: spec.options,
+            start: None,
             state: JobState::Queued,
             message: None,
             missing_blocks: Vec::new(),

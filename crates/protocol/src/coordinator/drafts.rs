@@ -118,7 +118,18 @@ impl Coordinator {
         if !self.ledger.wanted.models.contains_key(&id) {
             let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
             let (unknowns, nonzeros, blocks) = (layout.unknowns, layout.nonzeros, layout.blocks.len() as u32);
-            let record = ModelRecord { id, name, unknowns, nonzeros, blocks, rows, rhs, gallery };
+            let record = ModelRecord {
+                id,
+                name,
+                unknowns,
+                nonzeros,
+                blocks,
+                rows,
+                rhs,
+                gallery,
+                amplification: None,
+                witness: None,
+            };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);
         }

@@ -5,16 +5,19 @@
 //! leads what is running, and carries on.
 
 mod drafts;
+mod hopeless;
 mod jobs;
 mod ledger;
 mod models;
 mod newton;
 mod orders;
+mod premises;
 mod requests;
 mod run;
 mod sites;
 mod snapshot;
 mod supervisor;
+mod target;
 mod timing;
 mod vigil;
 

@@ -11,12 +11,13 @@ use super::{
     sites::{Sites, name_blocks},
     snapshot::Snapshot,
     supervisor::{Patience, Supervisor, Verdict},
+    target::Target,
     timing::Timing,
     vigil::{HoldUp, STUCK, Vigil},
 };
 use crate::{
     Activity, Event, JobId, JobRecord, JobState, Report, RunId, SetupId, Time,
-    notice::{Progress, RunOrder},
+    notice::{Aim, Progress, RunOrder},
 };
 
 /// How long a new coordinator waits to hear whether a run is under way, before it starts one.
@@ -48,6 +49,7 @@ pub(super) struct JobSoFar {
     reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: f64,
+    pub shown_target: Option<Target>,
     pub newton: Newton,
 }
 
@@ -74,8 +76,8 @@ impl Run {
 
     pub fn activity(&self, now: Time) -> Activity {
         let relative = (self.progress.residual_squared / self.progress.rhs_squared).sqrt();
-        let estimated_relative_residual =
-            Some(relative).filter(|relative| self.all_have_swept() && relative.is_finite());
+        let estimated_relative_residual = Some(relative)
+            .filter(|relative| self.all_have_swept() && relative.is_finite() && self.order.aim == Aim::Solution);
         Activity {
             job: self.order.job,
             elapsed_s: self.elapsed_s(now),
@@ -84,7 +86,7 @@ impl Run {
         }
     }
 
-    fn note(&mut self, now: Time, text: String) {
+    pub fn note(&mut self, now: Time, text: String) {
         tracing::info!(job = %self.order.job, "{text}");
         self.job.events.push(Event { elapsed_s: self.elapsed_s(now), text });
     }
@@ -104,6 +106,7 @@ impl Coordinator {
         } else if outranking.is_some() {
             self.restart(now, None, true);
         }
+        self.leave_finished_search(now);
         self.observe(now, sites);
         if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
             self.tend_snapshot(now, sites);
@@ -139,10 +142,11 @@ impl Coordinator {
             stuck_after: STUCK,
             reprieved: false,
             refined_from: f64::INFINITY,
+            shown_target: None,
             newton: Newton::new(),
         };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
-        let order = inherited.unwrap_or_else(|| self.new_order(id, method, false, so_far.clock.1));
+        let order = inherited.unwrap_or_else(|| self.new_order(id, method, Aim::Solution, false, so_far.clock.1));
         self.begin(now, order, layout, so_far);
         if let (Some(run), true) = (&mut self.run, was_running) {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
@@ -152,20 +156,47 @@ impl Coordinator {
     }
 
     /// A new run from the best stored vector, by this method or else the same one.
-    fn restart(&mut self, now: Time, method: Option<Method>, set_up_anew: bool) {
+    pub(super) fn restart(&mut self, now: Time, method: Option<Method>, set_up_anew: bool) {
         let run = self.run.take().expect("only a run is restarted");
-        let order = self.new_order(run.order.job, method.unwrap_or(run.order.method), set_up_anew, run.elapsed_s(now));
+        let (RunOrder { job, aim, .. }, method) = (run.order, method.unwrap_or(run.order.method));
+        let order = self.new_order(job, method, aim, set_up_anew, run.elapsed_s(now));
         self.begin(now, order, run.layout, run.job);
     }
 
-    fn new_order(&mut self, id: JobId, method: Method, set_up_anew: bool, began_s: f64) -> RunOrder {
+    /// A new run with another aim. What the methods did on one matrix says nothing of another.
+    pub(super) fn turn_to(&mut self, now: Time, aim: Aim) {
+        let run = self.run.take().expect("only a run is turned");
+        let chosen = self.job(run.order.job).and_then(|job| job.options.method);
+        let method = match run.order.aim {
+            Aim::WitnessByComparison => chosen.unwrap_or_else(|| Method::ladder(&run.layout)[0]),
+            _ => run.order.method,
+        };
+        let order = self.new_order(run.order.job, method, aim, false, run.elapsed_s(now));
+        self.begin(now, order, run.layout, JobSoFar { reprieved: false, shown_target: None, ..run.job });
+    }
+
+    fn new_order(&mut self, id: JobId, method: Method, aim: Aim, set_up_anew: bool, began_s: f64) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let guess = job.checkpoint.map(|checkpoint| checkpoint.vector).or(job.guess).map(|guess| guess.id);
         let set_up_anew = set_up_anew || method.linearises(&self.ledger.wanted.layouts[&model]);
-        let kept = self.latest_run.filter(|last| (last.model, last.method) == (model, method) && !set_up_anew);
+        let guess = guess.filter(|_| aim == Aim::Solution);
+        let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
+        let fits = |last: &RunOrder| (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method);
+        let kept = self.latest_run.filter(|last| fits(last) && !set_up_anew);
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
-        RunOrder { job: id, model, method, setup, run: RunId(self.ledger.take_number()), rows, rhs, guess, began_s }
+        RunOrder {
+            job: id,
+            model,
+            method,
+            setup,
+            run: RunId(self.ledger.take_number()),
+            rows,
+            rhs,
+            guess,
+            aim,
+            began_s,
+        }
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, mut job: JobSoFar) {
@@ -190,6 +221,7 @@ impl Coordinator {
     }
 
     fn observe(&mut self, now: Time, sites: &Sites) {
+        let guess = self.indispensable_guess();
         let Some(run) = &mut self.run else { return };
         run.progress = sites.progress(run.order.run);
         // The record knows nothing of the time since the last coordinator's last write.
@@ -200,7 +232,8 @@ impl Coordinator {
         if run.all_have_swept() {
             run.timing.observe(now, &run.progress);
         }
-        let missing = sites.missing(&run.layout, &[run.order.rows, run.order.rhs]);
+        let missing =
+            sites.missing(&run.layout, &Vec::from_iter([run.order.rows, run.order.rhs].into_iter().chain(guess)));
         let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {
@@ -275,7 +308,12 @@ impl Coordinator {
     }
 
     /// The latest report may be of a vector that has diverged, so the message tells of the best.
-    fn give_up(&mut self, now: Time, why: String) {
+    fn give_up(&mut self, now: Time, mut why: String) {
+        if self.run.as_ref().is_some_and(|run| run.order.aim != Aim::Solution) {
+            why = format!(
+                "no bound on the error could be proved, for want of a witness: {why}. A tolerance on the residual needs none"
+            );
+        }
         let best = self.edit_running_job(now).best.map(|Report { residual, .. }| {
             format!(
                 ". The best relative residual was {:.1e}, largest in row {}",

@@ -3,10 +3,13 @@
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use freewheel_certificate::Residual;
+use freewheel_certificate::{Demand, Equations, Residual, Tally, Void};
 
-use super::{Coordinator, run::Run, sites::Sites, supervisor::Verdict, timing::Purpose};
-use crate::{Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time, notice::SnapshotOrder};
+use super::{Coordinator, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose};
+use crate::{
+    Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time,
+    notice::{Aim, SnapshotOrder, Subject},
+};
 
 pub(super) struct Snapshot {
     pub order: SnapshotOrder,
@@ -15,20 +18,22 @@ pub(super) struct Snapshot {
     pub is_doubtful: bool,
     purpose: Purpose,
     called_at: Time,
-    tallied: Option<Tallied>,
+    pub tallied: Option<Tallied>,
 }
 
-struct Tallied {
+pub(super) struct Tallied {
     at: Time,
-    residual: Residual,
+    pub residual: Residual,
     frozen: Manifest,
 }
 
 impl Coordinator {
     pub(super) fn tend_snapshot(&mut self, now: Time, sites: &Sites) {
-        if self.read_tally(now, sites).is_some() {
-            self.conclude(now, sites);
-        }
+        match self.read_tally(now, sites) {
+            Some(Aim::Solution) => self.conclude(now, sites),
+            Some(Aim::Witness | Aim::WitnessByComparison) => self.conclude_witness(now, sites),
+            None => None,
+        };
         let Some(run) = &mut self.run else { return };
         let overdue = |snapshot: &Snapshot| run.vigil.has_waited(now, snapshot.called_at, 4 * run.job.stuck_after);
         if let Some(snapshot) = run.snapshot.take_if(|snapshot| snapshot.is_doubtful || overdue(snapshot)) {
@@ -38,30 +43,39 @@ impl Coordinator {
     }
 
     fn call(&mut self, now: Time, sites: &Sites) -> Option<()> {
+        let (subject, criterion) = (self.subject()?, self.criterion(self.run.as_ref()?.order.job));
         let run = self.run.as_mut().filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
         let options = self.ledger.wanted.jobs[&run.order.job].options;
         let round_trip = sites.longest_round_trip(&run.layout);
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
-        let limit = options.tolerance.limit(run.progress.rhs_squared.sqrt());
         let origin_norm = self.ledger.wanted.jobs[&run.order.job].checkpoint.map(|origin| origin.residual_norm);
-        let purpose = if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) {
-            Purpose::Finish
-        } else {
-            run.timing.purpose(now, &run.progress, limit, lead_s, options.status_share, self.checkpoint_interval)?
+        let target = run.target(criterion);
+        let due =
+            run.timing.purpose(now, &run.progress, target.norm, lead_s, options.status_share, self.checkpoint_interval);
+        let purpose = match (subject, due) {
+            (Subject::Guess | Subject::Matrix, _) => Purpose::Status,
+            _ if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) => Purpose::Finish,
+            (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
+            (_, due) => due?,
         };
         // One that is expected to pass replaces one that is not, unless that one has passed after all.
         let yields = |snapshot: &Snapshot| {
-            let has_passed =
-                snapshot.tallied.as_ref().is_some_and(|tallied| tallied.residual.certify(options.tolerance).is_some());
+            let has_passed = snapshot
+                .tallied
+                .as_ref()
+                .is_some_and(|tallied| run.order.aim != Aim::Solution || criterion.certify(tallied.residual).is_some());
             purpose == Purpose::Finish && snapshot.purpose != Purpose::Finish && !has_passed
         };
         if run.snapshot.as_ref().is_none_or(yields) {
-            run.timing.handle_call(now, purpose, lead_s);
-            run.supervisor.handle_call(run.progress.rounds);
-            let order = SnapshotOrder {
-                number: SnapshotNumber(self.ledger.take_number()),
-                keep: purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds),
-            };
+            let is_of_iterate = subject == Subject::Iterate;
+            if is_of_iterate {
+                run.timing.handle_call(now, purpose, lead_s);
+                run.supervisor.handle_call(run.progress.rounds);
+            }
+            let is_wanted =
+                purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds);
+            let number = SnapshotNumber(self.ledger.take_number());
+            let order = SnapshotOrder { number, keep: is_of_iterate && is_wanted, subject };
             let heard_everywhere = now + round_trip / 2;
             run.snapshot =
                 Some(Snapshot { order, heard_everywhere, is_doubtful: false, purpose, called_at: now, tallied: None });
@@ -69,33 +83,64 @@ impl Coordinator {
         Some(())
     }
 
-    /// `Some` once the snapshot has a residual.
-    fn read_tally(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let run = self.run.as_mut()?;
-        let snapshot = run.snapshot.as_mut()?;
-        if snapshot.tallied.is_none() {
-            let (tally, manifests) = (sites.tally(&run.layout, snapshot.order.number)?, &self.ledger.wanted.manifests);
-            match tally.residual(&manifests[&run.order.rows], &manifests[&run.order.rhs]) {
-                Ok(residual) => {
-                    snapshot.tallied =
-                        Some(Tallied { at: now, residual, frozen: tally.frozen().values().copied().collect() })
-                }
-                Err(void) => {
-                    tracing::info!("snapshot {} is void: {void}", snapshot.order.number);
-                    snapshot.is_doubtful = true;
-                }
+    /// The run's aim, once a snapshot of its iterate has a residual.
+    fn read_tally(&mut self, now: Time, sites: &Sites) -> Option<Aim> {
+        let run = self.run.as_ref()?;
+        if let Some(snapshot) = run.snapshot.as_ref().filter(|snapshot| snapshot.tallied.is_none()) {
+            let order = snapshot.order;
+            if let Err(void) = self.handle_tally(now, order.subject, &sites.tally(&run.layout, order.number)?) {
+                tracing::info!("snapshot {} is void: {void}", order.number);
+                self.run.as_mut()?.snapshot.as_mut()?.is_doubtful = true;
             }
         }
-        snapshot.tallied.as_ref().map(drop)
+        let run = self.run.as_ref()?;
+        run.snapshot.as_ref()?.tallied.as_ref().map(|_| run.order.aim)
+    }
+
+    fn handle_tally(&mut self, now: Time, subject: Subject, tally: &Tally) -> Result<(), Void> {
+        let (run, manifests) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted.manifests);
+        let rows = &manifests[&run.order.rows];
+        let residual = || match run.order.aim {
+            Aim::Solution => tally.residual(rows, &manifests[&run.order.rhs]),
+            _ => tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()]),
+        };
+        match subject {
+            Subject::Iterate => {
+                let tallied =
+                    Tallied { at: now, residual: residual()?, frozen: tally.frozen().values().copied().collect() };
+                run.snapshot.as_mut().expect("it was just tallied").tallied = Some(tallied);
+            }
+            Subject::Guess => {
+                let residual = residual()?;
+                run.snapshot = None;
+                self.handle_start(now, residual);
+            }
+            Subject::Matrix => {
+                let dominance = tally.dominance(rows)?;
+                run.snapshot = None;
+                self.handle_dominance(now, dominance);
+            }
+        }
+        Ok(())
+    }
+
+    /// Has the tallied vector stored, and pins it once there are receipts for its very hashes.
+    pub(super) fn store_snapshot(&mut self, sites: &Sites) -> Option<Dataset> {
+        let run = self.run.as_mut()?;
+        let Snapshot { order, tallied, .. } = run.snapshot.as_mut()?;
+        let (number, frozen) = (order.number, &tallied.as_ref()?.frozen);
+        order.keep = true;
+        let receipts = sites.stored(&run.layout, number.into(), number.0).filter(|receipts| receipts == frozen)?;
+        Some(self.ledger.pin(number.into(), receipts))
     }
 
     fn conclude(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let run = self.run.as_mut()?;
+        let run = self.run.as_ref()?;
         let is_linearised = run.is_linearised();
-        let (job, snapshot) = (&self.ledger.wanted.jobs[&run.order.job], run.snapshot.as_mut()?);
-        let (Tallied { residual, frozen, .. }, number) = (snapshot.tallied.as_ref()?, snapshot.order.number);
-        let (residual, options) = (*residual, job.options);
-        let certificate = residual.certify(options.tolerance);
+        let (job, snapshot) = (&self.ledger.wanted.jobs[&run.order.job], run.snapshot.as_ref()?);
+        let (residual, number) = (snapshot.tallied.as_ref()?.residual, snapshot.order.number);
+        let (criterion, options) = (self.criterion(job.id), job.options);
+        let certificate = criterion.certify(residual);
 
         let fallback_norm = job.checkpoint.map_or(10.0 * residual.rhs_norm, |checkpoint| checkpoint.residual_norm);
         let is_wanted =
@@ -106,16 +151,13 @@ impl Coordinator {
             ends_step || !is_linearised && residual.is_finite() && residual.norm < fallback_norm && is_wanted;
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
-            snapshot.order.keep = true;
-            let receipts = sites.stored(&run.layout, number.into(), number.0).filter(|receipts| receipts == frozen)?;
-            vector = Some(self.ledger.pin(number.into(), receipts));
+            vector = Some(self.store_snapshot(sites)?);
         }
 
-        let snapshot = run.snapshot.take()?;
-        run.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &run.progress);
+        let (run, demands) = (self.run.as_mut()?, Vec::from_iter(criterion.demands(&residual)));
+        let (snapshot, verdict) = run.judge(now, &residual, &demands, fallback_norm)?;
         self.learnt_bias = Some((run.order.setup, run.timing.bias));
-        let verdict = run.supervisor.judge(&residual, options.tolerance, fallback_norm);
-        let report = run.report(now, &snapshot, vector)?;
+        let report = run.report(now, &snapshot, criterion.error_bound(&residual), vector)?;
         tracing::info!(snapshot = %number, purpose = ?snapshot.purpose, relative = residual.relative(), "tallied");
         if residual.is_finite() {
             let job = self.edit_running_job(now);
@@ -139,13 +181,34 @@ impl Coordinator {
 }
 
 impl Run {
-    fn report(&self, now: Time, snapshot: &Snapshot, stored: Option<Dataset>) -> Option<Report> {
+    /// Ends the snapshot, and learns from it.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        residual: &Residual,
+        demands: &[Demand],
+        fallback_norm: f64,
+    ) -> Option<(Snapshot, Verdict)> {
+        let snapshot = self.snapshot.take()?;
+        self.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &self.progress);
+        self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
+        Some((snapshot, self.supervisor.judge(residual, demands, fallback_norm)))
+    }
+
+    fn report(
+        &self,
+        now: Time,
+        snapshot: &Snapshot,
+        error_bound: Option<f64>,
+        stored: Option<Dataset>,
+    ) -> Option<Report> {
         let (tallied, elapsed_s) = (snapshot.tallied.as_ref()?, self.elapsed_s(now));
         let at = |time: Time| elapsed_s - (now - time).as_secs_f64();
         let detection_share = self.progress.detection_s / self.progress.busy_s;
         Some(Report {
             snapshot: snapshot.order.number,
             residual: tallied.residual,
+            error_bound,
             called_s: at(snapshot.called_at),
             tallied_s: at(tallied.at),
             stored_s: stored.map(|_| elapsed_s),

@@ -6,14 +6,14 @@
 //!
 //! A snapshot shows the moment at which it was called. It may be judged much later, once it is stored.
 
-use freewheel_certificate::{Residual, Tolerance};
+use freewheel_certificate::{Demand, Residual};
+
+use super::hopeless;
 
 /// Growth by this factor is divergence, if nothing was upset. Otherwise it is a reason to go back to the checkpoint.
 const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
-/// A residual within this factor of its rounding bound is of a vector whose bound will change no more.
-const NEAR_THE_FLOOR: f64 = 10.0;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
 const RUNAWAY_ROUNDING: f64 = 1e-2;
@@ -95,8 +95,8 @@ impl Supervisor {
 
     /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
     /// would go back to.
-    pub fn judge(&mut self, residual: &Residual, tolerance: Tolerance, fallback_norm: f64) -> Verdict {
-        let (norm, limit) = (residual.norm, tolerance.limit(residual.rhs_norm));
+    pub fn judge(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
+        let norm = residual.norm;
         let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
@@ -108,22 +108,13 @@ impl Supervisor {
         if !residual.is_finite() {
             return Verdict::Failed("diverged");
         }
-        let least_norm = residual.imbalance.abs() / (residual.rows as f64).sqrt() - 2.0 * residual.rounding_bound;
-        if self.is_closed && least_norm > limit {
-            return Verdict::Hopeless(format!(
-                "the system is singular and inconsistent: every column sums to 0 but b sums to {:.3e}, so no residual can \
-                 be below {least_norm:.1e}; balance the sources, or fix a value somewhere",
-                residual.imbalance
-            ));
+        if let Some(why) = hopeless::inconsistency(residual, demands).filter(|_| self.is_closed) {
+            return Verdict::Hopeless(why);
         }
-        if residual.rounding_bound > limit && norm <= NEAR_THE_FLOOR * residual.rounding_bound {
-            if residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm {
-                return Verdict::Failed("diverged");
-            }
-            let least = 2.0 * residual.rounding_bound / if residual.rhs_norm > 0.0 { residual.rhs_norm } else { 1.0 };
-            return Verdict::Hopeless(format!(
-                "rounding in float64 alone may exceed the tolerance; a relative tolerance of {least:.0e} or more can be certified"
-            ));
+        if let Some(why) = hopeless::below_rounding(residual, demands) {
+            let has_run_away =
+                residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm;
+            return if has_run_away { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
         }
         let anchor = *self.anchor.get_or_insert(here);
         let passed = rounds.saturating_sub(anchor.rounds);

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_certificate::{Frozen, Tally};
+use freewheel_certificate::Tally;
 use freewheel_iteration::{Payload, UnitId};
 use freewheel_model::{BlockId, Slab};
 
 use super::{
+    held::Held,
     resident::Resident,
     shelf::{RETRY, Shelf},
 };
@@ -18,7 +19,7 @@ use crate::{
 
 pub(super) struct Cut {
     pub snapshot: SnapshotNumber,
-    pub frozen: Frozen,
+    pub frozen: Held,
     pub tally: Option<Tally>,
     /// A tally has been tried. It fails only on a malformed border, and then the snapshot is never completed.
     pub attempted: bool,
@@ -26,7 +27,7 @@ pub(super) struct Cut {
 }
 
 impl Resident {
-    pub fn handle_frozen(&mut self, snapshot: SnapshotNumber, frozen: Frozen, mailbox: &mut Mailbox) {
+    pub fn handle_frozen(&mut self, snapshot: SnapshotNumber, frozen: Held, mailbox: &mut Mailbox) {
         for (neighbour, border) in frozen.borders() {
             self.write(neighbour.into(), Lane::Border, snapshot.0, Payload::Values(border), mailbox);
         }
@@ -44,16 +45,17 @@ impl Cut {
                 _ => None,
             }
         };
-        self.frozen.adjacent().map(border).collect()
+        self.frozen.adjacent().into_iter().map(border).collect()
     }
 
     /// Saves the frozen values, and again if that failed or if the mirror has changed.
     pub fn keep(&mut self, now: Time, block: BlockId, mirror: Option<WorkerId>, shelf: &mut Shelf, out: &mut Outputs) {
-        let name = BlobName { dataset: self.snapshot.into(), block, hash: self.frozen.hash() };
+        let Held::Vector(frozen) = &self.frozen else { return };
+        let name = BlobName { dataset: self.snapshot.into(), block, hash: frozen.hash() };
         let failed = |when| now >= when + RETRY && !shelf.is_saved_or_saving(&name);
         if self.saved.is_none_or(|(when, former)| former != mirror || failed(when)) {
             self.saved = Some((now, mirror));
-            shelf.save(name, self.frozen.values().bytes().clone(), mirror, out);
+            shelf.save(name, frozen.values().bytes().clone(), mirror, out);
         }
     }
 }

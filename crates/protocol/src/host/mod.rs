@@ -3,6 +3,7 @@
 //! A host waits for nobody. If its lead falls silent, it carries on with its last briefing.
 
 mod cut;
+mod held;
 mod resident;
 mod schedule;
 mod scrub;
@@ -14,6 +15,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
+use held::Held;
 use resident::Resident;
 use scrub::Scrub;
 use shelf::Shelf;
@@ -22,7 +24,7 @@ use task::{Done, Work};
 
 use crate::{
     BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time,
-    notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Tallied},
+    notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Subject, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
 };
@@ -186,9 +188,10 @@ impl Host {
             }
             (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
                 resident.unit = Some(unit);
-                resident.handle_frozen(snapshot, frozen, mailbox);
+                resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
                 self.changed = true;
             }
+            (Done::Held(held, snapshot), Some(resident)) => resident.handle_frozen(snapshot, held, mailbox),
             (Done::Tallied(tally), Some(resident)) => {
                 if let Some(cut) = resident.cut.as_mut().filter(|cut| Some(cut.snapshot) == computing.snapshot) {
                     (cut.tally, self.changed) = (tally.ok(), true);
@@ -205,7 +208,7 @@ impl Host {
                 self.credit_s += seconds;
             }
             Done::Stepped(..) | Done::Made(..) => self.credit_s -= seconds,
-            Done::Froze(..) | Done::Tallied(..) => {
+            Done::Froze(..) | Done::Held(..) | Done::Tallied(..) => {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
@@ -271,8 +274,10 @@ impl Host {
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm.as_ref(), out, |name| {
             let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
-            let unused_guess = duties[&resident.id].guess == Some(*name) && !resident.has_begun(run.run);
-            name.dataset == run.rows || name.dataset == run.rhs || unused_guess
+            let is_measured = work.snapshot.is_some_and(|order| order.subject == Subject::Guess);
+            let wanted_guess =
+                duties[&resident.id].guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
+            name.dataset == run.rows || name.dataset == run.rhs || wanted_guess
         });
         if *released && self.drain == Drain::Asked {
             self.drain = Drain::Done;

@@ -19,6 +19,8 @@ pub(super) struct Resident {
     /// Absent before the first run, and while a task has it.
     pub unit: Option<Box<dyn Unit>>,
     pub equations: Option<Equations>,
+    /// What its values are judged by instead, while the run seeks a witness.
+    pub comparison: Option<Equations>,
     /// In the run that it has begun.
     pub progress: Progress,
     pub cut: Option<Cut>,
@@ -45,6 +47,7 @@ impl Resident {
             setup,
             unit,
             equations,
+            comparison: None,
             progress,
             cut,
             stepped_at,
@@ -74,7 +77,7 @@ impl Resident {
 
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
-        self.progress = Progress::of(begun.run);
+        (self.comparison, self.progress) = (begun.comparison, Progress::of(begun.run));
         self.sources.clear();
         self.said_once.clear();
         mailbox.mark_unread(self.id);

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     BlobName, Time,
-    notice::{Library, Make, RunOrder},
+    notice::{Library, Make, RunOrder, SnapshotOrder, Subject},
     post::Mailbox,
     worker::Outputs,
 };
@@ -31,7 +31,7 @@ impl Host {
         let Some(run) = self.briefing.work.run.filter(|_| self.briefing.work.running) else {
             return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
         };
-        if let Some((unit, work)) = self.snapshot(run, mailbox).or_else(|| self.begin(run, library, out)) {
+        if let Some((unit, work)) = self.snapshot(run, mailbox, out).or_else(|| self.begin(run, library, out)) {
             return Some((Some(unit), work));
         }
         // The run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
@@ -43,15 +43,24 @@ impl Host {
         step.or_else(|| self.make(now, library).map(|work| (None, work)))
     }
 
-    fn snapshot(&mut self, run: RunOrder, mailbox: &Mailbox) -> Option<(UnitId, Work)> {
-        let number = self.briefing.work.snapshot?.number;
+    fn snapshot(&mut self, run: RunOrder, mailbox: &Mailbox, out: &mut Outputs) -> Option<(UnitId, Work)> {
+        let SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
         // All blocks freeze before any tallies: the borders have far to go, and the values should be of one age.
         let unfrozen = self.residents.values_mut().find(|resident| {
             let frozen = resident.cut.as_ref().is_some_and(|cut| cut.snapshot >= number);
             resident.has_begun(run.run) && resident.equations.is_some() && !frozen
         });
         if let Some(resident) = unfrozen {
-            return Some((resident.id, Work::Freeze(resident.unit.take()?, resident.equations.clone()?, number)));
+            let equations = resident.comparison.clone().or(resident.equations.clone())?;
+            let work = match (subject, run.guess) {
+                (Subject::Iterate, _) => Work::Freeze(resident.unit.take()?, equations, number),
+                (Subject::Guess, None) => Work::FreezeGuess(None, equations, number),
+                (Subject::Guess, Some(_)) => {
+                    Work::FreezeGuess(Some(self.shelf.fetch(resident.duty.guess?, out)?), equations, number)
+                }
+                (Subject::Matrix, _) => Work::Weigh(equations, number),
+            };
+            return Some((resident.id, work));
         }
         self.residents.values_mut().find_map(|resident| {
             let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
@@ -89,8 +98,8 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let (method, layout, late) = (run.method, layout.clone(), resident.duty.late);
-        Some((id, Work::Begin(Box::new(Beginning { run: run.run, id, method, layout, unit, patch, blobs, late }))))
+        let (RunOrder { run, method, aim, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
+        Some((id, Work::Begin(Box::new(Beginning { run, id, method, aim, layout, unit, patch, blobs, late }))))
     }
 
     fn make(&self, now: Time, library: &Library) -> Option<Work> {

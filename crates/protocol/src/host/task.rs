@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_certificate::{BadBorder, Equations, Frozen, Tally};
+use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Weighed};
 use freewheel_iteration::{Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Slab};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab};
 
+use super::held::Held;
 use crate::{
     BlobName, RunId, SnapshotNumber,
-    notice::{Make, Recipe},
+    notice::{Aim, Make, Recipe},
 };
 
 /// A piece of pure computation.
@@ -24,7 +25,9 @@ pub(super) enum Work {
     Begin(Box<Beginning>),
     Step(Box<dyn Unit>),
     Freeze(Box<dyn Unit>, Equations, SnapshotNumber),
-    Tally(Frozen, BTreeMap<BlockId, Slab<f64>>),
+    FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
+    Weigh(Equations, SnapshotNumber),
+    Tally(Held, BTreeMap<BlockId, Slab<f64>>),
 }
 
 pub(super) enum Done {
@@ -33,6 +36,7 @@ pub(super) enum Done {
     Begun(Result<Begun, String>),
     Stepped(Box<dyn Unit>, Step, Vec<Update>),
     Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
+    Held(Held, SnapshotNumber),
     Tallied(Box<Result<Tally, BadBorder>>),
 }
 
@@ -40,6 +44,7 @@ pub(super) struct Beginning {
     pub run: RunId,
     pub id: UnitId,
     pub method: Method,
+    pub aim: Aim,
     pub layout: Arc<Layout>,
     /// The unit as the last run left it, and its patch if that has been checked.
     pub unit: Option<Box<dyn Unit>>,
@@ -59,6 +64,7 @@ pub(super) struct Begun {
     pub run: RunId,
     pub unit: Box<dyn Unit>,
     pub equations: Option<Equations>,
+    pub comparison: Option<Equations>,
     pub rhs_squared: f64,
 }
 
@@ -80,6 +86,8 @@ impl Task {
                 let frozen = Frozen::new(equations, unit.values().into());
                 Done::Froze(unit, frozen, snapshot)
             }
+            Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
+            Work::Weigh(equations, snapshot) => Done::Held(Held::Matrix(Weighed::new(equations)), snapshot),
             Work::Tally(frozen, borders) => Done::Tallied(Box::new(frozen.tally(&borders))),
         })
     }
@@ -99,7 +107,7 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, layout, unit, patch, blobs, late } = self;
+        let Self { run, id, method, aim, layout, unit, patch, blobs, late } = self;
         let (mut start, mut equations, mut rhs_squared) = (Start { late, ..Start::default() }, None, 0.0);
         if let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess }) = blobs {
             let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
@@ -111,10 +119,19 @@ impl Beginning {
         } else if !method.roles(&layout).iter().any(|role| role.unit == id) {
             return Err(format!("the {method} method has no such unit"));
         }
-        let patch = equations.as_ref().map(|equations| equations.patch.clone());
+        let mut patch = equations.as_ref().map(|equations| equations.patch.clone());
+        let comparison = equations.as_ref().filter(|_| aim != Aim::Solution).map(Equations::comparison);
+        if let (Some(patch), Some(comparison)) = (&mut patch, &comparison) {
+            if aim == Aim::WitnessByComparison {
+                let remedy = patch.remedy.as_ref().map(Remedy::unsigned);
+                *patch = Arc::new(Patch { remedy, ..Patch::clone(&comparison.patch) });
+            }
+            start.rhs = Some((0..patch.stored_rows()).map(|row| patch.diagonal(row)).collect());
+            rhs_squared = comparison.rhs[..patch.own_rows()].iter().map(|d| d * d).sum();
+        }
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
         unit.begin(start);
-        Ok(Begun { run, unit, equations, rhs_squared })
+        Ok(Begun { run, unit, equations, comparison, rhs_squared })
     }
 }
 

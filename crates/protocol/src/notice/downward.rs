@@ -45,8 +45,19 @@ pub(crate) struct RunOrder {
     pub rows: DatasetId,
     pub rhs: DatasetId,
     pub guess: Option<DatasetId>,
+    pub aim: Aim,
     /// How long the job had been running when this run began.
     pub began_s: f64,
+}
+
+/// What a run solves for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Aim {
+    Solution,
+    /// A witness for the error bound. The matrix is its own comparison matrix, but for the signs of whole rows.
+    Witness,
+    /// The same, where the comparison matrix is another matrix and needs a set-up of its own.
+    WitnessByComparison,
 }
 
 impl RunOrder {
@@ -61,6 +72,18 @@ pub(crate) struct SnapshotOrder {
     pub number: SnapshotNumber,
     /// Store the frozen values. May be turned on after the tally is known.
     pub keep: bool,
+    pub subject: Subject,
+}
+
+/// What a snapshot is of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Subject {
+    /// The run's live values.
+    Iterate,
+    /// The vector that the run started from.
+    Guess,
+    /// No vector: the dominance of the rows and columns.
+    Matrix,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

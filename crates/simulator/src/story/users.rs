@@ -78,7 +78,7 @@ pub(super) fn draw_order(key: String, problem: &Rc<Problem>, certified: Option<J
     let ladder = Method::ladder(&problem.layout);
     let method = dice.pick(&ladder[..ladder.len() - usize::from(!problem.is_easy)]);
     let options = JobOptions {
-        tolerance: Tolerance { relative, absolute: if is_zero { 1e-6 } else { 0.0 } },
+        tolerance: Tolerance { relative, absolute: if is_zero { 1e-6 } else { 0.0 }, ..Tolerance::default() },
         time_limit_s: dice.chance(0.05).then(|| dice.scale(0.05, 3.0)),
         status_share: None,
         method: dice.chance(0.4).then_some(method),

@@ -1,0 +1,74 @@
+//! The verdict: does a residual meet a tolerance, in exact arithmetic and for anyone who recomputes it?
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Amplification, Norm, Residual, Size, Tolerance};
+
+/// A tolerance, and what has been proved so far that bears on it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Criterion {
+    pub tolerance: Tolerance,
+    /// The starting residual is [at least](Residual::at_least) this.
+    pub start: Option<f64>,
+    pub amplification: Option<Amplification>,
+}
+
+/// A residual that meets a criterion. [`Criterion::certify`] is the only way to make one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[non_exhaustive]
+pub struct Certificate {
+    pub residual: Residual,
+    pub criterion: Criterion,
+}
+
+/// A size that must be within a limit, rounding included.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Demand {
+    pub on: Quantity,
+    pub size: Size,
+    pub limit: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quantity {
+    Residual(Norm),
+    Error,
+    Witness,
+}
+
+impl From<Tolerance> for Criterion {
+    fn from(tolerance: Tolerance) -> Self {
+        Self { tolerance, start: None, amplification: None }
+    }
+}
+
+impl Criterion {
+    pub fn certify(self, residual: Residual) -> Option<Certificate> {
+        let passes = self.tolerance.validate().is_ok() && self.demands(&residual).all(|demand| residual.meets(demand));
+        passes.then_some(Certificate { residual, criterion: self })
+    }
+
+    pub fn demands(&self, residual: &Residual) -> impl Iterator<Item = Demand> + use<> {
+        let Self { tolerance: tolerance @ Tolerance { norm, max_error, .. }, start, .. } = *self;
+        let limit = tolerance.limit(residual.rhs_size(norm), start.unwrap_or(0.0));
+        let on_residual = Demand { on: Quantity::Residual(norm), size: residual.size(norm), limit };
+        let on_error = max_error.map(|limit| Demand { on: Quantity::Error, size: self.error(residual), limit });
+        tolerance.limits_residual().then_some(on_residual).into_iter().chain(on_error)
+    }
+
+    /// No unknown is further than this from the exact solution.
+    pub fn error_bound(&self, residual: &Residual) -> Option<f64> {
+        Some(residual.at_most(self.error(residual))).filter(|bound| residual.is_finite() && bound.is_finite())
+    }
+
+    fn error(&self, residual: &Residual) -> Size {
+        let unbounded = Size { computed: f64::INFINITY, rounding: 0.0 };
+        self.amplification.map_or(unbounded, |amplification| amplification.error(residual))
+    }
+}
+
+impl Residual {
+    pub fn meets(&self, demand: Demand) -> bool {
+        self.is_finite() && self.at_most(demand.size) <= demand.limit
+    }
+}

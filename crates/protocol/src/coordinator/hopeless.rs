@@ -1,0 +1,43 @@
+//! What one snapshot can show to be beyond every method, and what to tell the user then.
+
+use freewheel_certificate::{Demand, Norm, Quantity, Residual};
+
+/// A residual within this factor of its rounding bound is of a vector whose bound will change no more.
+const NEAR_THE_FLOOR: f64 = 10.0;
+
+/// For a system in which no `x` changes the sum of the residuals.
+pub(super) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<String> {
+    let (rows, imbalance) = (residual.rows as f64, residual.imbalance);
+    demands.iter().find_map(|demand| {
+        let least = match demand.on {
+            Quantity::Residual(Norm::Two) => imbalance.abs() / rows.sqrt() - 2.0 * demand.size.rounding,
+            Quantity::Residual(Norm::Max) => imbalance.abs() / rows - 2.0 * demand.size.rounding,
+            Quantity::Error | Quantity::Witness => {
+                return Some("the system is singular, since every row sums to 0; fix a value somewhere".into());
+            }
+        };
+        (least > demand.limit).then(|| {
+            format!(
+                "the system is singular and inconsistent: every column sums to 0 but b sums to {imbalance:.3e}, so no \
+                 residual can be below {least:.1e}; balance the sources, or fix a value somewhere"
+            )
+        })
+    })
+}
+
+pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<String> {
+    let is_beyond = |Demand { size, limit, .. }: &&Demand| {
+        size.rounding > *limit && size.computed <= NEAR_THE_FLOOR * size.rounding
+    };
+    let demand = demands.iter().find(is_beyond)?;
+    let least = 2.0 * demand.size.rounding;
+    let advice = match demand.on {
+        Quantity::Residual(norm) if residual.rhs_size(norm) > 0.0 => {
+            format!("a relative tolerance of {:.0e} or more can be certified", least / residual.rhs_size(norm))
+        }
+        Quantity::Residual(_) => format!("an absolute tolerance of {least:.0e} or more can be certified"),
+        Quantity::Error => format!("an error of {least:.0e} or more can be certified"),
+        Quantity::Witness => return Some("the matrix is too near to singular for float64".into()),
+    };
+    Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
+}

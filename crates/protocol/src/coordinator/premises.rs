@@ -1,0 +1,104 @@
+//! What some tolerances need before any vector can be judged: the starting residual, or the matrix's amplification.
+//!
+//! Each is proved by a snapshot and then recorded, the first with the job and the second with the model. What is still
+//! lacking follows from the catalog, so a new coordinator carries on from whatever was recorded.
+//!
+//! For the amplification the matrix is weighed first, while the run goes on. Only if it is not dominant enough does the
+//! run turn aside to solve for a witness, on the same set-up where it can.
+
+use std::sync::Arc;
+
+use freewheel_certificate::{Amplification, Criterion, Dominance, Residual};
+
+use super::{Coordinator, sites::Sites, supervisor::Verdict};
+use crate::{
+    Dataset, DatasetId, JobId, JobState, Time,
+    notice::{Aim, Subject},
+};
+
+impl Coordinator {
+    pub(super) fn criterion(&self, id: JobId) -> Criterion {
+        let job = self.job(id).expect("only a known job is judged");
+        let amplification = self.ledger.wanted.models[&job.model].amplification;
+        Criterion { tolerance: job.options.tolerance, start: job.start, amplification }
+    }
+
+    /// What the running job's next snapshot must be of.
+    pub(super) fn subject(&self) -> Option<Subject> {
+        let order = self.run.as_ref()?.order;
+        let Criterion { tolerance, start, amplification } = self.criterion(order.job);
+        Some(match order.aim {
+            Aim::Solution if tolerance.reduction > 0.0 && start.is_none() => Subject::Guess,
+            Aim::Solution if tolerance.max_error.is_some() && amplification.is_none() => Subject::Matrix,
+            _ => Subject::Iterate,
+        })
+    }
+
+    /// A guess only saves time, unless the tolerance is relative to its residual and that is not yet known.
+    pub(super) fn indispensable_guess(&self) -> Option<DatasetId> {
+        self.run.as_ref()?.order.guess.filter(|_| self.subject() == Some(Subject::Guess))
+    }
+
+    pub(super) fn handle_start(&mut self, now: Time, residual: Residual) {
+        let job = self.edit_running_job(now);
+        let is_zero = (residual.least_value, residual.greatest_value) == (0.0, 0.0);
+        if !job.guess.map_or(is_zero, |guess| guess.hash == residual.vector_hash) {
+            // An earlier coordinator had gone on to a checkpoint that it never recorded.
+            self.restart(now, None, false);
+        } else if residual.is_finite() {
+            job.start = Some(residual.at_least(job.options.tolerance.norm));
+        } else {
+            let why = "the residual of the starting guess overflows, so nothing can be relative to it";
+            self.end(now, JobState::NotCertified, Some(why.into()));
+        }
+    }
+
+    pub(super) fn handle_dominance(&mut self, now: Time, dominance: Dominance) {
+        let run = self.run.as_mut().expect("only a run has snapshots");
+        match Amplification::by_dominance(dominance, self.ledger.wanted.models[&run.order.model].rows.hash) {
+            Some(amplification) => self.record(amplification, None),
+            None if dominance.is_nonlinear => {
+                let why = "no bound on the error can be proved, since the system is nonlinear and not a contraction; \
+                           give a tolerance on the residual instead";
+                self.end(now, JobState::NotCertified, Some(why.into()));
+            }
+            None => {
+                run.note(now, "began to solve for a witness, which bounds the error of every job on this model".into());
+                self.turn_to(now, if dominance.has_like_signs { Aim::WitnessByComparison } else { Aim::Witness });
+            }
+        }
+    }
+
+    /// The snapshot stays until a witness is stored, so that anybody can check it later.
+    pub(super) fn conclude_witness(&mut self, now: Time, sites: &Sites) -> Option<()> {
+        let run = self.run.as_mut()?;
+        let trial = run.snapshot.as_ref()?.tallied.as_ref()?.residual;
+        if let Some(amplification) = Amplification::by_witness(&trial) {
+            let witness = self.store_snapshot(sites)?;
+            let run = self.run.as_mut()?;
+            run.note(now, format!("found a witness in {:.0} sweeps", run.sweeps()));
+            self.record(amplification, Some(witness));
+            self.turn_to(now, Aim::Solution);
+            return Some(());
+        }
+        let demand = Amplification::demand_on_witness(&trial);
+        let verdict = run.judge(now, &trial, &[demand], 10.0 * trial.rhs_norm)?.1;
+        let disproved = || Verdict::Hopeless("the matrix is not an H-matrix, so it has none".into());
+        self.follow(now, if trial.meets(demand) { disproved() } else { verdict });
+        Some(())
+    }
+
+    /// An inherited run may still be seeking what has been recorded.
+    pub(super) fn leave_finished_search(&mut self, now: Time) {
+        let order = self.run.as_ref().map(|run| run.order);
+        if order.is_some_and(|order| order.aim != Aim::Solution && self.criterion(order.job).amplification.is_some()) {
+            self.turn_to(now, Aim::Solution);
+        }
+    }
+
+    fn record(&mut self, amplification: Amplification, witness: Option<Dataset>) {
+        let id = self.run.as_ref().expect("only a run proves anything").order.model;
+        let model = Arc::make_mut(self.ledger.edit().models.get_mut(&id).expect("a job keeps its model"));
+        (model.amplification, model.witness) = (Some(amplification), witness);
+    }
+}

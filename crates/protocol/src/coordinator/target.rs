@@ -1,0 +1,42 @@
+//! The 2-norm of the residual at which a snapshot is likely to pass, whatever the tolerance is of.
+//!
+//! The blocks estimate only that norm. A residual keeps its shape roughly as it falls, so each snapshot shows how the
+//! other norms stand to it. This only times snapshots: a wrong target costs time, and nothing else.
+
+use freewheel_certificate::{Criterion, Demand, Norm, Residual};
+
+use super::run::Run;
+use crate::notice::Aim;
+
+/// Before any snapshot has shown the shape, the first is called at these relative residuals.
+const FIRST_LOOK_AT_ERROR: f64 = 1e-4;
+const FIRST_LOOK_AT_WITNESS: f64 = 1e-1;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Target {
+    pub norm: f64,
+    /// False if a snapshot there is only meant to find the real target.
+    pub is_known: bool,
+}
+
+impl Target {
+    pub fn shown_by(residual: &Residual, demands: &[Demand]) -> Option<Self> {
+        let to_gain = demands.iter().map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);
+        Some(Self { norm: residual.norm / to_gain, is_known: true }).filter(|target| target.norm.is_finite())
+    }
+}
+
+impl Run {
+    pub fn target(&self, Criterion { tolerance, start, .. }: Criterion) -> Target {
+        let (rhs_norm, start) = (self.progress.rhs_squared.sqrt(), start.unwrap_or(0.0));
+        let first_look = match (self.order.aim, tolerance.max_error, tolerance.norm) {
+            (Aim::Solution, None, Norm::Two) => {
+                return Target { norm: tolerance.limit(rhs_norm, start), is_known: true };
+            }
+            (Aim::Solution, None, Norm::Max) => tolerance.limit(rhs_norm, start) * (self.layout.unknowns as f64).sqrt(),
+            (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
+            _ => FIRST_LOOK_AT_WITNESS * rhs_norm,
+        };
+        self.job.shown_target.unwrap_or(Target { norm: first_look, is_known: false })
+    }
+}
