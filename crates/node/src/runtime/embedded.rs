@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, Config, Input, MemoryStore, Refusal, WorkerId};
 use tokio::sync::mpsc;
 
@@ -85,11 +86,11 @@ impl Household {
         from: WorkerId,
         to: WorkerId,
         name: BlobName,
-        bytes: Option<Bytes>,
+        bytes: Option<Packed>,
     ) -> Result<(), Refusal> {
         let bytes = match bytes {
             Some(bytes) => bytes,
-            None => self.shelf(from)?.load(name).await?,
+            None => self.shelf(from)?.load_packed(name).await?,
         };
         self.shelf(to)?.save(name, bytes).await
     }

@@ -56,7 +56,7 @@ impl Handle {
     /// Returns once the blob is synced here. That says nothing of the mirror, to which it has only been offered.
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
         self.with_services(|services| async move {
-            let bytes = storage::verified(name, bytes).await?;
+            let bytes = storage::verified(name, services.shelf.pack(bytes).await).await?;
             let (sender, offered) = (services.clone(), Some(bytes.clone()));
             let offer = mirror.map(|to| tokio::spawn(async move { sender.network.offer(to, name, offered).await }));
             services.shelf.save(name, bytes).await?;

@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
 
 use super::embedded::Household;
@@ -17,12 +18,13 @@ pub struct Services {
 impl Services {
     /// Writes a blob here and offers it to `mirror`, both at once. The bytes must match the name.
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
+        let blob = self.shelf.pack(bytes).await;
         let offer = async {
             if let Some(mirror) = mirror {
-                self.network.offer(mirror, name, Some(bytes.clone())).await;
+                self.network.offer(mirror, name, Some(blob.clone())).await;
             }
         };
-        tokio::join!(self.shelf.save(name, bytes.clone()), offer).0
+        tokio::join!(self.shelf.save(name, blob.clone()), offer).0
     }
 }
 
@@ -40,7 +42,7 @@ impl Network {
     }
 
     /// Best effort. Without `bytes`, the blob is taken from the shelf.
-    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Bytes>) {
+    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>) {
         match self {
             Self::Sockets(transport) => transport.offer(to, name, bytes).await,
             Self::Channels { me, household } => drop(household.copy(*me, to, name, bytes).await),

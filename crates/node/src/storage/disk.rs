@@ -1,14 +1,15 @@
 //! Blobs as files, each named for its dataset, its block and its hash. Everything here blocks.
+//!
+//! A file holds the packed bytes, and then the length of the plain ones.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind},
+    io::{self, ErrorKind, Read, Write},
     path::{Path, PathBuf},
     time::Duration,
 };
 
-use bytes::Bytes;
-use freewheel_model::{BlockId, Hash};
+use freewheel_model::{BlockId, Hash, Packed};
 use freewheel_protocol::{BlobName, DatasetId};
 
 use super::{Folder, MAX_BLOB_BYTES, direct};
@@ -52,12 +53,13 @@ impl Disk {
     }
 
     /// Either the blob is durable, or nothing of it is left and the error says why.
-    pub fn write(&self, name: BlobName, bytes: &[u8]) -> Result<(), String> {
+    pub fn write(&self, name: BlobName, Packed { bytes, plain_length }: &Packed) -> Result<(), String> {
         let path = self.path(name);
         let draft = path.with_extension("part");
         let write = || {
             let mut file = File::create(&draft)?;
             direct::write(&mut file, bytes)?;
+            file.write_all(&(*plain_length as u32).to_le_bytes())?;
             file.sync_data()?;
             fs::rename(&draft, &path)?;
             self.directory.sync_all()
@@ -75,10 +77,10 @@ impl Disk {
         })
     }
 
-    pub fn read_or_discard(&self, name: BlobName) -> Option<Bytes> {
+    pub fn read_or_discard(&self, name: BlobName) -> Option<Packed> {
         loop {
             match read(&self.path(name), name.hash) {
-                Ok(bytes) => return Some(bytes),
+                Ok(blob) => return Some(blob),
                 // Not the file's fault, and it may be the last copy.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
                     std::thread::sleep(Duration::from_millis(100));
@@ -122,10 +124,14 @@ fn name_of(path: &Path) -> Option<BlobName> {
 }
 
 /// Copied, not mapped: a mapped file could change after it had been checked.
-fn read(path: &Path, hash: Hash) -> io::Result<Bytes> {
+fn read(path: &Path, hash: Hash) -> io::Result<Packed> {
     let corrupt = || io::Error::new(ErrorKind::InvalidData, "it does not match its hash");
     let mut file = File::open(path)?;
-    let length = usize::try_from(file.metadata()?.len()).ok().filter(|&length| length <= MAX_BLOB_BYTES);
-    let bytes = direct::read(&mut file, length.ok_or_else(corrupt)?)?;
-    if Hash::of(&bytes) == hash { Ok(bytes) } else { Err(corrupt()) }
+    let length = usize::try_from(file.metadata()?.len()).ok();
+    let packed_length = length.and_then(|length| length.checked_sub(size_of::<u32>()));
+    let bytes = direct::read(&mut file, packed_length.filter(|&length| length <= MAX_BLOB_BYTES).ok_or_else(corrupt)?)?;
+    let mut plain_length = [0; size_of::<u32>()];
+    file.read_exact(&mut plain_length)?;
+    let blob = Packed { bytes, plain_length: u32::from_le_bytes(plain_length) as usize };
+    if blob.matches(hash) { Ok(blob) } else { Err(corrupt()) }
 }

@@ -17,7 +17,7 @@ use std::{
 use bytes::Bytes;
 use disk::Disk;
 pub use folder::Folder;
-use freewheel_model::Hash;
+use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 
@@ -39,7 +39,7 @@ pub struct Shelf {
 
 #[derive(Clone)]
 enum Place {
-    Memory(Bytes),
+    Memory(Packed),
     Disk(Arc<Disk>),
 }
 
@@ -91,13 +91,19 @@ impl Shelf {
         held
     }
 
-    /// The bytes must match the name: see [`verified`].
-    pub async fn save(&self, name: BlobName, bytes: Bytes) -> Result<(), Refusal> {
+    /// A shelf in memory shares the bytes with whoever made them, which is cheaper still.
+    pub async fn pack(&self, bytes: Bytes) -> Packed {
+        if self.disk.is_some() { off_thread(|| Packed::new(bytes)).await } else { bytes.into() }
+    }
+
+    /// The blob must match the name: see [`verified`].
+    pub async fn save(&self, name: BlobName, blob: impl Into<Packed>) -> Result<(), Refusal> {
+        let blob = blob.into();
         let _turn = self.turn(name).lock().await;
         if !self.holds(&name) {
             let place = match self.disk.clone() {
-                None => Place::Memory(bytes),
-                Some(disk) => off_thread(move || disk.write(name, &bytes).map(|()| Place::Disk(disk)))
+                None => Place::Memory(blob),
+                Some(disk) => off_thread(move || disk.write(name, &blob).map(|()| Place::Disk(disk)))
                     .await
                     .map_err(|reason| self.refuse(reason))?,
             };
@@ -114,6 +120,10 @@ impl Shelf {
     }
 
     pub async fn load(&self, name: BlobName) -> Result<Bytes, Refusal> {
+        Ok(unpacked(self.load_packed(name).await?).await)
+    }
+
+    pub async fn load_packed(&self, name: BlobName) -> Result<Packed, Refusal> {
         let _turn = self.turn(name).lock().await;
         self.read(name).await.ok_or_else(|| {
             Refusal::NotFound(format!(
@@ -125,13 +135,13 @@ impl Shelf {
 
     pub async fn load_for_worker(&self, name: BlobName) {
         let _turn = self.turn(name).lock().await;
-        if let Some(bytes) = self.read(name).await {
-            self.tell(Input::Loaded(name, bytes));
+        if let Some(blob) = self.read(name).await {
+            self.tell(Input::Loaded(name, unpacked(blob).await));
         }
     }
 
     /// Tells the worker if there is no sound copy.
-    async fn read(&self, name: BlobName) -> Option<Bytes> {
+    async fn read(&self, name: BlobName) -> Option<Packed> {
         let place = self.held.lock().unwrap().get(&name).cloned();
         let bytes = match place {
             Some(Place::Memory(bytes)) => Some(bytes),
@@ -166,15 +176,20 @@ impl Shelf {
     }
 }
 
-/// Bytes from outside, once they are known to be what their name says.
-pub async fn verified(name: BlobName, bytes: Bytes) -> Result<Bytes, Refusal> {
+/// A blob from outside, once it is known to be what its name says.
+pub async fn verified(name: BlobName, blob: Packed) -> Result<Packed, Refusal> {
     let BlobName { dataset, block, hash } = name;
     let flaw = |flaw| Refusal::Invalid(format!("block {block} of dataset {dataset} {flaw}"));
-    if bytes.len() > MAX_BLOB_BYTES {
+    if blob.plain_length > MAX_BLOB_BYTES {
         return Err(flaw("is larger than 1 GiB; cut the system into more blocks"));
     }
-    let checked = off_thread(move || (Hash::of(&bytes) == hash).then_some(bytes));
+    let checked = off_thread(move || blob.matches(hash).then_some(blob));
     checked.await.ok_or_else(|| flaw("does not match its hash; send it again"))
+}
+
+/// The plain bytes of a blob that has been checked.
+pub async fn unpacked(blob: Packed) -> Bytes {
+    off_thread(|| blob.unpack().expect("a blob that matches its hash is well formed")).await
 }
 
 /// Runs work that would hold up the protocol.

@@ -4,7 +4,7 @@ use std::{
     process::Command,
 };
 
-use freewheel_model::BlockId;
+use freewheel_model::{BlockId, Hash};
 use freewheel_protocol::DatasetId;
 use tempfile::tempdir;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};

@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, Refusal, WorkerId};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -21,7 +22,7 @@ use super::{
     Outbound, Transport,
     wire::{self, Purpose, invalid, read_message, write_message},
 };
-use crate::storage::{MAX_BLOB_BYTES, off_thread, verified};
+use crate::storage::{MAX_BLOB_BYTES, off_thread, unpacked, verified};
 
 /// For each peer, so that one which has stalled holds up only its own blobs.
 const TRANSFERS_PER_PEER: usize = 4;
@@ -79,7 +80,7 @@ impl Transfers {
 
 impl Transport {
     /// Without `bytes`, the blob is read from the shelf if the peer wants it.
-    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Bytes>) {
+    pub async fn offer(&self, to: WorkerId, name: BlobName, bytes: Option<Packed>) {
         let offers = || self.transfers.offers.lock().unwrap();
         if offers().len() >= MAX_OFFERS || !offers().insert((to, name)) {
             return;
@@ -94,14 +95,14 @@ impl Transport {
         offers().remove(&(to, name));
     }
 
-    async fn push(&self, to: WorkerId, lane: &Lane, name: BlobName, bytes: Option<Bytes>) -> io::Result<()> {
+    async fn push(&self, to: WorkerId, lane: &Lane, name: BlobName, bytes: Option<Packed>) -> io::Result<()> {
         let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name)).await?;
         if wanted {
             match bytes {
                 Some(bytes) => write_blob(&mut stream, &bytes).await?,
                 None => {
                     let _departure = self.transfers.departing.acquire().await;
-                    write_blob(&mut stream, &self.shelf.load(name).await.map_err(io::Error::other)?).await?;
+                    write_blob(&mut stream, &self.shelf.load_packed(name).await.map_err(io::Error::other)?).await?;
                 }
             }
             let _stored: bool = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
@@ -115,7 +116,7 @@ impl Transport {
         let _slot = lane.slots.acquire().await;
         let pull = async {
             let (mut stream, held) = self.ask(from, &lane, Ask::Fetch(name)).await?;
-            let blob = if held { Some(self.read_blob(&mut stream, name).await?.0) } else { None };
+            let blob = if held { Some(unpacked(self.read_blob(&mut stream, name).await?.0).await) } else { None };
             lane.idle.lock().unwrap().push((Instant::now(), stream));
             io::Result::Ok(blob)
         };
@@ -152,13 +153,13 @@ impl Transport {
                     let wanted = !self.shelf.confirm(name);
                     write_message(&mut stream, &wanted).await?;
                     if wanted {
-                        let (bytes, _room) = self.read_blob(&mut stream, name).await?;
-                        write_message(&mut stream, &self.shelf.save(name, bytes).await.is_ok()).await?;
+                        let (blob, _room) = self.read_blob(&mut stream, name).await?;
+                        write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
                 Ask::Fetch(name) => {
                     let _departure = self.transfers.departing.acquire().await;
-                    let bytes = self.shelf.load(name).await;
+                    let bytes = self.shelf.load_packed(name).await;
                     timeout(STALL_TIMEOUT, write_message(&mut stream, &bytes.is_ok())).await??;
                     if let Ok(bytes) = bytes {
                         write_blob(&mut stream, &bytes).await?;
@@ -173,11 +174,8 @@ impl Transport {
         &self,
         stream: &mut (impl AsyncRead + Unpin),
         name: BlobName,
-    ) -> io::Result<(Bytes, SemaphorePermit<'_>)> {
-        let length = timeout(ANSWER_TIMEOUT, stream.read_u32_le()).await?? as usize;
-        if length > MAX_BLOB_BYTES {
-            return Err(invalid(format!("a blob of {length} bytes is over the limit")));
-        }
+    ) -> io::Result<(Packed, SemaphorePermit<'_>)> {
+        let (length, plain_length) = (read_length(stream).await?, read_length(stream).await?);
         let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
         // Filled, so that its page faults, at times tens of milliseconds each, do not silence the protocol.
         let mut bytes = off_thread(move || vec![u8::MAX; length]).await;
@@ -185,13 +183,20 @@ impl Transport {
             timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
             yield_now().await;
         }
-        Ok((verified(name, bytes.into()).await.map_err(invalid)?, room))
+        Ok((verified(name, Packed { bytes: bytes.into(), plain_length }).await.map_err(invalid)?, room))
     }
 }
 
-async fn write_blob(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
-    let length = (bytes.len() as u32).to_le_bytes();
-    for chunk in [&length[..]].into_iter().chain(bytes.chunks(CHUNK_BYTES)) {
+async fn read_length(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize> {
+    match timeout(ANSWER_TIMEOUT, stream.read_u32_le()).await?? as usize {
+        length if length > MAX_BLOB_BYTES => Err(invalid(format!("a blob of {length} bytes is over the limit"))),
+        length => Ok(length),
+    }
+}
+
+async fn write_blob(stream: &mut (impl AsyncWrite + Unpin), Packed { bytes, plain_length }: &Packed) -> io::Result<()> {
+    let lengths = [bytes.len(), *plain_length].map(|length| (length as u32).to_le_bytes());
+    for chunk in [lengths.as_flattened()].into_iter().chain(bytes.chunks(CHUNK_BYTES)) {
         timeout(ANSWER_TIMEOUT, stream.write_all(chunk)).await??;
         yield_now().await;
     }

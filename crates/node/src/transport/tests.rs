@@ -159,11 +159,11 @@ async fn a_length_over_the_limit_ends_the_connection() {
 #[tokio::test]
 async fn a_blob_is_kept_only_if_it_matches_its_name() {
     let (sender, receiver, (name, bytes)) = (Peer::new(), Peer::new(), blob(0, 3_000_000));
-    sender.transport.offer(receiver.id, name, Some(blob(1, 3_000_000).1)).await;
+    sender.transport.offer(receiver.id, name, Some(blob(1, 3_000_000).1.into())).await;
     assert!(!receiver.transport.shelf.holds(&name));
     assert!(matches!(sender.transport.fetch(receiver.id, name).await, Err(Refusal::NotFound(_))));
 
-    sender.transport.offer(receiver.id, name, Some(bytes.clone())).await;
+    sender.transport.offer(receiver.id, name, Some(bytes.clone().into())).await;
     assert_eq!(sender.transport.fetch(receiver.id, name).await.unwrap(), bytes);
 
     let (forged, _) = blob(2, 10);

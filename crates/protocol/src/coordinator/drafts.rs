@@ -151,6 +151,7 @@ impl Coordinator {
                 record.rhs = pinned;
             }
         }
+        tracing::debug!(target: "timeline", "admitted");
         self.drafts.uploads.remove(&record.key);
         self.ledger.edit().jobs.insert(id, Arc::new(record));
         Some(())

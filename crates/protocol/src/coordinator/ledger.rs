@@ -129,6 +129,7 @@ impl Ledger {
         let Some((_, catalog)) = self.writing.take_if(|(writing, _)| *writing == id) else { return true };
         let Some(outcome) = held else { return false };
         (self.agreed, self.revision) = (catalog, outcome.revision);
+        tracing::debug!(target: "timeline", "committed");
         self.writes_confirmed += 1;
         if self.is_short_of_numbers() {
             self.numbers = reserved_by(outcome.revision);

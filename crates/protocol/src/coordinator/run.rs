@@ -206,6 +206,7 @@ impl Coordinator {
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
             (Progress::of(order.run), Timing::new(now, bias, layout.sites.len()), Vigil::new(now));
+        tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.latest_run = Some(order);
         self.run = Some(Run { order, layout, progress, snapshot: None, timing, supervisor, vigil, job });
     }
@@ -362,6 +363,7 @@ impl Coordinator {
     }
 
     pub(super) fn end(&mut self, now: Time, state: JobState, message: Option<String>) {
+        tracing::debug!(target: "timeline", "ended");
         self.edit_running_job(now).end(state, message);
         self.run = None;
     }

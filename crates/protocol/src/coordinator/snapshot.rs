@@ -3,7 +3,7 @@
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use freewheel_certificate::{Demand, Equations, Residual, Tally, Void};
+use freewheel_certificate::{Demand, Equations, Norm, Residual, Tally, Tolerance, Void};
 
 use super::{Coordinator, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose};
 use crate::{
@@ -75,7 +75,10 @@ impl Coordinator {
             let is_wanted =
                 purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds);
             let number = SnapshotNumber(self.ledger.take_number());
-            let order = SnapshotOrder { number, keep: is_of_iterate && is_wanted, subject };
+            let noise = if is_of_iterate { run.noise(options.tolerance, target.norm) } else { 0.0 };
+            let is_pressing = purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised();
+            let order = SnapshotOrder { number, keep: is_of_iterate && is_wanted, noise, is_pressing, subject };
+            tracing::debug!(target: "timeline", "called {number} for {purpose:?}");
             let heard_everywhere = now + round_trip / 2;
             run.snapshot =
                 Some(Snapshot { order, heard_everywhere, is_doubtful: false, purpose, called_at: now, tallied: None });
@@ -108,7 +111,9 @@ impl Coordinator {
             Subject::Iterate => {
                 let tallied =
                     Tallied { at: now, residual: residual()?, frozen: tally.frozen().values().copied().collect() };
-                run.snapshot.as_mut().expect("it was just tallied").tallied = Some(tallied);
+                let snapshot = run.snapshot.as_mut().expect("it was just tallied");
+                tracing::debug!(target: "timeline", "summed {} to {:.1e}", snapshot.order.number, tallied.residual.relative());
+                snapshot.tallied = Some(tallied);
             }
             Subject::Guess => {
                 let residual = residual()?;
@@ -149,6 +154,7 @@ impl Coordinator {
         let ends_step = is_linearised && snapshot.purpose == Purpose::Finish && residual.is_finite();
         let is_checkpoint =
             ends_step || !is_linearised && residual.is_finite() && residual.norm < fallback_norm && is_wanted;
+        self.run.as_mut()?.snapshot.as_mut()?.order.is_pressing |= certificate.is_some();
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
             vector = Some(self.store_snapshot(sites)?);
@@ -181,6 +187,13 @@ impl Coordinator {
 }
 
 impl Run {
+    /// What trimming may add to each row's residual. Its effect is known only on the 2-norm of a symmetric system.
+    fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
+        let is_plain = self.order.aim == Aim::Solution && tolerance.norm == Norm::Two && tolerance.max_error.is_none();
+        let is_known = is_plain && self.layout.symmetric && self.layout.nonlinear.is_none();
+        if is_known { self.timing.noise(limit) / (self.layout.unknowns as f64).sqrt() } else { 0.0 }
+    }
+
     /// Ends the snapshot, and learns from it.
     pub fn judge(
         &mut self,

@@ -16,6 +16,9 @@ const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 2.5;
+/// Trimming may add this much of the residual that is expected. Norms add in squares, so that costs a tenth at most.
+const NOISE: f64 = 0.45;
+const MOST_TRIMMED_FAILURES: u32 = 3;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
 /// the seams between them can make its residual a hundred times what any block sees.
 const BIAS: std::ops::Range<f64> = 0.05..300.0;
@@ -146,6 +149,17 @@ impl Timing {
         let span_s = (now - then).as_secs_f64().max(0.1);
         let rate = (oldest / newest).ln().max(0.0) / span_s;
         if rate.is_finite() { newest * (-rate * after_s).exp() } else { newest }
+    }
+
+    /// What trimming may add to the norm of the snapshot just called. It is given up if it may be what made others fail.
+    pub fn noise(&self, limit: f64) -> f64 {
+        let expected = (self.predicted * self.bias).min(limit / MARGIN);
+        if self.failed_finishes < MOST_TRIMMED_FAILURES { NOISE * expected } else { 0.0 }
+    }
+
+    /// Whether a snapshot that is expected to pass deserves more of the processor than the iteration does.
+    pub fn is_confident(&self) -> bool {
+        self.failed_finishes == 0
     }
 
     pub fn handle_call(&mut self, now: Time, purpose: Purpose, lead_s: f64) {

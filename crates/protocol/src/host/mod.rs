@@ -5,6 +5,7 @@
 mod cut;
 mod held;
 mod resident;
+mod rest;
 mod schedule;
 mod scrub;
 mod shelf;
@@ -17,13 +18,14 @@ use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use held::Held;
 use resident::Resident;
+use rest::Rest;
 use scrub::Scrub;
 use shelf::Shelf;
+use task::Done;
 pub use task::{Computed, Task};
-use task::{Done, Work};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time,
+    BlobName, Config, DatasetId, Input, Lineage, Output, Time,
     notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Subject, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
@@ -47,6 +49,7 @@ pub(crate) struct Host {
     computing: Option<Computing>,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     credit_s: f64,
+    rest: Rest,
     /// The fields that belong to the worker and not to any block.
     effort: Progress,
     /// When it last added to the run's age.
@@ -62,7 +65,6 @@ struct Computing {
     since: Time,
     /// Cleared if the unit is taken away meanwhile.
     unit: Option<UnitId>,
-    snapshot: Option<SnapshotNumber>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -87,6 +89,7 @@ impl Host {
             unsaved: Vec::new(),
             computing: None,
             credit_s: 0.0,
+            rest: Rest::default(),
             effort: Progress::default(),
             aged_at: None,
             steps: 0,
@@ -156,6 +159,7 @@ impl Host {
         if snapshot.is_some() && snapshot != self.briefing.work.snapshot.map(|order| order.number) {
             self.effort.snapshot_s = 0.0;
         }
+        self.rest.follow(briefing.work.snapshot);
         self.made.retain(|(dataset, _), _| !briefing.live.is_dead(dataset.0));
         post.discard_dead(&briefing.live);
         (self.briefing, self.changed) = (briefing, true);
@@ -165,7 +169,8 @@ impl Host {
         let computing = self.computing.take().expect("a task was outstanding");
         let took = now.saturating_sub(computing.since);
         self.account(&done, computing.unit, took.as_secs_f64());
-        match (done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
+        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), "{}", done.describe(computing.unit));
+        match (*done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
             (Done::Made(make, made), _) => {
                 self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));
                 if let Some((name, bytes)) = made {
@@ -185,6 +190,9 @@ impl Host {
             (Done::Stepped(unit, step, updates), Some(resident)) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
+                if resident.id.block().is_some() {
+                    self.rest.handle_sweep(now, took, self.residents.len());
+                }
             }
             (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
                 resident.unit = Some(unit);
@@ -192,8 +200,8 @@ impl Host {
                 self.changed = true;
             }
             (Done::Held(held, snapshot), Some(resident)) => resident.handle_frozen(snapshot, held, mailbox),
-            (Done::Tallied(tally), Some(resident)) => {
-                if let Some(cut) = resident.cut.as_mut().filter(|cut| Some(cut.snapshot) == computing.snapshot) {
+            (Done::Tallied(tally, snapshot), Some(resident)) => {
+                if let Some(cut) = resident.cut.as_mut().filter(|cut| cut.snapshot == snapshot) {
                     (cut.tally, self.changed) = (tally.ok(), true);
                 }
             }
@@ -239,16 +247,13 @@ impl Host {
         if self.computing.is_none() {
             match self.choose(now, &post.library, mailbox, out) {
                 Some((unit, work)) => {
-                    let snapshot = self
-                        .briefing
-                        .work
-                        .snapshot
-                        .map(|order| order.number)
-                        .filter(|_| matches!(work, Work::Tally(..)));
-                    self.computing = Some(Computing { since: now, unit, snapshot });
-                    out.push(Output::Compute(Task(work)));
+                    self.computing = Some(Computing { since: now, unit });
+                    out.push(Output::Compute(Task(Box::new(work))));
                 }
-                None => self.wake = self.is_busy().then_some(now + schedule::STALE_PAUSE),
+                None => {
+                    let rested = self.rest.lasts_until().filter(|&end| now < end && end < now + schedule::STALE_PAUSE);
+                    self.wake = self.is_busy().then_some(rested.unwrap_or(now + schedule::STALE_PAUSE));
+                }
             }
         }
     }

@@ -1,9 +1,14 @@
 //! A unit on this worker: its letters in and out, and how far it has come.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use freewheel_certificate::Equations;
 use freewheel_iteration::{Channel, Payload, Readiness, Step, Unit, UnitId, Update};
+use freewheel_model::Trimmer;
 
 use super::{cut::Cut, task::Begun};
 use crate::{
@@ -24,6 +29,8 @@ pub(super) struct Resident {
     /// In the run that it has begun.
     pub progress: Progress,
     pub cut: Option<Cut>,
+    /// Made by the first task that needs it.
+    pub trimmer: Arc<OnceLock<Trimmer>>,
     pub stepped_at: Time,
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
@@ -50,6 +57,7 @@ impl Resident {
             comparison: None,
             progress,
             cut,
+            trimmer: Arc::default(),
             stepped_at,
             failure,
             rhs_squared,

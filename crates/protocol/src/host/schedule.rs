@@ -7,7 +7,7 @@ use freewheel_iteration::{Readiness, UnitId};
 use super::{
     Host,
     shelf::RETRY,
-    task::{Beginning, BlockBlobs, Work},
+    task::{Beginning, BlockBlobs, Freezing, Work},
 };
 use crate::{
     BlobName, Time,
@@ -44,7 +44,7 @@ impl Host {
     }
 
     fn snapshot(&mut self, run: RunOrder, mailbox: &Mailbox, out: &mut Outputs) -> Option<(UnitId, Work)> {
-        let SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
+        let order @ SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
         // All blocks freeze before any tallies: the borders have far to go, and the values should be of one age.
         let unfrozen = self.residents.values_mut().find(|resident| {
             let frozen = resident.cut.as_ref().is_some_and(|cut| cut.snapshot >= number);
@@ -53,7 +53,10 @@ impl Host {
         if let Some(resident) = unfrozen {
             let equations = resident.comparison.clone().or(resident.equations.clone())?;
             let work = match (subject, run.guess) {
-                (Subject::Iterate, _) => Work::Freeze(resident.unit.take()?, equations, number),
+                (Subject::Iterate, _) => {
+                    let (unit, trimmer) = (resident.unit.take()?, resident.trimmer.clone());
+                    Work::Freeze(Freezing { unit, equations, order, trimmer })
+                }
                 (Subject::Guess, None) => Work::FreezeGuess(None, equations, number),
                 (Subject::Guess, Some(_)) => {
                     Work::FreezeGuess(Some(self.shelf.fetch(resident.duty.guess?, out)?), equations, number)
@@ -66,7 +69,7 @@ impl Host {
             let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
             let borders = cut.borders(resident.id, mailbox)?;
             cut.attempted = true;
-            Some((resident.id, Work::Tally(cut.frozen.clone(), borders)))
+            Some((resident.id, Work::Tally(cut.frozen.clone(), borders, number)))
         })
     }
 
@@ -120,12 +123,13 @@ impl Host {
     }
 
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
-        let mut best = None;
+        let (mut best, is_resting) = (None, self.rest.lasts_until().is_some_and(|end| now < end));
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let rank = match resident.readiness() {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => 0,
+                Readiness::Fresh | Readiness::Stale if is_resting => continue,
                 Readiness::Fresh => 1,
                 Readiness::Urgent => 2,
                 Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => 3,

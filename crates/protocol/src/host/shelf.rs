@@ -72,6 +72,7 @@ impl Shelf {
     }
 
     pub fn handle_saved(&mut self, name: BlobName) {
+        tracing::debug!(target: "timeline", "saved dataset {}", name.dataset);
         self.saving.remove(&name);
         Arc::make_mut(&mut self.on_disk).insert(name);
     }

@@ -1,33 +1,36 @@
 //! The protocol's heavy work, packed so that the driver can run it on another thread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Weighed};
 use freewheel_iteration::{Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab, Trimmer};
 
 use super::held::Held;
 use crate::{
     BlobName, RunId, SnapshotNumber,
-    notice::{Aim, Make, Recipe},
+    notice::{Aim, Make, Recipe, SnapshotOrder},
 };
 
 /// A piece of pure computation.
-pub struct Task(pub(super) Work);
+pub struct Task(pub(super) Box<Work>);
 
 /// What a [`Task`] found.
-pub struct Computed(pub(super) Done);
+pub struct Computed(pub(super) Box<Done>);
 
 pub(super) enum Work {
     Make(Make, Arc<Layout>),
     Check(BlobName, Bytes, Arc<Layout>),
     Begin(Box<Beginning>),
     Step(Box<dyn Unit>),
-    Freeze(Box<dyn Unit>, Equations, SnapshotNumber),
+    Freeze(Freezing),
     FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
     Weigh(Equations, SnapshotNumber),
-    Tally(Held, BTreeMap<BlockId, Slab<f64>>),
+    Tally(Held, BTreeMap<BlockId, Slab<f64>>, SnapshotNumber),
 }
 
 pub(super) enum Done {
@@ -37,7 +40,7 @@ pub(super) enum Done {
     Stepped(Box<dyn Unit>, Step, Vec<Update>),
     Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
-    Tallied(Box<Result<Tally, BadBorder>>),
+    Tallied(Box<Result<Tally, BadBorder>>, SnapshotNumber),
 }
 
 pub(super) struct Beginning {
@@ -60,6 +63,13 @@ pub(super) struct BlockBlobs {
     pub guess: Option<Bytes>,
 }
 
+pub(super) struct Freezing {
+    pub unit: Box<dyn Unit>,
+    pub equations: Equations,
+    pub order: SnapshotOrder,
+    pub trimmer: Arc<OnceLock<Trimmer>>,
+}
+
 pub(super) struct Begun {
     pub run: RunId,
     pub unit: Box<dyn Unit>,
@@ -70,7 +80,7 @@ pub(super) struct Begun {
 
 impl Task {
     pub fn run(self) -> Computed {
-        Computed(match self.0 {
+        Computed(Box::new(match *self.0 {
             Work::Make(make, layout) => {
                 let made = generate(&make, &layout);
                 Done::Made(make, made)
@@ -82,14 +92,27 @@ impl Task {
                 let step = unit.step(&mut updates);
                 Done::Stepped(unit, step, updates)
             }
-            Work::Freeze(mut unit, equations, snapshot) => {
-                let frozen = Frozen::new(equations, unit.values().into());
-                Done::Froze(unit, frozen, snapshot)
-            }
+            Work::Freeze(freezing) => freezing.freeze(),
             Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
             Work::Weigh(equations, snapshot) => Done::Held(Held::Matrix(Weighed::new(equations)), snapshot),
-            Work::Tally(frozen, borders) => Done::Tallied(Box::new(frozen.tally(&borders))),
-        })
+            Work::Tally(frozen, borders, snapshot) => Done::Tallied(Box::new(frozen.tally(&borders)), snapshot),
+        }))
+    }
+}
+
+impl Done {
+    /// For `bench/timeline`, which counts the tasks that read alike together.
+    pub fn describe(&self, unit: Option<UnitId>) -> String {
+        let tier = unit.map_or(0, |unit| unit.tier);
+        match self {
+            Self::Made(make, _) => format!("made dataset {}", make.dataset),
+            Self::Checked(..) => "checked".into(),
+            Self::Begun(_) => "began".into(),
+            Self::Stepped(_, Step::Swept { .. }, _) => format!("swept tier {tier}"),
+            Self::Stepped(..) => format!("prepared tier {tier}"),
+            Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
+            Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
+        }
     }
 }
 
@@ -132,6 +155,17 @@ impl Beginning {
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
         unit.begin(start);
         Ok(Begun { run, unit, equations, comparison, rhs_squared })
+    }
+}
+
+impl Freezing {
+    fn freeze(self) -> Done {
+        let Self { mut unit, equations, order, trimmer } = self;
+        let mut values = unit.values();
+        if order.noise > 0.0 {
+            trimmer.get_or_init(|| Trimmer::new(&equations.patch)).trim(&mut values, order.noise);
+        }
+        Done::Froze(unit, Frozen::new(equations, values.into()), order.number)
     }
 }
 

@@ -44,6 +44,8 @@ const MUSTER: Duration = Duration::from_millis(600);
 const MUSTER_PER_MEMBER: Duration = Duration::from_millis(15);
 /// Planning takes time in proportion to the site's copies and units, and is spaced so that it stays a small part of the lead's.
 const PAUSE_PER_COPY: Duration = Duration::from_micros(12);
+/// By what factor the pause is shorter while the job's end waits for a plan.
+const HASTE: u32 = 4;
 /// Plans are also made anew this often while something is short of copies.
 const REVIEW: Duration = Duration::from_millis(250);
 
@@ -156,16 +158,23 @@ impl Lead {
         // Orders may come before the news that their sender is the coordinator.
         let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));
         self.plan_is_stale |= self.mustering.is_empty() && newest.as_ref().map(Arc::as_ptr) != planned;
+        // The whole job waits for new work to be passed on, so that does not wait for the pause between plans.
+        if newest.map(|orders| orders.work) != self.planned.as_ref().map(|orders| orders.work) {
+            self.next_plan = self.next_plan.min(now);
+        }
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
-        self.plan_is_stale |= self.reduce(post);
+        if self.reduce(post) {
+            (self.plan_is_stale, self.next_plan) = (true, now);
+        }
         if self.plan_is_stale && now >= self.next_plan {
             self.plan_is_stale = false;
             self.plan(now, directory, post);
             let units: usize = self.placements.values().map(|placement| placement.units.len()).sum();
-            self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + 2 * units) as u32;
+            let haste = if self.is_pressed() { HASTE } else { 1 };
+            self.next_plan = now + PAUSE_PER_COPY * (self.census.len() + 2 * units) as u32 / haste;
         } else if beat.is_none() {
             return;
         }
@@ -173,6 +182,12 @@ impl Lead {
             self.report_state(coordinator.worker, post);
             self.report_progress(coordinator.worker, post);
         }
+    }
+
+    /// Whether the job's end may be waiting for nothing but this site's receipts.
+    fn is_pressed(&self) -> bool {
+        let snapshot = self.planned.as_ref().and_then(|orders| orders.work.snapshot);
+        self.tallied.is_some() && snapshot.is_some_and(|order| order.is_pressing)
     }
 
     fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {

@@ -72,6 +72,10 @@ pub(crate) struct SnapshotOrder {
     pub number: SnapshotNumber,
     /// Store the frozen values. May be turned on after the tally is known.
     pub keep: bool,
+    /// How much the values may be trimmed before they are frozen: what that may add to each row's residual.
+    pub noise: f64,
+    /// It is likely to end the job, so sweeps should leave it the processor.
+    pub is_pressing: bool,
     pub subject: Subject,
 }
 
