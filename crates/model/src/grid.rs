@@ -38,6 +38,13 @@ impl Grid {
         (u64::from(row) * u64::from(self.columns) + u64::from(column)) * u64::from(self.layers)
     }
 
+    /// The row, column and layer of an unknown.
+    #[inline]
+    pub fn cell(&self, unknown: u64) -> (u32, u32, u32) {
+        let (layers, columns) = (u64::from(self.layers), u64::from(self.columns));
+        ((unknown / layers / columns) as u32, (unknown / layers % columns) as u32, (unknown % layers) as u32)
+    }
+
     /// The places within `distance` of a tile.
     pub fn around(&self, tile: &Tile, distance: u32) -> Tile {
         let grown = |range: &Range<u32>, end: u32| {

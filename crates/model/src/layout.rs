@@ -82,6 +82,11 @@ impl Layout {
         self.block_ids().filter(move |&id| self.site_of(id) == site)
     }
 
+    /// Whether the blocks are as large and lie at the same sites, as those of a model and of its edits do.
+    pub fn is_cut_like(&self, other: &Self) -> bool {
+        self.sites == other.sites && self.blocks == other.blocks
+    }
+
     /// Checks a layout that came from elsewhere. One that passes cannot make its users panic.
     pub fn validate(&self) -> Result<()> {
         let Self { unknowns, overlap, .. } = *self;

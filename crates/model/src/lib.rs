@@ -16,6 +16,7 @@
 //! # Ok::<(), freewheel_model::Error>(())
 //! ```
 
+mod edit;
 mod error;
 mod formats;
 mod gallery;
@@ -34,6 +35,7 @@ mod slab;
 mod storage;
 mod system;
 
+pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use formats::{Vector, VectorWriter};
 pub use gallery::{Climate, Gallery};
@@ -43,7 +45,7 @@ pub use input::{Input, Parts};
 pub use layout::{BlockId, BlockInfo, Layout};
 pub use packing::{Packed, Trimmer};
 pub use partition::{Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
-pub use patch::{Neighbour, Patch};
+pub use patch::{Neighbour, Outline, Patch};
 pub use remedy::Remedy;
 pub use slab::Slab;
 pub use system::System;

@@ -92,7 +92,7 @@ pub enum Rhs {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Guess {
     Zero,
-    /// The result of an earlier job on the same model.
+    /// The result of an earlier job on the same model, or on one that is cut alike.
     Result(JobId),
     Uploaded(Upload),
 }

@@ -77,6 +77,22 @@ impl Holders {
         self.ask(block, &call.bulk(Bytes::new()), move |bytes| Slab::from_bytes(bytes).filter(&fit)).await
     }
 
+    /// Where these unknowns come among a block's own rows, if this dataset is a model's rows.
+    pub async fn positions(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<Option<u32>>> {
+        if let Some((grid, tile)) = self.layout.grid.zip(self.layout.block(block).tile.as_ref()) {
+            let position = |(row, column, layer)| {
+                (tile.distance(row, column) == 0).then(|| tile.index(row, column) as u32 * grid.layers + layer)
+            };
+            return Ok(unknowns.iter().map(|&unknown| position(grid.cell(unknown))).collect());
+        }
+        let (path, hash) = (self.path(block) + "/positions", self.pinned.blob(block).hash);
+        let call =
+            Call::new(Method::POST, path).query(Hashed { hash }).bulk(Slab::from(unknowns.to_vec()).bytes().clone());
+        let wanted = unknowns.len();
+        let found = self.ask(block, &call, move |bytes| Slab::<u32>::from_bytes(bytes).filter(|it| it.len() == wanted));
+        Ok(found.await?.iter().map(|&position| (position != u32::MAX).then_some(position)).collect())
+    }
+
     /// Makes a call of the block's holders until one gives an answer that is accepted.
     pub async fn ask<T: Send + 'static>(
         &self,

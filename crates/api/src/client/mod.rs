@@ -1,9 +1,13 @@
 //! A client that goes on through faults. Every request is safe to repeat, so it asks the next worker until one answers.
 
+mod commission;
+mod edited;
 mod holders;
 mod load;
 mod map;
+mod points;
 mod read;
+mod series;
 mod submit;
 mod transport;
 mod upload;
@@ -22,8 +26,10 @@ use axum::http::Method;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
 pub use load::{Cut, Source};
+pub(crate) use points::MOST_VALUES;
 pub use read::Reader;
 use serde::de::DeserializeOwned;
+pub use series::{Afterwards, Member, Series};
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
 use tokio::time::{Instant, sleep};

@@ -137,6 +137,11 @@ impl Call {
         self.method == Method::GET
     }
 
+    /// For a request that keeps its worker busy.
+    pub fn slow(self) -> Self {
+        Self { probe_limit: BULK_PROBE_LIMIT, ..self }
+    }
+
     /// For a request or an answer the size of a block.
     pub fn bulk(self, body: Bytes) -> Self {
         Self { body, content_type: "application/octet-stream", probe_limit: BULK_PROBE_LIMIT, ..self }

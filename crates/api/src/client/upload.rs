@@ -58,7 +58,16 @@ impl Reservation {
         Parcel { reservation: self, dataset, contents, make, sent: BTreeMap::new() }
     }
 
-    async fn check(&self) -> Result<()> {
+    /// Where each block of a dataset is, or should go.
+    pub async fn places(&self, dataset: u64) -> Result<Vec<Place>> {
+        let calls: Vec<_> = self.layout.sites.iter().map(|site| places_call(dataset, site)).collect();
+        let sites = calls.iter().map(|call| self.client.ask_once::<Vec<Place>>(call));
+        let places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
+        let are_whole = places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids());
+        if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }
+    }
+
+    pub async fn check(&self) -> Result<()> {
         let stands = self.client.ask::<serde_json::Value>(self.call.clone()).await? == self.answer;
         if stands { Ok(()) } else { Err(Refusal::UploadExpired.into()) }
     }
@@ -80,13 +89,7 @@ impl Parcel<'_> {
     }
 
     async fn round(&mut self, progress: &Progress) -> Result<()> {
-        let Reservation { client, layout, .. } = self.reservation;
-        let calls: Vec<_> = layout.sites.iter().map(|site| places_call(self.dataset, site)).collect();
-        let sites = calls.iter().map(|call| client.ask_once::<Vec<Place>>(call));
-        let mut places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
-        if !places.iter().map(|place| BlockId(place.block)).eq(layout.block_ids()) {
-            return Err(Error::unavailable("some site has not yet heard of the upload"));
-        }
+        let (layout, mut places) = (&self.reservation.layout, self.reservation.places(self.dataset).await?);
         places.retain(|place| {
             let sent = self.sent.get(&BlockId(place.block));
             !place.copies.iter().any(|copy| Some(&copy.hash) == sent)

@@ -2,12 +2,13 @@
 
 use freewheel_certificate::{self as certificate, Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::Hash;
+use freewheel_model::{Edit, Gallery, Hash, TimeStep};
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amplification, Estimate, Pinned};
+use super::{Amplification, Estimate, Model, Pinned};
+use crate::Error;
 
 /// A job to run. Only the model must be given.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -23,6 +24,13 @@ pub struct Submission {
     pub gallery: Option<String>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
+    /// Changes to the model, which the workers apply in order. See docs/series.md.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
+    pub edits: Vec<Edit>,
+    /// Take one implicit time step from the result of `from_job`.
+    #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
+    pub step: Option<TimeStep>,
     /// Start from the result of this job.
     pub from_job: Option<u64>,
     /// Start from a vector that was uploaded under the same key.
@@ -199,6 +207,25 @@ pub struct Map {
     pub columns: u32,
     /// Row by row.
     pub values: Vec<f64>,
+}
+
+impl Submission {
+    /// The gallery model whose right-hand side is asked for in place of the model's own, if any.
+    pub(crate) fn take_gallery(&mut self, model: &Model) -> crate::Result<Option<Gallery>> {
+        let own = || -> crate::Result<Gallery> {
+            let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
+            Ok(model.gallery.as_ref().ok_or(Error::invalid(advice))?.parse()?)
+        };
+        match (self.night.take(), self.gallery.take(), &self.rhs) {
+            (None, None, _) => Ok(None),
+            (Some(night), None, None) => Ok(Some(own()?.on_night(night))),
+            (None, Some(name), None) => match name.parse::<Gallery>()? {
+                other if other.same_matrix(&own()?) => Ok(Some(other)),
+                other => Err(Error::invalid(format!("{other} does not have the matrix of {}", own()?))),
+            },
+            _ => Err(Error::invalid("give only one of night, gallery and rhs")),
+        }
+    }
 }
 
 impl JobState {

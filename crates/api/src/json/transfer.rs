@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_certificate::Tally;
-use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_model::{BlockId, Edit, Hash, Layout, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -84,6 +84,24 @@ pub struct Uploading {
     pub rows: Pinned,
     pub rhs: u64,
     pub x0: u64,
+}
+
+/// Blocks for one worker to make, each with the worker that should get the second copy.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Making {
+    pub recipe: Recipe,
+    pub datasets: Vec<u64>,
+    pub blocks: Vec<(BlockId, Option<WorkerId>)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case", deny_unknown_fields)]
+pub enum Recipe {
+    /// A stored model's rows, edited, and its right-hand side as it is.
+    Model { model: u64, edits: Vec<Edit>, step: Option<TimeStep> },
+    /// A stored model's right-hand side, or a gallery model's, edited. A step comes with the job that it follows.
+    Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
 }
 
 /// Where one block of a dataset is, or should go.

@@ -9,15 +9,12 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Slab};
+use freewheel_model::{BlockId, Hash, Layout, Outline, Patch, Slab};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
 use utoipa_axum::routes;
 
-use super::{
-    Gateway, Routes, Worker,
-    gateway::{RowIds, ask},
-};
+use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Error, Result, blocking,
     json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, PutRows, PutVector},
@@ -37,6 +34,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(block))
         .routes(routes!(pick))
         .routes(routes!(ids))
+        .routes(routes!(positions))
         .routes(routes!(check))
 }
 
@@ -85,17 +83,17 @@ async fn put_rows(
     let bytes = receive(body, MAX_BLOB_BYTES).await?;
     let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
     let encoded = bytes.clone();
-    let (hash, ids) = blocking(move || {
+    let (hash, outline) = blocking(move || {
         let patch = Patch::decode(encoded.clone())?;
         patch.fits(&layout)?;
         if patch.block.0 != at.1 {
             return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
         }
-        Ok((Hash::of(&encoded), RowIds::of(&patch)))
+        Ok((Hash::of(&encoded), Outline::of(&patch)))
     })
     .await?;
     gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
-    gateway.row_ids.insert(hash, ids);
+    gateway.outlines.insert(hash, outline);
     Ok(Json(Hashed { hash }))
 }
 
@@ -161,22 +159,29 @@ async fn ids(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetI
 }
 
 async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {
-    let read = async {
-        let bytes = gateway.blob(rows).await?;
-        blocking(|| Ok(RowIds::of(&Patch::decode(bytes)?))).await
-    };
-    let ids = gateway.row_ids.get_or_insert_async(&rows.hash, read).await?;
+    let Outline { ids, own_rows, .. } = gateway.outline(rows).await?;
     Ok(match extent {
-        Extent::Own => Slab::from_bytes(ids.stored.bytes().slice(..ids.own * size_of::<u64>())).expect("whole numbers"),
-        Extent::Stored => ids.stored,
+        Extent::Own => Slab::from_bytes(ids.bytes().slice(..own_rows * size_of::<u64>())).expect("whole numbers"),
+        Extent::Stored => ids,
     })
 }
 
-impl RowIds {
-    /// A copy, so that the rest of the patch can be freed.
-    fn of(patch: &Patch) -> Self {
-        Self { stored: patch.ids[..patch.stored_rows()].to_vec().into(), own: patch.own_rows() }
-    }
+/// Where some row numbers, as little-endian uint64, come among a block's own rows: a uint32 each, all ones if nowhere.
+#[utoipa::path(post, path = "/v1/datasets/{dataset}/blocks/{block}/positions", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    request_body(content = String, content_type = "application/octet-stream"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn positions(
+    State(gateway): Worker,
+    Path(at): BlockPath,
+    Query(of): Query<Hashed>,
+    body: Bytes,
+) -> Result<Bytes> {
+    let _turn = gateway.turns.acquire().await;
+    let own = row_ids(&gateway, name(at, of.hash), Extent::Own).await?;
+    let wanted = Slab::<u64>::from_bytes(body).ok_or(Error::invalid("the last row number is cut short"))?;
+    let position = |id| own.binary_search(id).map_or(u32::MAX, |position| position as u32);
+    Ok(wanted.iter().map(position).collect::<Slab<u32>>().bytes().clone())
 }
 
 /// One block's part in a verification. The bodies are binary, and private to a release of Freewheel.

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use freewheel_model::{Hash, Layout, Slab};
+use freewheel_model::{Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
     BlobName, Catalog, Dataset, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
@@ -13,7 +13,7 @@ use freewheel_protocol::{
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Error, Result, hedge, json::Pinned};
+use crate::{Error, Result, blocking, hedge, json::Pinned};
 
 /// How long a route waits for the cluster before it answers "unavailable".
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -36,33 +36,31 @@ pub(crate) struct Gateway {
     pub(super) turns: Semaphore,
     /// The same for ranges of results. Apart, since a range waits for blocks.
     pub(super) windows: Semaphore,
+    /// And for blocks that are being made, which may wait for ranges.
+    pub(super) makings: Semaphore,
     pub(super) drained: Notify,
     /// By name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
     /// Those of models that are being loaded, and so are not in the catalog yet.
     pub(super) offered_layouts: Cache<Hash, Arc<Layout>>,
-    pub(super) row_ids: Cache<Hash, RowIds>,
+    pub(super) outlines: Cache<Hash, Outline>,
     layouts: Cache<ModelId, Arc<Layout>>,
     manifests: Cache<Hash, Manifest>,
 }
 
-/// The row numbers of a block's stored rows, its own first.
-#[derive(Clone)]
-pub(super) struct RowIds {
-    pub stored: Slab<u64>,
-    pub own: usize,
-}
-
 impl Gateway {
+    pub(super) const MAKINGS: usize = 4;
+
     pub(crate) fn new(handle: Handle) -> Arc<Self> {
         Arc::new(Self {
             handle,
             turns: Semaphore::new(4),
             windows: Semaphore::new(2),
+            makings: Semaphore::new(Self::MAKINGS),
             drained: Notify::new(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),
-            row_ids: Cache::new(16),
+            outlines: Cache::new(16),
             layouts: Cache::new(8),
             manifests: Cache::new(32),
         })
@@ -126,6 +124,14 @@ impl Gateway {
             manifest.ok_or_else(|| Error::unavailable(format!("dataset {id} has just been replaced or deleted")))
         };
         Ok(Pinned { dataset: id.0, blocks: self.manifests.get_or_insert_async(&hash, read).await?.to_vec() })
+    }
+
+    pub(super) async fn outline(&self, rows: BlobName) -> Result<Outline> {
+        let read = async {
+            let bytes = self.blob(rows).await?;
+            blocking(|| Ok(Outline::of(&Patch::decode(bytes)?))).await
+        };
+        self.outlines.get_or_insert_async(&rows.hash, read).await
     }
 
     /// A blob from this worker's disk, or else from another at its site.

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use axum::{
-    Json,
+    Extension, Json,
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
-use freewheel_model::Gallery;
 use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Reply, Request, Rhs, keys};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -15,7 +14,7 @@ use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, gateway::ask, watch};
 use crate::{
-    Error, ErrorKind, Result,
+    Client, Error, ErrorKind, Result,
     client::fresh_key,
     json::{BeginUpload, Job, Submission, Uploading},
 };
@@ -54,19 +53,23 @@ async fn jobs(State(gateway): Worker) -> Result<Json<Vec<Job>>> {
     responses((status = 200, content((Job = "application/json"), (String = "text/event-stream")))))]
 async fn submit(
     State(gateway): Worker,
+    Extension(client): Extension<Client>,
     Query(Watch { watch }): Query<Watch>,
     Query(Live { live }): Query<Live>,
     Json(submission): Json<Submission>,
 ) -> Result<Response> {
-    let acknowledged = acknowledge(gateway.clone(), submission);
+    let acknowledged = acknowledge(gateway.clone(), client, submission);
     Ok(match watch {
         Some(true) => watch::events(gateway, acknowledged, live == Some(true)),
         _ => Json(acknowledged.await?).into_response(),
     })
 }
 
-async fn acknowledge(gateway: Arc<Gateway>, mut submission: Submission) -> Result<Job> {
+async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     submission.key.get_or_insert_with(fresh_key);
+    if !submission.edits.is_empty() || submission.step.is_some() {
+        return client.submit_edited(submission).await;
+    }
     let submit = async |model: &ModelRecord| ask!(gateway, Request::Submit(spec(submission.clone(), model)?), Reply::Job(job) => Job::from(&*job));
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
     if let Some(model) = gateway.models.get(&submission.model) {
@@ -79,26 +82,14 @@ async fn acknowledge(gateway: Arc<Gateway>, mut submission: Submission) -> Resul
     submit(&model).await
 }
 
-fn spec(submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
+fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let tolerance = submission.tolerance().map_err(Error::invalid)?;
-    let Submission { key, night, gallery, rhs, from_job, x0, time_limit_s, method, audit, .. } = submission;
+    let gallery = submission.take_gallery(&model.into())?;
+    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, .. } = submission;
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }
-    let generated = || {
-        let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
-        model.gallery.as_ref().ok_or(Error::invalid(advice))
-    };
-    let rhs = match (night, gallery, rhs) {
-        (None, None, None) => Rhs::Model,
-        (Some(night), None, None) => Rhs::Gallery(generated()?.on_night(night)),
-        (None, Some(name), None) => match name.parse::<Gallery>()? {
-            other if other.same_matrix(generated()?) => Rhs::Gallery(other),
-            other => return Err(Error::invalid(format!("{other} does not have the matrix of {}", generated()?))),
-        },
-        (None, None, Some(upload)) => Rhs::Uploaded(upload.into()),
-        _ => return Err(Error::invalid("give only one of night, gallery and rhs")),
-    };
+    let rhs = gallery.map(Rhs::Gallery).or(rhs.map(|upload| Rhs::Uploaded(upload.into()))).unwrap_or(Rhs::Model);
     let guess = match (from_job, x0) {
         (None, None) => Guess::Zero,
         (Some(job), None) => Guess::Result(JobId(job)),

@@ -6,6 +6,7 @@ mod gateway;
 mod guard;
 mod jobs;
 mod listener;
+mod makings;
 mod metrics;
 mod models;
 mod page;
@@ -43,8 +44,15 @@ type Worker = axum::extract::State<Arc<Gateway>>;
 struct Description;
 
 fn routes() -> Routes {
-    let parts =
-        [cluster::routes(), metrics::routes(), models::routes(), jobs::routes(), vectors::routes(), blocks::routes()];
+    let parts = [
+        cluster::routes(),
+        metrics::routes(),
+        models::routes(),
+        jobs::routes(),
+        vectors::routes(),
+        blocks::routes(),
+        makings::routes(),
+    ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }
 

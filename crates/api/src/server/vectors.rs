@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bytes::Bytes;
-use freewheel_model::Slab;
+use freewheel_model::{Slab, Zone};
 use freewheel_protocol::{Dataset, JobRecord};
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -14,14 +14,14 @@ use utoipa_axum::routes;
 use super::{Routes, Worker};
 use crate::{
     Client, Error, Progress, Result,
+    client::MOST_VALUES,
     json::{Job, JobState, Map, StoredVector, Verification, Which},
 };
 
-const MAX_VALUES: u64 = 8 << 20;
 const MAP_SIDE: u32 = 320;
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(vector)).routes(routes!(values)).routes(routes!(map)).routes(routes!(verify))
+    Routes::new().routes(routes!(vector)).routes(routes!(values, zones)).routes(routes!(map)).routes(routes!(verify))
 }
 
 /// The hashes that pin a vector, for a client that reads its blocks where they lie.
@@ -76,11 +76,27 @@ async fn values(
 ) -> Result<Bytes> {
     let reader = client.reader(id, which).await?;
     let range = rows.start.unwrap_or(0)..rows.end.unwrap_or(reader.layout().unknowns);
-    if range.end.saturating_sub(range.start) > MAX_VALUES {
-        return Err(Error::invalid(format!("ask for at most {MAX_VALUES} values at a time, with start and end")));
+    if range.end.saturating_sub(range.start) > MOST_VALUES as u64 {
+        return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time, with start and end")));
     }
     let _turn = gateway.windows.acquire().await;
     Ok(Slab::from(reader.values(range).await?).bytes().clone())
+}
+
+/// The same for a list of zones, such as a window or some wells: each zone's values in turn, in order of unknown.
+#[utoipa::path(post, path = "/v1/jobs/{job}/values", tag = "results", params(("job" = u64, Path), Which),
+    request_body(content = Vec<Object>, example = json!([{"row": [0, 100], "column": 7, "layer": 3}])),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn zones(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+    Query(which): Query<Which>,
+    Json(zones): Json<Vec<Zone>>,
+) -> Result<Bytes> {
+    let reader = client.reader(id, which).await?;
+    let _turn = gateway.windows.acquire().await;
+    Ok(Slab::from(reader.zones(&zones).await?).bytes().clone())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -9,7 +9,10 @@ use freewheel_api::{
 use serde::Serialize;
 use serde_json::json;
 
-use super::options::{JobOptions, gallery_named, open_vector};
+use super::{
+    options::{JobOptions, gallery_named, open_vector},
+    series::read_json,
+};
 use crate::{
     connection::Connection,
     display::{self, Descent, Output},
@@ -62,6 +65,7 @@ Examples:
   freewheel submit basin --wait
   freewheel submit basin --night 2 --from-job 17 --wait     Start from last night's heads
   freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
+  freewheel submit basin --edits wells.json --from-job 17   The workers apply the edits
 
 With --wait the exit status is 0 if certified and 3 if not. Ctrl-C stops the waiting, not the job.")]
 pub struct Submit {
@@ -73,6 +77,9 @@ pub struct Submit {
     /// Another right-hand side: a file, or a gallery model with the same matrix
     #[arg(long, value_name = "FILE")]
     rhs: Option<PathBuf>,
+    /// Changes to the model, as a JSON list. `freewheel series --help` describes them
+    #[arg(long, value_name = "FILE")]
+    edits: Option<PathBuf>,
     #[command(flatten)]
     job: JobOptions,
     /// Start from this job's result
@@ -96,11 +103,12 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> Result {
-        let Self { model, night, rhs, job, from_job, key, audit, wait, live, connection } = self;
+        let Self { model, night, rhs, edits, job, from_job, key, audit, wait, live, connection } = self;
         let (started, client) = (Instant::now(), connection.client()?);
         let gallery = rhs.as_deref().map(gallery_named).transpose()?.flatten().map(|gallery| gallery.to_string());
         let rhs = rhs.filter(|_| gallery.is_none());
-        let submission = Submission { key, night, gallery, from_job, audit, ..job.submission(&model)? };
+        let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
+        let submission = Submission { key, night, gallery, edits, from_job, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let unknowns = client.model(&model).await?.unknowns;

@@ -7,6 +7,7 @@ mod jobs;
 mod models;
 mod options;
 mod results;
+mod series;
 mod solve;
 mod worker;
 
@@ -25,6 +26,7 @@ pub enum Command {
     Load(models::Load),
     Models(models::Models),
     Submit(jobs::Submit),
+    Series(series::Series),
     Status(jobs::Status),
     Watch(jobs::Watch),
     Jobs(jobs::Jobs),
@@ -62,6 +64,7 @@ impl Command {
             Self::Load(command) => command.run(output).await,
             Self::Models(command) => command.run(output).await,
             Self::Submit(command) => command.run(output).await,
+            Self::Series(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watch(command) => command.run(output).await,
             Self::Jobs(command) => command.run(output).await,

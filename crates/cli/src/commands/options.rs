@@ -28,16 +28,20 @@ pub struct InputOptions {
 
 impl InputOptions {
     pub async fn open(&self) -> Result<Source> {
-        if let Some(gallery) = gallery_named(&self.input)? {
-            return Ok(Source::Gallery(gallery));
-        }
-        let (input, rhs) = (self.input.clone(), self.rhs.clone());
-        blocking(move || Ok(Source::System(System::open(input, rhs.as_deref(), cores())?))).await
+        open_source(&self.input, self.rhs.clone()).await
     }
 
     pub fn cut(&self) -> Cut {
         Cut { blocks: self.blocks, overlap: self.overlap }
     }
+}
+
+pub async fn open_source(input: &Path, rhs: Option<PathBuf>) -> Result<Source> {
+    if let Some(gallery) = gallery_named(input)? {
+        return Ok(Source::Gallery(gallery));
+    }
+    let input = input.to_owned();
+    blocking(move || Ok(Source::System(System::open(input, rhs.as_deref(), cores())?))).await
 }
 
 /// A word is taken for a gallery name if it has the look of one and no file has it.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use freewheel_api::{ErrorKind, Reader, json::Which};
-use freewheel_model::VectorWriter;
+use freewheel_model::{VectorWriter, Zone};
 use serde_json::json;
 
 use crate::{
@@ -40,6 +40,7 @@ impl Choice {
 Examples:
   freewheel fetch 17 --out heads.npy
   freewheel fetch 17 --range 1000:1008          Prints rows 1000 to 1007
+  freewheel fetch 17 --zone row=0:100,column=50:90,layer=3 --out window.npy
   freewheel fetch 18 --uncertified --out best.npy
 
 Every block is checked against the certificate's hash. The file appears whole or not at all.")]
@@ -49,6 +50,9 @@ pub struct Fetch {
     /// Only these rows, counting from 0 and without END. Either may be left out
     #[arg(long, value_name = "START:END", value_parser = rows)]
     range: Option<(u64, Option<u64>)>,
+    /// Only the cells in this window, or this one cell, such as row=0:100,column=7,layer=3. May be repeated
+    #[arg(long, conflicts_with = "range")]
+    zone: Vec<Zone>,
     /// Where to write the values [default: print them]
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
@@ -71,17 +75,23 @@ impl Fetch {
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);
         reader.check_range(&range)?;
-        let (length, certified, snapshot) = (range.end - start, reader.is_certified(), reader.snapshot());
-        let mut fetched = json!({
-            "job": self.choice.job, "snapshot": snapshot, "certified": certified, "vector_hash": reader.hash(),
-            "start": start, "end": range.end,
-        });
+        let chosen = if self.zone.is_empty() { None } else { Some(reader.zones(&self.zone).await?) };
+        let length = chosen.as_ref().map_or(range.end - start, |values| values.len() as u64);
+        let (certified, snapshot) = (reader.is_certified(), reader.snapshot());
+        let mut fetched = json!({ "job": self.choice.job, "snapshot": snapshot, "certified": certified, "vector_hash": reader.hash() });
+        if chosen.is_none() {
+            (fetched["start"], fetched["end"]) = (start.into(), range.end.into());
+        }
         if !certified {
             display::warn(format!("snapshot {snapshot} is not a certified result"));
         }
         match self.out {
             Some(path) => {
-                reader.save(range, VectorWriter::create(&path, length)?, &Steps::new("fetching").progress()).await?;
+                let file = VectorWriter::create(&path, length)?;
+                match chosen {
+                    Some(values) => file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?,
+                    None => reader.save(range, file, &Steps::new("fetching").progress()).await?,
+                }
                 fetched["out"] = path.to_string_lossy().into();
                 output.result(&fetched, || {
                     display::done(format!("Wrote {} values to {}.", count(length), path.display()))
@@ -94,7 +104,7 @@ impl Fetch {
                 )));
             }
             None => {
-                let values = reader.values(range).await?;
+                let values = if let Some(values) = chosen { values } else { reader.values(range).await? };
                 fetched["values"] = json!(values);
                 output.result(&fetched, || values.iter().map(|value| format!("{value:?}\n")).collect());
             }

@@ -2,7 +2,7 @@
 
 use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
-use freewheel_api::{Client, Source, Vectors, json::Which};
+use freewheel_api::{Client, Cut, Source, Vectors, json::Which};
 use freewheel_model::{VectorWriter, default_blocks};
 
 use super::{
@@ -51,10 +51,7 @@ impl Solve {
         let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };
         let read_s = started.elapsed().as_secs_f64();
 
-        let blocks = cut.blocks.unwrap_or_else(|| default_blocks(unknowns, cores()));
-        let workers = freewheel_node::start_embedded(self.workers.unwrap_or(cores().min(blocks as usize)))?;
-        // The process ends with this command, which is quicker than stopping each worker.
-        let client = ManuallyDrop::new(Client::embedded(workers));
+        let client = embedded(&source, cut, self.workers)?;
         let solve = async {
             client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
@@ -80,6 +77,13 @@ impl Solve {
         output.result(&solved, || display::verdict(&solved.timed.job, Some(solved.timed.wall_s), written));
         Ok(Exit::after(&solved.timed.job))
     }
+}
+
+/// Workers that are threads of this process. It ends with its command, which is quicker than stopping each of them.
+pub fn embedded(source: &Source, cut: Cut, workers: Option<usize>) -> Result<ManuallyDrop<Client>> {
+    let blocks = cut.blocks.unwrap_or_else(|| default_blocks(source.unknowns(), cores()));
+    let workers = freewheel_node::start_embedded(workers.unwrap_or(cores().min(blocks as usize)))?;
+    Ok(ManuallyDrop::new(Client::embedded(workers)))
 }
 
 /// The four times add up to `wall_s`.

@@ -13,7 +13,7 @@ use std::{
 use console::style;
 pub use lists::{cluster, jobs, models};
 pub use progress::{Descent, Steps};
-pub use reports::{estimate, status, verdict, verification};
+pub use reports::{estimate, member, status, verdict, verification};
 use serde::Serialize;
 
 use crate::exit::Failure;

@@ -3,9 +3,11 @@
 mod check;
 mod format;
 mod grown;
+mod outline;
 mod tiled;
 
 pub(crate) use grown::{GrownPoints, Partitioned};
+pub use outline::Outline;
 pub(crate) use tiled::TilePoints;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};

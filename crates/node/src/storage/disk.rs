@@ -77,6 +77,13 @@ impl Disk {
         })
     }
 
+    /// Gives a blob's file a second, durable name. It is read first, since one that has rotted must not pass for new.
+    pub fn link(&self, twin: BlobName, name: BlobName) -> io::Result<()> {
+        read(&self.path(twin), name.hash)?;
+        fs::hard_link(self.path(twin), self.path(name))?;
+        self.directory.sync_all()
+    }
+
     pub fn read_or_discard(&self, name: BlobName) -> Option<Packed> {
         loop {
             match read(&self.path(name), name.hash) {

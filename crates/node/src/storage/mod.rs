@@ -1,7 +1,7 @@
 //! Where a worker keeps its blobs.
 //!
 //! A blob is on the *shelf* only once it is synced, and every change to the shelf is told to the worker, in order,
-//! whoever caused it.
+//! whoever caused it. Bytes that are there already under another dataset's name, a *twin*, are not written again.
 
 mod direct;
 mod disk;
@@ -83,8 +83,11 @@ impl Shelf {
     }
 
     /// Whether a blob that a peer offers is here already. If so the worker is told again, since the peer cannot know.
-    pub fn confirm(&self, name: BlobName) -> bool {
-        let held = self.holds(&name);
+    pub async fn confirm(&self, name: BlobName) -> bool {
+        let held = self.holds(&name) || {
+            let _turn = self.turn(name).lock().await;
+            self.holds(&name) || self.share_twin(name).await
+        };
         if held {
             self.tell(Input::Saved(name));
         }
@@ -100,7 +103,7 @@ impl Shelf {
     pub async fn save(&self, name: BlobName, blob: impl Into<Packed>) -> Result<(), Refusal> {
         let blob = blob.into();
         let _turn = self.turn(name).lock().await;
-        if !self.holds(&name) {
+        if !self.holds(&name) && !self.share_twin(name).await {
             let place = match self.disk.clone() {
                 None => Place::Memory(blob),
                 Some(disk) => off_thread(move || disk.write(name, &blob).map(|()| Place::Disk(disk)))
@@ -111,6 +114,20 @@ impl Shelf {
         }
         self.tell(Input::Saved(name));
         Ok(())
+    }
+
+    /// Puts a blob on the shelf by giving a twin a second name. Twins have one turn, so it cannot go meanwhile.
+    async fn share_twin(&self, name: BlobName) -> bool {
+        let is_twin = |(held, _): &(&BlobName, _)| (held.block, held.hash) == (name.block, name.hash);
+        let twin = self.held.lock().unwrap().iter().find(is_twin).map(|(&twin, place)| (twin, place.clone()));
+        let Some((twin, place)) = twin else { return false };
+        if let Place::Disk(disk) = place.clone()
+            && off_thread(move || disk.link(twin, name)).await.is_err()
+        {
+            return false;
+        }
+        self.held.lock().unwrap().insert(name, place);
+        true
     }
 
     fn refuse(&self, reason: String) -> Refusal {

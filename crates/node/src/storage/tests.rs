@@ -84,6 +84,26 @@ async fn a_slow_deletion_does_not_remove_a_later_save() {
     assert!(files(folder.path()).is_empty());
 }
 
+#[tokio::test]
+async fn the_same_block_in_another_dataset_shares_its_file_unless_that_has_rotted() {
+    use std::os::unix::fs::MetadataExt;
+    let folder = tempdir().unwrap();
+    let ((shelf, _), (name, bytes)) = (open(folder.path()), blob(0, 1000));
+    let twin = |dataset| BlobName { dataset: DatasetId(dataset), ..name };
+    let links = || files(folder.path()).iter().map(|file| file.metadata().unwrap().nlink()).collect::<Vec<_>>();
+    shelf.save(twin(1), bytes.clone()).await.unwrap();
+    shelf.save(twin(2), bytes.clone()).await.unwrap();
+    assert!(shelf.confirm(twin(3)).await);
+    assert_eq!(links(), [3, 3, 3]);
+
+    shelf.delete(twin(1)).await;
+    assert_eq!(shelf.load(twin(3)).await.unwrap(), bytes);
+    flip_a_bit(&files(folder.path())[0]);
+    assert!(!shelf.confirm(twin(4)).await);
+    shelf.save(twin(4), bytes.clone()).await.unwrap();
+    assert_eq!((links(), shelf.load(twin(4)).await.unwrap()), (vec![2, 2, 1], bytes));
+}
+
 #[test]
 fn a_folder_serves_one_worker_of_one_cluster() {
     let folder = tempdir().unwrap();

@@ -150,7 +150,7 @@ impl Transport {
         loop {
             match timeout(2 * IDLE_TIMEOUT, read_message(&mut stream)).await?? {
                 Ask::Offer(name) => {
-                    let wanted = !self.shelf.confirm(name);
+                    let wanted = !self.shelf.confirm(name).await;
                     write_message(&mut stream, &wanted).await?;
                     if wanted {
                         let (blob, _room) = self.read_blob(&mut stream, name).await?;

@@ -88,7 +88,8 @@ impl Coordinator {
                 Guess::Zero => None,
                 Guess::Uploaded(upload) => Some(uploaded(upload, |uploads| uploads.guess)?),
                 Guess::Result(earlier) => {
-                    let result = self.job(*earlier).filter(|job| job.model == model.id).and_then(|job| job.result);
+                    let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].is_cut_like(&layout);
+                    let result = self.job(*earlier).filter(is_cut_alike).and_then(|job| job.result);
                     Some(result.ok_or_else(|| {
                         Refusal::Invalid(format!("job {earlier} has no certified result on this model"))
                     })?)

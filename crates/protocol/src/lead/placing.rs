@@ -24,7 +24,12 @@ impl Lead {
             let run = orders.work.run.filter(|run| run.model == model);
             let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
             if self.placements.get(&model).is_none_or(|placement| placement.method != method) {
-                let placement = Placement::new(layout, &self.site, method, self.placements.remove(&model));
+                // An edited model shares most of its blobs with the one that it came from, so it starts where that is.
+                let is_cut_alike = |other| post.library.layouts.get(other).is_some_and(|it| it.is_cut_like(layout));
+                let former = self.placements.get(&model).or_else(|| {
+                    self.placements.iter().find_map(|(other, placement)| is_cut_alike(other).then_some(placement))
+                });
+                let placement = Placement::new(layout, &self.site, method, former);
                 self.placements.insert(model, placement);
             }
             if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {

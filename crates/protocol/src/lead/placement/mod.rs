@@ -41,12 +41,13 @@ pub(super) struct Place {
 }
 
 impl Placement {
-    /// Blocks stay where they were under the `former` method.
-    pub fn new(layout: &Layout, site: &str, method: Method, former: Option<Self>) -> Self {
-        let (roles, former) = (method.roles(layout), former.map(|former| former.units).unwrap_or_default());
+    /// Blocks stay where they were in a `former` placement.
+    pub fn new(layout: &Layout, site: &str, method: Method, former: Option<&Self>) -> Self {
+        let roles = method.roles(layout);
         let here: Vec<_> = roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site).collect();
         let place = |role: &&Role| {
-            let kept = former.get(&role.unit).filter(|_| role.unit.block().is_some()).copied().unwrap_or_default();
+            let kept = former.and_then(|former| former.units.get(&role.unit));
+            let kept = kept.filter(|_| role.unit.block().is_some()).copied().unwrap_or_default();
             (role.unit, Place { weight: role.weight, ..kept })
         };
         let mut units: BTreeMap<_, _> = here.iter().map(place).collect();

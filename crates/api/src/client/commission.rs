@@ -1,0 +1,124 @@
+//! Having datasets made where they will lie. The client sends each home a recipe, and gets back only hashes.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::{BlockId, Hash, Layout};
+use futures::{StreamExt, future::try_join_all, stream};
+use serde_json::json;
+
+use super::{Call, Client, Progress, upload::Reservation};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{BeginLoad, FinishLoad, Loading, Making, Model, Pinned, Place, Recipe},
+};
+
+/// No bulk passes through the client, so only its sockets limit this.
+const HOMES_AT_ONCE: usize = 256;
+
+/// `N` datasets that one recipe makes together.
+pub(super) struct Commission<'a, const N: usize> {
+    reservation: &'a Reservation,
+    recipe: &'a Recipe,
+    datasets: [u64; N],
+    made: BTreeMap<BlockId, Vec<Hash>>,
+}
+
+impl<'a, const N: usize> Commission<'a, N> {
+    pub fn new(reservation: &'a Reservation, recipe: &'a Recipe, datasets: [u64; N]) -> Self {
+        Self { reservation, recipe, datasets, made: BTreeMap::new() }
+    }
+
+    /// Has every block made that the cluster does not have. Called again, it replaces those lost with their worker.
+    pub async fn fulfil(&mut self, progress: &Progress) -> Result<[Pinned; N]> {
+        let mut patience = self.reservation.client.patience();
+        loop {
+            let before = self.made.len();
+            match self.round(progress).await {
+                Ok(()) => break,
+                Err(error) if error.is_passing() && self.made.len() > before => patience.renew(),
+                Err(error) => patience.endure(error).await?,
+            }
+            self.reservation.check().await?;
+        }
+        let blocks = |at: usize| self.made.values().map(|hashes| hashes[at]).collect();
+        Ok(std::array::from_fn(|at| Pinned { dataset: self.datasets[at], blocks: blocks(at) }))
+    }
+
+    async fn round(&mut self, progress: &Progress) -> Result<()> {
+        let Reservation { client, layout, .. } = self.reservation;
+        let places = try_join_all(self.datasets.map(|dataset| self.reservation.places(dataset))).await?;
+        let is_held = |block: BlockId| {
+            let holds =
+                |(places, hash): (&Vec<Place>, _)| places[block.index()].copies.iter().any(|it| it.hash == hash);
+            self.made.get(&block).is_some_and(|hashes| places.iter().zip(hashes.iter().copied()).all(holds))
+        };
+        let (mut homes, mut left) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        for block in layout.block_ids().filter(|&block| !is_held(block)) {
+            let (Place { home, mirror, .. }, site) = (&places[0][block.index()], layout.site_of(block));
+            let homeless = || Error::unavailable(format!("no worker at {site} can take block {block}"));
+            homes.entry(home.clone().ok_or_else(homeless)?).or_default().push((block, *mirror));
+            left += 1;
+        }
+
+        let (recipe, datasets) = (self.recipe, self.datasets);
+        let order = |(home, blocks): (String, Vec<_>)| async move {
+            let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks };
+            let hashes: Vec<Vec<Hash>> = client.json_from(&home, &Call::post("/v1/makings", &making).slow()).await?;
+            if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
+                return Err(Error::unavailable(format!("{home} made something else")));
+            }
+            Ok(Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)))
+        };
+        let orders: Vec<_> = homes.into_iter().map(order).collect();
+        let (mut orders, mut outcome) = (stream::iter(orders).buffer_unordered(HOMES_AT_ONCE), Ok(()));
+        while let Some(made) = orders.next().await {
+            match made {
+                Ok(made) => {
+                    left -= made.len();
+                    self.made.extend(made);
+                }
+                Err(error) if error.is_passing() => outcome = Err(error),
+                Err(error) => return Err(error),
+            }
+            progress.0(layout.blocks.len() - left, layout.blocks.len());
+        }
+        outcome
+    }
+}
+
+impl Client {
+    /// Stores a model whose rows and right-hand side the workers make.
+    pub(super) async fn store_made(
+        &self,
+        name: &str,
+        layout: Layout,
+        recipe: &Recipe,
+        progress: &Progress,
+    ) -> Result<Model> {
+        let (begin, mut restarts) = (BeginLoad { name: name.into(), layout, gallery: None }, None);
+        loop {
+            match self.store_made_once(&begin, recipe, progress).await {
+                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn store_made_once(&self, begin: &BeginLoad, recipe: &Recipe, progress: &Progress) -> Result<Model> {
+        let call = Call::post("/v1/loads", begin);
+        let loading: Loading = self.ask(call.clone()).await?;
+        let layout = begin.layout.clone().into();
+        let reservation = Reservation { client: self.clone(), layout, call, answer: json!(loading) };
+        let mut commission = Commission::new(&reservation, recipe, [loading.rows, loading.rhs]);
+        let mut patience = None;
+        loop {
+            let [rows, rhs] = commission.fulfil(progress).await?.map(Some);
+            let finish = Call::post(format!("/v1/loads/{}/finish", loading.model), &FinishLoad { rows, rhs });
+            match self.ask_once(&finish).await {
+                // A worker may have died with the only copy of a block.
+                Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
+                stored => return stored,
+            }
+        }
+    }
+}

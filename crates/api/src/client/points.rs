@@ -1,0 +1,75 @@
+//! Reading chosen values of a vector. Each is picked out where its block lies, so only those values travel.
+
+use freewheel_model::{BlockId, Outline, Slab, Zone};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+
+use super::{Reader, blocks_at_once};
+use crate::{Error, Result, json::Extent};
+
+/// The most values that are read in one go.
+pub const MOST_VALUES: usize = 8 << 20;
+/// Keeps a request well within what a worker accepts.
+const MOST_PICKS: usize = 1 << 19;
+
+impl Reader {
+    /// The values in each zone in turn, in order of unknown: on a grid by row, then column, then layer.
+    pub async fn zones(&self, zones: &[Zone]) -> Result<Vec<f64>> {
+        let mut unknowns = Vec::new();
+        for zone in zones {
+            unknowns.extend(zone.within(&self.layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));
+            if unknowns.len() > MOST_VALUES {
+                return Err(Error::invalid(format!("ask for at most {MOST_VALUES} values at a time")));
+            }
+        }
+        let mut order: Vec<_> = (0..unknowns.len()).collect();
+        order.sort_unstable_by_key(|&at| unknowns[at]);
+        unknowns.sort_unstable();
+
+        let search = |block| {
+            let span = &self.layout.block(block).span;
+            let [first, end] = [span.start, span.end].map(|end| unknowns.partition_point(|&unknown| unknown < end));
+            let candidates = &unknowns[first..end];
+            async move { Ok::<_, Error>((first, self.owned(block, candidates).await?)) }
+        };
+        let searches: Vec<_> = self.layout.block_ids().map(search).collect();
+        let mut searches = stream::iter(searches).buffer_unordered(blocks_at_once());
+        let mut values = vec![f64::NAN; order.len()];
+        while let Some((first, found)) = searches.try_next().await? {
+            found.into_iter().for_each(|(at, value)| values[order[first + at]] = value);
+        }
+        Ok(values)
+    }
+
+    /// A value for each row that a block stores: its own, and the overlap from its neighbours.
+    pub(crate) async fn on_patch(&self, block: BlockId, outline: &Outline) -> Result<Vec<f64>> {
+        let foreign = || Error::invalid(format!("job {} is of another model, or of another cut", self.job.id));
+        let overlap = outline.overlap.iter().map(|(owner, points)| async move {
+            let ids: Vec<_> = points.iter().map(|&point| outline.ids[point as usize]).collect();
+            let found = self.owned(*owner, &ids).await?;
+            if found.len() == ids.len() { Ok(found) } else { Err(foreign()) }
+        });
+        let overlap = try_join_all(overlap.collect::<Vec<_>>());
+        let (ids, own, overlap) =
+            tokio::try_join!(self.rows.ids(block, Extent::Own), self.values.bytes(block), overlap)?;
+        let own = Slab::<f64>::from_bytes(own).filter(|_| *ids == outline.ids[..outline.own_rows]);
+        let mut values = own.ok_or_else(foreign)?.to_vec();
+        values.resize(outline.ids.len(), f64::NAN);
+        for ((_, points), found) in outline.overlap.iter().zip(overlap) {
+            found.into_iter().for_each(|(at, value)| values[points[at] as usize] = value);
+        }
+        Ok(values)
+    }
+
+    /// Those of these unknowns that the block owns: where each is in the list, and its value.
+    async fn owned(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
+        let mut found = Vec::new();
+        for (chunk, unknowns) in unknowns.chunks(MOST_PICKS).enumerate() {
+            let positions = (chunk * MOST_PICKS..).zip(self.rows.positions(block, unknowns).await?);
+            let (places, positions): (Vec<_>, Vec<_>) = positions.filter_map(|(at, it)| Some((at, it?))).unzip();
+            if !places.is_empty() {
+                found.extend(places.into_iter().zip(self.values.pick(block, positions.into()).await?.to_vec()));
+            }
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,142 @@
+//! Small edits to a stored system, and implicit time steps, which each block applies to its own copy of its rows.
+//!
+//! What becomes of a row depends only on that row and the edits. So the blocks that overlap on it agree, bit for bit.
+
+mod step;
+mod zone;
+
+use serde::{Deserialize, Serialize};
+pub use step::{Capacity, TimeStep};
+pub use zone::{Bounds, Span, Zone};
+
+use crate::{
+    BlockId, Layout, Patch, Remedy, Result, Slab,
+    error::{ensure, invalid},
+};
+
+/// One change to `A x = b` within a zone, such as `{"row": 40, "column": 7, "layer": 3, "add": -500}`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Edit {
+    #[serde(flatten)]
+    pub zone: Zone,
+    #[serde(flatten)]
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Change {
+    /// Adds to `b`: a well, or recharge.
+    Add(f64),
+    /// Multiplies `b`.
+    Scale(f64),
+    /// Replaces `b`.
+    Set(f64),
+    /// Adds to the diagonal: the conductance of a bed.
+    AddDiagonal(f64),
+    /// Multiplies the entries that couple two unknowns of the zone, and keeps each row's sum: another conductivity.
+    ScaleCouplings(f64),
+}
+
+impl Edit {
+    pub fn changes_matrix(&self) -> bool {
+        matches!(self.change, Change::AddDiagonal(_) | Change::ScaleCouplings(_))
+    }
+}
+
+/// Edits that are known to fit a layout, to be applied in order, and then any time step.
+pub struct Editor<'a> {
+    layout: &'a Layout,
+    edits: Vec<(Bounds, Change)>,
+    step: Option<step::Rates>,
+}
+
+impl<'a> Editor<'a> {
+    pub fn new(layout: &'a Layout, edits: &[Edit], step: Option<&TimeStep>) -> Result<Self> {
+        ensure!(
+            layout.nonlinear.is_none() || (step.is_none() && !edits.iter().any(Edit::changes_matrix)),
+            "only the right-hand side of a nonlinear model can be edited; load another for other coefficients or a step"
+        );
+        let fit = |&Edit { zone, change }: &Edit| {
+            if let Change::ScaleCouplings(by) = change {
+                ensure!(by > 0.0, "couplings can only be scaled by a positive number, not by {by}");
+            }
+            Ok((zone.within(layout)?, change))
+        };
+        let numbered = edits.iter().enumerate();
+        let edits = numbered.map(|(at, edit)| fit(edit).map_err(|flaw| flaw.within(format_args!("edit {at}"))));
+        let step = step.map(|step| step.rates(layout)).transpose()?;
+        Ok(Self { layout, edits: edits.collect::<Result<_>>()?, step })
+    }
+
+    pub fn layout(&self) -> Layout {
+        Layout { closed: self.layout.closed && !self.adds_to_diagonal(), ..self.layout.clone() }
+    }
+
+    /// A block's edited rows, or `None` if they stay as they are.
+    pub fn rows(&self, patch: &Patch) -> Result<Option<Patch>> {
+        let (ids, edits) = (&*patch.ids, self.near(patch.block));
+        let mut values = patch.values.to_vec();
+        for (point, ends) in patch.starts.windows(2).enumerate() {
+            let entries = ends[0] as usize..ends[1] as usize;
+            let (columns, row) = (&patch.columns[entries.clone()], &mut values[entries]);
+            let diagonal = columns.iter().position(|&column| column as usize == point).expect("a row has a diagonal");
+            for (bounds, change) in edits.iter().filter(|(bounds, _)| bounds.contains(ids[point])) {
+                match *change {
+                    Change::AddDiagonal(by) => row[diagonal] += by,
+                    Change::ScaleCouplings(by) => {
+                        let is_inside = |&entry: &usize| bounds.contains(ids[columns[entry] as usize]);
+                        for entry in (0..row.len()).filter(|&entry| entry != diagonal).filter(is_inside) {
+                            let scaled = by * row[entry];
+                            (row[diagonal], row[entry]) = (row[diagonal] + (row[entry] - scaled), scaled);
+                        }
+                    }
+                    Change::Add(_) | Change::Scale(_) | Change::Set(_) => {}
+                }
+            }
+            row[diagonal] += self.step.as_ref().map_or(0.0, |rates| rates.at(ids[point]));
+            let is_sound = row[diagonal] != 0.0 && row.iter().all(|value| value.is_finite());
+            ensure!(is_sound, "the edits leave row {} with no diagonal, or with an entry out of range", ids[point]);
+        }
+        // A pin chooses among the solutions of a singular system, and would change that of any other.
+        let unpinned = |remedy: &Remedy| Remedy { pins: Vec::new().into(), ..remedy.clone() };
+        let remedy = if self.adds_to_diagonal() { patch.remedy.as_ref().map(unpinned) } else { patch.remedy.clone() };
+        let edited = Patch { values: values.into(), remedy, ..patch.clone() };
+        Ok((edited != *patch).then_some(edited))
+    }
+
+    /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values before a time step.
+    pub fn rhs(&self, block: BlockId, ids: &[u64], rhs: &[f64], past: Option<&[f64]>) -> Result<Slab<f64>> {
+        ensure!(rhs.len() == ids.len(), "block {block}'s right-hand side does not fit its rows");
+        let mut rhs = rhs.to_vec();
+        for (bounds, change) in self.near(block) {
+            for (value, _) in rhs.iter_mut().zip(ids).filter(|(_, id)| bounds.contains(**id)) {
+                match *change {
+                    Change::Add(by) => *value += by,
+                    Change::Scale(by) => *value *= by,
+                    Change::Set(to) => *value = to,
+                    Change::AddDiagonal(_) | Change::ScaleCouplings(_) => {}
+                }
+            }
+        }
+        if let Some((rates, past)) = self.step.as_ref().zip(past) {
+            rhs.iter_mut().zip(ids).zip(past).for_each(|((value, &id), past)| *value += rates.at(id) * past);
+        }
+        match rhs.iter().position(|value| !value.is_finite()) {
+            Some(at) => Err(invalid!("the edits make the right-hand side of row {} {}", ids[at], rhs[at])),
+            None => Ok(rhs.into()),
+        }
+    }
+
+    /// The edits that may touch a block's stored rows. Thousands of wells cost each block only its own.
+    fn near(&self, block: BlockId) -> Vec<&(Bounds, Change)> {
+        let tile = self.layout.grid.zip(self.layout.block(block).tile.as_ref());
+        let stored = tile.map(|(grid, tile)| grid.around(tile, self.layout.overlap));
+        self.edits.iter().filter(|(bounds, _)| bounds.may_meet(stored.as_ref())).collect()
+    }
+
+    fn adds_to_diagonal(&self) -> bool {
+        self.step.is_some() || self.edits.iter().any(|(_, change)| matches!(change, Change::AddDiagonal(_)))
+    }
+}

@@ -1,0 +1,115 @@
+//! Some of a system's unknowns, named in a few numbers.
+
+use std::{ops::Range, str::FromStr};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, Grid, Layout, Result, Tile,
+    error::{ensure, invalid},
+};
+
+/// One index, or all from the first up to but not including the second. They count from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(untagged, expecting = "an index, or [start, end]")]
+pub enum Span {
+    One(u64),
+    Between(u64, u64),
+}
+
+/// The unknowns that meet every limit that is given. Only a grid has rows, columns and layers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Zone {
+    pub row: Option<Span>,
+    pub column: Option<Span>,
+    pub layer: Option<Span>,
+    pub unknown: Option<Span>,
+}
+
+/// A zone that is known to lie within a system.
+#[derive(Clone, Debug)]
+pub struct Bounds {
+    pub unknowns: Range<u64>,
+    /// On a grid: the places, and the layers.
+    pub cells: Option<(Grid, Tile, Range<u32>)>,
+}
+
+impl Zone {
+    pub fn within(&self, layout: &Layout) -> Result<Bounds> {
+        let unknowns = range("unknown", self.unknown, layout.unknowns)?;
+        let Some(grid) = layout.grid else {
+            let is_of_cells = self.row.or(self.column).or(self.layer).is_some();
+            ensure!(!is_of_cells, "this model is not a grid, so it has no rows, columns or layers; give an `unknown`");
+            return Ok(Bounds { unknowns, cells: None });
+        };
+        let side = |name, span, length: u32| range(name, span, length.into()).map(|it| it.start as u32..it.end as u32);
+        let tile =
+            Tile { rows: side("row", self.row, grid.rows)?, columns: side("column", self.column, grid.columns)? };
+        let span = grid.span(&tile);
+        Ok(Bounds {
+            unknowns: unknowns.start.max(span.start)..unknowns.end.min(span.end),
+            cells: Some((grid, tile, side("layer", self.layer, grid.layers)?)),
+        })
+    }
+}
+
+fn range(name: &str, span: Option<Span>, length: u64) -> Result<Range<u64>> {
+    let range = match span {
+        None => 0..length,
+        Some(Span::One(index)) => index..index.saturating_add(1),
+        Some(Span::Between(start, end)) => start..end,
+    };
+    match range {
+        Range { start, end } if start >= end => Err(invalid!("{name} [{start}, {end}] is empty; the end is left out")),
+        Range { end, .. } if end > length => Err(invalid!("there is no {name} {}; the {length} count from 0", end - 1)),
+        range => Ok(range),
+    }
+}
+
+impl Bounds {
+    #[inline]
+    pub fn contains(&self, unknown: u64) -> bool {
+        self.unknowns.contains(&unknown)
+            && self.cells.as_ref().is_none_or(|(grid, tile, layers)| {
+                let (row, column, layer) = grid.cell(unknown);
+                tile.rows.contains(&row) && tile.columns.contains(&column) && layers.contains(&layer)
+            })
+    }
+
+    /// Every unknown, in order.
+    pub fn unknowns(&self) -> Box<dyn Iterator<Item = u64> + '_> {
+        let Some((grid, tile, layers)) = &self.cells else { return Box::new(self.unknowns.clone()) };
+        let under = move |(row, column)| layers.clone().map(move |layer| grid.top(row, column) + u64::from(layer));
+        Box::new(tile.places().flat_map(under).filter(|unknown| self.unknowns.contains(unknown)))
+    }
+
+    /// False only if none of its cells lies in this tile.
+    pub(super) fn may_meet(&self, tile: Option<&Tile>) -> bool {
+        self.cells.as_ref().zip(tile).is_none_or(|((_, own, _), tile)| own.intersection(tile).area() > 0)
+    }
+}
+
+/// As in `row=0:100,column=7,layer=3`.
+impl FromStr for Zone {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let advice = || invalid!("write a zone as row=0:100,column=7,layer=3 or as unknown=500:508");
+        let (mut zone, index) = (Self::default(), |text: &str| text.trim().parse().map_err(|_| advice()));
+        for limit in text.split(',') {
+            let (name, span) = limit.split_once('=').ok_or_else(advice)?;
+            *match name.trim() {
+                "row" => &mut zone.row,
+                "column" => &mut zone.column,
+                "layer" => &mut zone.layer,
+                "unknown" => &mut zone.unknown,
+                _ => return Err(advice()),
+            } = Some(match span.split_once(':') {
+                Some((start, end)) => Span::Between(index(start)?, index(end)?),
+                None => Span::One(index(span)?),
+            });
+        }
+        Ok(zone)
+    }
+}

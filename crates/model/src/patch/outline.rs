@@ -1,0 +1,38 @@
+//! Which rows a block stores and who owns them: all that a vector needs to know of a patch.
+
+use super::TilePoints;
+use crate::{BlockId, Layout, Neighbour, Patch, Slab};
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Outline {
+    /// The row number of each stored row, the block's own first.
+    pub ids: Slab<u64>,
+    pub own_rows: usize,
+    /// The other stored rows, by owner.
+    pub overlap: Vec<(BlockId, Slab<u32>)>,
+}
+
+impl Outline {
+    /// A copy, so that the rest of the patch can be freed.
+    pub fn of(patch: &Patch) -> Self {
+        Self::new(&patch.ids, &patch.within, &patch.neighbours)
+    }
+
+    /// On a grid it follows from the layout alone.
+    pub fn of_tile(layout: &Layout, block: BlockId) -> Option<Self> {
+        let points = layout.grid.map(|_| TilePoints::new(layout, block))?;
+        Some(Self::new(&points.ids(), &points.within(), &points.neighbours()))
+    }
+
+    fn new(ids: &[u64], within: &[u32], neighbours: &[Neighbour]) -> Self {
+        let overlap = within.len() - 2;
+        let stored = |neighbour: &Neighbour| -> (_, Slab<u32>) {
+            (neighbour.block, neighbour.imports[..overlap].iter().flat_map(|shell| shell.iter().copied()).collect())
+        };
+        Self {
+            ids: ids[..within[overlap] as usize].to_vec().into(),
+            own_rows: within[0] as usize,
+            overlap: neighbours.iter().map(stored).filter(|(_, points)| !points.is_empty()).collect(),
+        }
+    }
+}
