@@ -91,7 +91,7 @@ class Basin:
             field += (1 - down) * lines[i] + down * lines[i + 1]
         return field * math.sqrt(27 / len(wavelengths))
 
-    def _conductivity(self, window):
+    def conductivity(self, window):
         conductivity = np.empty((len(window.rows), len(window.columns), LAYERS))
         for layer, typical in enumerate(TYPICAL_CONDUCTIVITY):
             spread = 1.5 if layer in AQUIFERS else 2.0
@@ -102,7 +102,7 @@ class Basin:
         conductivity[abs(self._field(20, window, 701)) < 0.004, FIRST_FAULTED_LAYER:] *= 1e-4
         return conductivity
 
-    def _river_bed(self, window):
+    def river_bed(self, window):
         wet = abs(self._field(21, window, 157, 613)) < RIVER_WIDTH[self.climate]
         return RIVER_BED_CONDUCTANCE * (wet | (np.array(window.columns) == 0))
 
@@ -112,7 +112,7 @@ class Basin:
         sources = np.zeros((len(window.rows), len(window.columns), LAYERS))
         river_stage = 50 + 10 * self._field(22, window, 409, 1601)
         recharge = 1e-4 * CELL_AREA * np.exp(self._field(100 + 3 * self.night, window, 37, 307))
-        sources[..., 0] = self._river_bed(window) * river_stage + recharge
+        sources[..., 0] = self.river_bed(window) * river_stage + recharge
         wells = self._dice(16 * 23, window.rows, window.columns) < 2e-4
         demand = self._dice(16 * (101 + 3 * self.night), window.rows, window.columns)
         sources[wells, PUMPED_LAYER] = -20 / (0.002 + demand[wells])
@@ -123,7 +123,7 @@ class Basin:
         window, held = window or self.whole, held or self.whole
         around = self.around(window)
         heads = heads.reshape(len(held.rows), len(held.columns), LAYERS)[around.within(held)].astype(np.longdouble)
-        conductivity = self._conductivity(around)
+        conductivity = self.conductivity(around)
         sideways, upwards = 1 / (conductivity * THICKNESS), THICKNESS / (0.1 * CELL_AREA * conductivity)
         gain = np.zeros_like(heads)
         for axis, resistance in enumerate((sideways, sideways, upwards)):
@@ -131,7 +131,7 @@ class Basin:
             flow = (heads[far] - heads[near]) * (2 / (resistance[near] + resistance[far]))
             gain[near] += flow
             gain[far] -= flow
-        gain[..., 0] -= self._river_bed(around) * heads[..., 0]
+        gain[..., 0] -= self.river_bed(around) * heads[..., 0]
         return gain[window.within(around)]
 
     def squared_norms(self, heads, window=None, held=None, processes=None):

@@ -3,9 +3,11 @@
     result = freewheel.solve(A, b, rtol=1e-8)
     result.x, result.certificate
 
-`connect` reaches a cluster. `freewheel.modflow` and `freewheel.layered` take groundwater models in place of matrices.
+`connect` reaches a cluster, and `series` solves scenarios and time steps.
+`freewheel.modflow` and `freewheel.layered` take groundwater models in place of matrices.
 """
 
+from . import series
 from .cluster import Cluster, connect
 from .embedded import solve
 from .errors import BadInput, Error, NotCertified, Unavailable
@@ -25,5 +27,6 @@ __all__ = [
     "Result",
     "Unavailable",
     "connect",
+    "series",
     "solve",
 ]

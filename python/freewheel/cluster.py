@@ -13,7 +13,7 @@ from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
-from .records import UNENDED, Job, Model, Norm, Result, Vector, read
+from .records import UNENDED, Edit, Job, Model, Norm, Result, Vector, Zone, read
 
 
 def connect(
@@ -61,6 +61,7 @@ class Cluster:
         max_error: float | None = None,
         x0: Values | Job | None = None,
         night: int | None = None,
+        edits: Sequence[Edit] = (),
         key: str | None = None,
         time_limit_s: float | None = None,
         method: str | None = None,
@@ -71,6 +72,7 @@ class Cluster:
             b: Another right-hand side than the model's own.
             x0: A starting guess, or an earlier job, whose result then never leaves the cluster.
             night: For a gallery model, take this night's right-hand side.
+            edits: Small changes to the model, which the workers apply. See also `freewheel.series`.
             key: Submitting again with the same key gives the same job.
         """
         with temporary_files() as files:
@@ -86,6 +88,7 @@ class Cluster:
                 norm=norm,
                 max_error=max_error,
                 night=night,
+                edits=files.json("edits", list(edits)) if edits else None,
                 key=key,
                 time_limit=time_limit_s,
                 method=method,
@@ -115,6 +118,21 @@ class Cluster:
         with temporary_files() as files:
             out = files.folder / "x.npy"
             self._run("fetch", _number(job), range=f"{start}:{'' if end is None else end}", out=out)
+            x: Vector = np.load(out)
+        return x
+
+    def fetch_zones(self, job: Job | int, zones: Sequence[Zone]) -> Vector:
+        """The values in each zone in turn, such as a window or some wells. Only they leave the workers."""
+
+        def text(zone: Zone) -> str:
+            spans = {name: ":".join(map(str, np.atleast_1d(np.asarray(span)))) for name, span in zone.items()}
+            return ",".join(f"{name}={span}" for name, span in spans.items())
+
+        if not zones:
+            return np.empty(0)
+        with temporary_files() as files:
+            out = files.folder / "x.npy"
+            self._run("fetch", _number(job), zone=list(map(text, zones)), out=out)
             x: Vector = np.load(out)
         return x
 

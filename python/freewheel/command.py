@@ -48,10 +48,13 @@ def run(command: str, /, *arguments: object, hear: Callable[[Any], None] | None 
 
 
 def _flags(options: dict[str, object]) -> list[str]:
-    given = {name.replace("_", "-"): value for name, value in options.items() if value is not None}
-    return [
-        f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items() if value is not False
-    ]
+    """A list repeats its flag."""
+    flags = []
+    for name, values in options.items():
+        flag = "--" + name.replace("_", "-")
+        given = values if isinstance(values, list) else [values]
+        flags += [flag if it is True else f"{flag}={it}" for it in given if it is not None and it is not False]
+    return flags
 
 
 def _program() -> str:

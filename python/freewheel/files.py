@@ -1,6 +1,7 @@
 """Hands arrays to the command as files, in the form that it maps and uses in place."""
 
 import contextlib
+import json
 import os
 import tempfile
 from collections.abc import Iterator
@@ -48,6 +49,11 @@ class Files:
             raise BadInput(f"{name} must be one vector, but has the shape {array.shape}")
         np.save(self.folder / f"{name}.npy", array.astype(np.float64, copy=False).ravel())
         return str(self.folder / f"{name}.npy")
+
+    def json(self, name: str, value: object) -> str:
+        """NumPy's numbers are taken too."""
+        (self.folder / f"{name}.json").write_text(json.dumps(value, default=lambda number: number.tolist()))
+        return str(self.folder / f"{name}.json")
 
 
 @contextlib.contextmanager

@@ -51,5 +51,22 @@ class Descent:
             tqdm.write(f"job {news['id']} is {news['state']}: {self._said}", file=sys.stderr)
 
 
+class Count:
+    """How many of a series are done."""
+
+    def __init__(self, shown: bool | None, what: str, total: int) -> None:
+        shown = _someone_is_looking() if shown is None else shown
+        self._bar = tqdm(desc=what, total=total, leave=False, disable=not shown)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._bar.close()
+
+    def show(self, done: int) -> None:
+        self._bar.update(done - self._bar.n)
+
+
 def _someone_is_looking() -> bool:
     return "ipykernel" in sys.modules or (sys.stderr is not None and sys.stderr.isatty())

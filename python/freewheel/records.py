@@ -1,7 +1,7 @@
 """Models, jobs and certificates, with the names that they have in the HTTP API."""
 
 from dataclasses import dataclass, field, fields
-from typing import Any, Literal, Self, TypeVar
+from typing import Any, Literal, Required, Self, TypedDict, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -12,6 +12,33 @@ Vector = NDArray[np.float64]
 Norm = Literal["two", "max"]
 Record = TypeVar("Record", "Certificate", "Model")
 UNENDED = ("queued", "running", "paused")
+Span = int | tuple[int, int]
+"""One index, or all from the first up to but not including the second. They count from 0."""
+
+
+class Zone(TypedDict, total=False):
+    """The unknowns that meet every limit that is given. Only a grid has rows, columns and layers."""
+
+    row: Span
+    column: Span
+    layer: Span
+    unknown: Span
+
+
+class Edit(Zone, total=False):
+    """One change within a zone: to `b` by `add`, `scale` or `set`, or else to `A`."""
+
+    add: float
+    scale: float
+    set: float
+    add_diagonal: float
+    scale_couplings: float
+    """Multiplies the entries that couple two unknowns of the zone, and keeps each row's sum."""
+
+
+class Capacity(Zone, total=False):
+    capacity: Required[float]
+    """The volume that each cell takes up when its head rises by one unit."""
 
 
 def read(kind: type[Record], json: dict[str, Any]) -> Record:

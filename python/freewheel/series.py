@@ -1,0 +1,113 @@
+"""Scenarios and time steps, given as small edits to one model. Each is warm-started and has its own certificate.
+
+    well = {"row": 40, "column": 7, "layer": 3, "add": -500}
+    outcomes = freewheel.series.scenarios("basin:side=200", {"new well": [well], "dry": [{"layer": 0, "add": -0.2}]})
+
+docs/series.md describes the edits.
+"""
+
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any, TypedDict, Unpack
+
+import numpy as np
+
+from . import command
+from .cluster import Cluster
+from .errors import BadInput
+from .files import Matrix, Values, temporary_files
+from .progress import Count
+from .records import Capacity, Certificate, Edit, Job, Model, Vector, Zone
+
+
+@dataclass(frozen=True, eq=False)
+class Outcome:
+    """A certified scenario or step."""
+
+    certificate: Certificate
+    job: Job
+    observed: Vector
+    """The values in each zone of `observe`, one after another."""
+    x: Vector | None
+    """The whole result, if it was fetched."""
+
+
+class Options(TypedDict, total=False):
+    b: Values
+    """As for `freewheel.solve`, if the model is not a stored one."""
+    cluster: Cluster
+    """Where the model is stored. Without one, everything is done on this machine."""
+    start: Job
+    """A job on that cluster to start from. The default is first to solve the model as it is."""
+    observe: Sequence[Zone]
+    fetch: bool
+    """Whether to bring each whole result back. The default is to, unless there is a `cluster` or `observe`."""
+    discard: bool
+    """Whether the cluster deletes each job once it has been read."""
+    rtol: float
+    atol: float
+    progress: bool
+
+
+def scenarios(
+    model: Model | Matrix, edits: Mapping[str, Sequence[Edit]], **options: Unpack[Options]
+) -> dict[str, Outcome]:
+    """Solves the model under each named list of edits. Raises `NotCertified` unless all are certified."""
+    members = [{"name": name, "edits": list(changes)} for name, changes in edits.items()]
+    return dict(zip(edits, _run(model, "scenarios", members, [], options), strict=True))
+
+
+def steps(
+    model: Model | Matrix,
+    storage: float | Sequence[Capacity],
+    durations: Sequence[float],
+    edits: Sequence[Sequence[Edit]] | None = None,
+    **options: Unpack[Options],
+) -> list[Outcome]:
+    """Steps `S dx/dt = b − A x` by the backward Euler method, from the steady state or from `start`.
+
+    Args:
+        storage: The diagonal of `S`: one number, or zones with a `capacity`, of which the last counts.
+        edits: For each step, its edits to the model as it was given.
+    """
+    if edits is not None and len(edits) != len(durations):
+        raise BadInput(f"there are {len(durations)} durations, but edits for {len(edits)} steps")
+    members = [{"duration": span, "edits": list(edits[at]) if edits else []} for at, span in enumerate(durations)]
+    zones: Sequence[Capacity] = storage if isinstance(storage, Sequence) else [{"capacity": storage}]
+    return _run(model, "steps", members, zones, options)
+
+
+def _run(
+    model: Model | Matrix, kind: str, members: list[Any], storage: Sequence[Capacity], options: Options
+) -> list[Outcome]:
+    if unknown := set(options) - Options.__optional_keys__:
+        raise TypeError(f"there is no option {unknown.pop()!r}")
+    cluster, observe, start = options.get("cluster"), list(options.get("observe", ())), options.get("start")
+    if not (isinstance(model, Model | str) if cluster else not isinstance(model, Model)):
+        raise BadInput("give either a stored model and its `cluster`, or a matrix and no cluster")
+    lines = []
+    with temporary_files() as files, Count(options.get("progress"), kind, len(members)) as count:
+
+        def hear(line: dict[str, Any]) -> None:
+            lines.append(line)
+            count.show(len(lines))
+
+        (cluster._run if cluster else command.run)(
+            "series",
+            model.id if isinstance(model, Model) else files.matrix(model),
+            files.json("series", {kind: members, "storage": list(storage), "observe": observe}),
+            here=not cluster,
+            rhs=files.vector("b", options.get("b")),
+            from_job=start.id if start else None,
+            out=files.folder / "out" if options.get("fetch", not (cluster or observe)) else None,
+            discard=options.get("discard"),
+            rtol=options.get("rtol"),
+            atol=options.get("atol"),
+            hear=hear,
+        )
+        return list(map(_outcome, lines))
+
+
+def _outcome(line: dict[str, Any]) -> Outcome:
+    job = Job.from_json(line)
+    return Outcome(job.certified(), job, np.array(line["observed"]), np.load(line["out"]) if line["out"] else None)

@@ -1,0 +1,130 @@
+"""Scenarios and time steps, judged by SciPy on systems that are edited here, whole."""
+
+import json
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+from scipy import sparse
+
+import freewheel
+from freewheel import BadInput, NotCertified, series
+from lab.build import ROOT
+from local_cluster import LocalCluster
+from support import aquifer, relative_residual
+
+RTOL = 1e-8
+
+
+def with_scaled_couplings(a, inside, factor):
+    inside = sparse.diags(inside.astype(float))
+    change = (factor - 1) * inside @ (a - sparse.diags(a.diagonal())) @ inside
+    return a + change - sparse.diags(np.asarray(change.sum(axis=1)).ravel())
+
+
+@pytest.fixture(params=["here", "on a cluster"])
+def place(request):
+    """A matrix that is no grid, and how a series is told of it."""
+    a, b = aquifer(60)
+    if request.param == "here":
+        return a, b, a, {"b": b}
+    cluster = request.getfixturevalue("connected")
+    return a, b, cluster.load("aquifer", a, b, blocks=7), {"cluster": cluster, "fetch": True}
+
+
+def test_each_scenario_solves_the_system_with_its_own_edits_and_no_others(place):
+    a, b, model, options = place
+    number = np.arange(b.size)
+    edits = {
+        "well": [{"unknown": np.int64(17), "add": -5}],
+        "clay": [{"unknown": (0, 2000), "scale_couplings": 0.01}, {"scale": 2}],
+        "lake": [{"unknown": (5, 9), "add_diagonal": 3}, {"unknown": (5, 9), "set": 30}],
+        "none": [],
+    }
+    lake = (number >= 5) & (number < 9)
+    systems = {
+        "well": (a, b - 5 * (number == 17)),
+        "clay": (with_scaled_couplings(a, number < 2000, 0.01), 2 * b),
+        "lake": (a + sparse.diags(3.0 * lake), np.where(lake, 30, b)),
+        "none": (a, b),
+    }
+    observe = [{"unknown": 3000}, {"unknown": (10, 13)}]
+    outcomes = series.scenarios(model, edits, observe=observe, **options | {"fetch": True})
+    for name, outcome in outcomes.items():
+        assert relative_residual(*systems[name], outcome.x) <= RTOL, name
+        assert list(outcome.observed) == list(outcome.x[[3000, 10, 11, 12]])
+
+
+def test_each_time_step_starts_from_the_certified_result_before_it(place):
+    a, b, model, options = place
+    capacity, durations = np.where(np.arange(b.size) < 100, 9.0, 0.5), [1.0, 1.0, 25.0]
+    storage = [{"capacity": 0.5}, {"unknown": (0, 100), "capacity": 9}]
+    outcomes = series.steps(model, storage, durations, [[{"scale": scale}] for scale in (1, 0, -3)], **options)
+    assert relative_residual(a, b, outcomes[0].x) <= 10 * RTOL
+    for before, after, duration, scale in zip(outcomes, outcomes[1:], durations[1:], (0, -3)):
+        rate = capacity / duration
+        assert relative_residual(a + sparse.diags(rate), scale * b + rate * before.x, after.x) <= RTOL
+    assert outcomes[0].job.json["model"] == outcomes[1].job.json["model"] != outcomes[2].job.json["model"]
+
+
+def test_a_closed_basin_has_no_steady_state_when_pumped_but_falls_by_its_storage():
+    a, _ = aquifer(30)
+    a = a - sparse.diags(np.asarray(a.sum(axis=1)).ravel())
+    pumping = [[{"unknown": 3, "add": -9}]] * 2
+    outcomes = series.steps(a, 0.1, [5, 5], pumping, b=np.zeros(900))
+    assert [outcome.x.mean() for outcome in outcomes] == pytest.approx([-0.5, -1.0])
+
+
+def test_a_series_that_is_run_again_takes_up_its_jobs_and_one_that_discards_leaves_only_its_origin(connected):
+    model = connected.load("again", "basin:side=24", blocks=4)
+    edits = {"well": [{"row": 3, "column": 4, "add": -50}], "wall": [{"column": (5, 7), "scale_couplings": 1e-3}]}
+    first, second = (series.scenarios(model, edits, cluster=connected) for _ in range(2))
+    assert [outcome.job.id for outcome in first.values()] == [outcome.job.id for outcome in second.values()]
+    jobs, models = len(connected.jobs()), len(connected.models())
+    series.scenarios(model, edits, cluster=connected, discard=True)
+    assert (len(connected.jobs()), len(connected.models())) == (jobs - 2, models - 1)
+
+
+def test_a_slip_anywhere_in_a_series_is_refused_before_any_work(connected):
+    model, before = connected.load("slip", "basin:side=24"), connected.jobs()
+    for edit, message in [({"row": 24, "add": 1}, '"late": edit 0: there is no row 24'), ({"rate": 1}, "series.json")]:
+        with pytest.raises(BadInput, match=message):
+            series.scenarios(model, {"early": [], "late": [edit]}, cluster=connected)
+    assert connected.jobs() == before
+
+
+def test_a_series_raises_unless_all_is_certified():
+    with pytest.raises(NotCertified):
+        series.scenarios("basin:side=16", {"well": [{"unknown": 0, "add": 1}]}, rtol=1e-30)
+
+
+def test_edits_by_http_store_only_the_blocks_that_they_change_and_survive_a_machine(tmp_path):
+    def stored_bytes():
+        files = [file.stat() for file in cluster.folder.glob("*/**/blobs/*") if file.suffix != ".part"]
+        return sum({file.st_ino: file.st_size for file in files}.values())
+
+    with LocalCluster(tmp_path, "--workers=9") as cluster:
+        cluster.ask("POST", "/v1/models", {"name": "basin", "gallery": "basin:side=200", "blocks": 36})
+        whole, corner = stored_bytes(), {"row": [0, 5], "column": [0, 5]}
+        edits = [corner | {"scale_couplings": 0.1}, corner | {"add": -1}]
+        job = cluster.ask("POST", "/v1/jobs", {"model": "basin", "edits": edits, "key": "edited"})
+        assert stored_bytes() < 1.3 * whole
+        cluster.kill(cluster.run("workers").json()["workers"][-1]["machine"])
+        certified = cluster.run("watch", job["id"]).json()
+
+        original = freewheel.connect(cluster.apis, cluster.authority.parent)
+        assert certified["matrix_hash"] != original.models()[0].matrix_hash
+        assert cluster.run("verify", job["id"]).json()["verified"]
+        heads = original.fetch(job["id"]).reshape(200, 200, 8)
+        zones = [{"row": [30, 170], "column": [90, 99], "layer": 2}, {"row": 199, "column": 0}]
+        expected = [*heads[30:170, 90:99, 2].ravel(), *heads[199, 0]]
+        assert list(np.frombuffer(cluster.call("POST", f"/v1/jobs/{job['id']}/values", zones)[1])) == expected
+        assert list(original.fetch_zones(job["id"], zones)) == expected
+
+
+@pytest.mark.parametrize("mode", [[], ["--steps"]], ids=["scenarios", "steps"])
+def test_the_benchmark_certifies_and_checks_a_small_series_with_a_worker_killed(mode):
+    command = [sys.executable, ROOT / "bench/scenarios", "--side=96", "--workers=9", "--count=6", *mode]
+    figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=600).stdout)
+    assert figures["certified"] == 6 and figures["worst_checked_residual"] <= RTOL and figures["fault"]
