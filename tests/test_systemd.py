@@ -1,0 +1,127 @@
+"""The units in deploy/, set up as docs/operating.md says, under a real systemd on each of three machines of the lab."""
+
+import contextlib
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from basin import Basin
+from lab import Fleet, Lab, wait_until
+from lab.build import ROOT, program, tool
+from support import freewheel
+
+WORKERS = "freewheel-worker@0 freewheel-worker@1"
+
+
+class Computer:
+    def __init__(self, machine, cgroup):
+        self.machine, self._cgroup = machine, cgroup
+        cgroup.mkdir()
+        machine.data.chmod(0o755)
+        machine.start([ROOT / "tests/boot-systemd", cgroup, machine.data])
+        wait_until(self._has_booted, f"systemd on {machine}")
+
+    def _has_booted(self):
+        assert self.machine.alive, self.machine.log.read_text()
+        process = self.machine.process.pid
+        self._first = Path(f"/proc/{process}/task/{process}/children").read_text().strip()
+        return self._first and self.run("systemctl is-system-running || true").strip() == "running"
+
+    def run(self, script, given=b""):
+        command = ["nsenter", "--all", "--target", self._first, "bash", "-ec", script]
+        done = subprocess.run(command, input=given, capture_output=True, timeout=120)
+        assert done.returncode == 0 or "|| true" in script, done
+        return done.stdout.decode()
+
+    def show(self, unit, what):
+        return self.run(f"systemctl show --value --property={what} {unit}").strip()
+
+    def switch_off(self):
+        def is_gone():
+            with contextlib.suppress(OSError):
+                for folder, _, _ in os.walk(self._cgroup, topdown=False):
+                    os.rmdir(folder)
+            return not self._cgroup.exists()
+
+        self.machine.kill()
+        wait_until(is_gone, "its control groups to empty")
+
+
+@pytest.fixture
+def computers():
+    mounts = [line.split() for line in Path("/proc/mounts").read_text().splitlines()]
+    cgroups = next((Path(folder) for _, folder, kind, *_ in mounts if kind == "cgroup2"), None)
+    if os.geteuid() != 0 or not (cgroups and os.access(cgroups, os.W_OK) and Path("/lib/systemd/systemd").exists()):
+        pytest.skip("this needs root, systemd and control groups of version 2, so the units were not started")
+    with Lab(Fleet.ideal(3)) as lab, contextlib.ExitStack() as afterwards:
+        if lab.workers[0].address.startswith("127."):
+            pytest.skip("this needs network namespaces, so the units were not started")
+        booted = []
+        for machine in lab.workers:
+            booted.append(Computer(machine, cgroups / f"{lab.folder.name}-{machine.name}-systemd"))
+            afterwards.callback(booted[-1].switch_off)
+        yield booted
+
+
+def install(computer, folder):
+    """Runs the lines of docs/operating.md, with two workers for thirty-two."""
+    bundle = subprocess.run(["tar", "-chC", folder, "."], capture_output=True, check=True).stdout
+    computer.run("mkdir /tmp/files; cd /tmp/files; tar -x; cp -r freewheel /etc; cp etcd /usr/local/bin", bundle)
+    lines = re.search(r"With systemd:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
+    computer.run("cd /tmp/files\n" + lines.replace("{0..31}", "{0..1}"))
+
+
+def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stopped(computers, tmp_path):
+    addresses = [computer.machine.address for computer in computers]
+    file = tmp_path / "freewheel/cluster.toml"
+    file.parent.mkdir()
+    machines = ", ".join(f'{it.machine.name} = "{it.machine.address}"' for it in computers)
+    # One site with the machines, and two that have only a member of etcd.
+    sites = [f'[sites.site{number}]\netcd = "{address}"' for number, address in enumerate(addresses)]
+    sites[0] += f"\nmachines = {{ {machines} }}"
+    file.write_text("\n".join(['credentials = "credentials"', 'data = "/var/lib/freewheel"', *sites]))
+    freewheel("authority", "--cluster", file, "--json").json()
+    (tmp_path / "target/release").mkdir(parents=True)
+    subprocess.run(["strip", "-o", tmp_path / "target/release/freewheel", program("freewheel")], check=True)
+    shutil.copytree(ROOT / "deploy", tmp_path / "deploy")
+    (tmp_path / "etcd").symlink_to(tool("etcd"))
+    for computer in computers:
+        install(computer, tmp_path)
+    first, second, third = computers
+
+    def run(*arguments):
+        with first.machine.entered():
+            return freewheel(*arguments, "--json", FREEWHEEL_CLUSTER=str(file)).json()
+
+    def wait_for_workers(count):
+        wait_until(lambda: sum(it["alive"] for it in run("workers")["workers"]) == count, f"{count} workers")
+
+    wait_for_workers(6)
+    assert first.run("ps -o user:20= -C freewheel,etcd | sort -u").strip() == "freewheel"
+    run("load", "basin:side=60", "--blocks", 12)
+    job = run("submit", "basin", "--wait")
+
+    second.run("systemctl kill --signal=KILL freewheel-worker@0 freewheel-etcd")
+    wait_until(lambda: second.show("freewheel-worker@0", "NRestarts") == "1", "the worker to be restarted")
+    wait_until(lambda: second.show("freewheel-etcd", "NRestarts") == "1", "etcd to be restarted")
+    wait_for_workers(6)
+
+    third.run(f"systemctl stop {WORKERS}")
+    assert [third.show(unit, "Result") for unit in WORKERS.split()] == ["success"] * 2
+    journal = third.run("journalctl -o cat -t freewheel").splitlines()
+    assert len([json.loads(line) for line in journal if "draining, on SIGTERM" in line]) == 2
+
+    # Had the third not handed over its data, some block would now have no copy left.
+    second.run(f"systemctl kill --signal=STOP {WORKERS}")
+    run("fetch", job["id"], "--out", tmp_path / "x.npy")
+    assert Basin(60).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+    third.run("echo 'misspelt = 1' >>/etc/freewheel/cluster.toml; systemctl start freewheel-worker@0")
+    wait_until(lambda: third.show("freewheel-worker@0", "ActiveState") == "failed", "wrong settings to stop a worker")
+    assert third.show("freewheel-worker@0", "NRestarts") == "0"
