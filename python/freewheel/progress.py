@@ -3,6 +3,7 @@
 import math
 import sys
 import warnings
+from collections.abc import Callable
 from typing import Any, Self
 
 from .records import UNENDED
@@ -54,7 +55,7 @@ class Descent:
 class Count:
     """How many of a series are done."""
 
-    def __init__(self, shown: bool | None, what: str, total: int) -> None:
+    def __init__(self, shown: bool | None, what: str, total: int | None) -> None:
         shown = _someone_is_looking() if shown is None else shown
         self._bar = tqdm(desc=what, total=total, leave=False, disable=not shown)
 
@@ -64,8 +65,14 @@ class Count:
     def __exit__(self, *_: object) -> None:
         self._bar.close()
 
-    def show(self, done: int) -> None:
-        self._bar.update(done - self._bar.n)
+    def collector(self, lines: list[Any]) -> Callable[[Any], None]:
+        """Takes each line of the command's output, and counts it."""
+
+        def collect(line: Any) -> None:
+            lines.append(line)
+            self._bar.update()
+
+        return collect
 
 
 def _someone_is_looking() -> bool:

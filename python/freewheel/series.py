@@ -85,13 +85,8 @@ def _run(
     cluster, observe, start = options.get("cluster"), list(options.get("observe", ())), options.get("start")
     if not (isinstance(model, Model | str) if cluster else not isinstance(model, Model)):
         raise BadInput("give either a stored model and its `cluster`, or a matrix and no cluster")
-    lines = []
+    lines: list[Any] = []
     with temporary_files() as files, Count(options.get("progress"), kind, len(members)) as count:
-
-        def hear(line: dict[str, Any]) -> None:
-            lines.append(line)
-            count.show(len(lines))
-
         (cluster._run if cluster else command.run)(
             "series",
             model.id if isinstance(model, Model) else files.matrix(model),
@@ -103,7 +98,7 @@ def _run(
             discard=options.get("discard"),
             rtol=options.get("rtol"),
             atol=options.get("atol"),
-            hear=hear,
+            hear=count.collector(lines),
         )
         return list(map(_outcome, lines))
 
