@@ -46,6 +46,7 @@ class Options(TypedDict, total=False):
     """Whether the cluster deletes each job once it has been read."""
     rtol: float
     atol: float
+    max_error: float
     progress: bool
 
 
@@ -98,6 +99,7 @@ def _run(
             discard=options.get("discard"),
             rtol=options.get("rtol"),
             atol=options.get("atol"),
+            max_error=options.get("max_error"),
             hear=count.collector(lines),
         )
         return list(map(_outcome, lines))
