@@ -9,7 +9,7 @@ use crate::{SnapshotNumber, Time, notice::SnapshotOrder};
 
 /// A rest is this many times as long as the sweep before it.
 const REST_PER_SWEEP: u32 = 5;
-const LONGEST_REST: Duration = Duration::from_millis(400);
+const LONGEST_REST: Duration = Duration::from_millis(120);
 /// For one snapshot, each unit rests at most so often.
 const MOST_RESTS: usize = 4;
 
