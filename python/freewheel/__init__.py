@@ -12,6 +12,7 @@ from .cluster import Cluster, connect
 from .embedded import solve
 from .errors import BadInput, Error, NotCertified, Unavailable
 from .nonlinear import DecisionProcess, Nonlinear
+from .inspection import Inspection, inspect
 from .records import Certificate, Job, Model, Result
 
 __all__ = [
@@ -20,6 +21,7 @@ __all__ = [
     "Cluster",
     "DecisionProcess",
     "Error",
+    "Inspection",
     "Job",
     "Model",
     "Nonlinear",
@@ -27,6 +29,7 @@ __all__ = [
     "Result",
     "Unavailable",
     "connect",
+    "inspect",
     "series",
     "solve",
 ]

@@ -12,6 +12,7 @@ import numpy as np
 from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
+from .inspection import Inspection
 from .progress import Descent
 from .records import UNENDED, Edit, Job, Model, Norm, Result, Vector, Zone, read
 
@@ -48,6 +49,10 @@ class Cluster:
         """Stores a system, given as to `freewheel.solve`. Loading the same data under the same name does no harm."""
         with temporary_files() as files:
             return read(Model, self._run("load", files.matrix(A), rhs=files.vector("b", b), name=name, blocks=blocks))
+
+    def inspect(self, model: Model | str) -> Inspection:
+        """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
+        return Inspection.from_json(self._run("inspect", _name(model), model=True))
 
     def submit(
         self,

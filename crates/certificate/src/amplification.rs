@@ -28,8 +28,6 @@ use crate::{Demand, Dominance, Equations, Quantity, Residual, Size};
 
 /// The largest `ρ` that we accept of a witness. Its bound is then within a factor of 3 of the best of its kind.
 const ROUGHNESS: f64 = 0.5;
-/// And of dominance. With less to spare, a witness is likely to give a far better bound.
-const LEAST_DOMINANCE: f64 = 0.999;
 
 /// For the matrix with this hash, `‖e‖∞` is at most `factor` times the norm of the residual that the proof names.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,13 +49,16 @@ pub enum Proof {
 }
 
 impl Amplification {
+    /// The largest ratio that we accept as dominance. With less to spare, a witness is likely to give a far better bound.
+    pub const LEAST_DOMINANCE: f64 = 0.999;
+
     pub fn by_dominance(dominance: Dominance, matrix_hash: Hash) -> Option<Self> {
         let Dominance { row_ratio, column_ratio, column_margin, is_nonlinear, .. } = dominance;
         if is_nonlinear {
             return Self::rounded_up(Proof::DominantRows, (1.0 - row_ratio).recip(), matrix_hash);
         }
-        let by_rows = (row_ratio <= LEAST_DOMINANCE).then_some((Proof::DominantRows, 1.0 - row_ratio));
-        let by_columns = (column_ratio <= LEAST_DOMINANCE).then_some((Proof::DominantColumns, column_margin));
+        let by_rows = (row_ratio <= Self::LEAST_DOMINANCE).then_some((Proof::DominantRows, 1.0 - row_ratio));
+        let by_columns = (column_ratio <= Self::LEAST_DOMINANCE).then_some((Proof::DominantColumns, column_margin));
         let (proof, margin) = by_rows.or(by_columns)?;
         Self::rounded_up(proof, margin.recip(), matrix_hash)
     }

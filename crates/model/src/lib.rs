@@ -23,6 +23,7 @@ mod gallery;
 mod grid;
 mod hash;
 mod input;
+pub mod inspection;
 pub mod kind;
 mod layout;
 mod matrix;

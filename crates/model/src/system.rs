@@ -123,6 +123,15 @@ impl System {
         Ok(Self { terms: Some((terms, nonlinear)), ..self })
     }
 
+    /// Opens one matrix file, with a right-hand side of zeros.
+    pub fn open_matrix(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
+        let path = path.as_ref();
+        let (matrix, _) =
+            formats::read_matrix(map_file(path)?, threads).map_err(|error| error.within(path.display()))?;
+        let zeros = Vector::from_values(vec![0.0; matrix.rows()])?;
+        Self::new(matrix, zeros, threads).map_err(|error| error.within(path.display()))
+    }
+
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
         Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None })

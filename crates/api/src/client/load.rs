@@ -152,7 +152,7 @@ fn as_before(layout: &Layout) -> Cutting {
     Cutting { sites: layout.sites.iter().map(share).collect(), blocks, overlap, ..Cutting::default() }
 }
 
-fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
+pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
     let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(gallery.unknowns(), cutting.workers));
     let layout = gallery.layout(&cutting.sites, Some(blocks))?;
     Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })

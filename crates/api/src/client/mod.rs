@@ -3,6 +3,7 @@
 mod commission;
 mod edited;
 mod holders;
+mod inspect;
 mod load;
 mod map;
 mod points;

@@ -2,12 +2,14 @@
 
 mod checkup;
 mod cluster;
+mod inspection;
 mod job;
 mod model;
 mod transfer;
 
 pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
+pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobState, Map, Milestone, News, Report, Residual, Submission, Verification};
 pub use model::{Amplification, GalleryLoad, Model};
 pub(crate) use transfer::*;

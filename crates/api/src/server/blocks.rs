@@ -9,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
-use freewheel_model::{BlockId, Hash, Layout, Outline, Patch, Slab};
+use freewheel_model::{BlockId, Hash, Layout, Outline, Patch, Slab, inspection::BlockFindings};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
 use utoipa_axum::routes;
@@ -36,6 +36,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(ids))
         .routes(routes!(positions))
         .routes(routes!(check))
+        .routes(routes!(findings))
 }
 
 fn name((dataset, block): (u64, u32), hash: Hash) -> BlobName {
@@ -182,6 +183,16 @@ async fn positions(
     let wanted = Slab::<u64>::from_bytes(body).ok_or(Error::invalid("the last row number is cut short"))?;
     let position = |id| own.binary_search(id).map_or(u32::MAX, |position| position as u32);
     Ok(wanted.iter().map(position).collect::<Slab<u32>>().bytes().clone())
+}
+
+/// One block's part in an inspection. The body is binary, and private to a release of Freewheel.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/blocks/{block}/findings", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), Hashed),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn findings(State(gateway): Worker, Path(at): BlockPath, Query(of): Query<Hashed>) -> Result<Vec<u8>> {
+    let _turn = gateway.turns.acquire().await;
+    let rows = gateway.blob(name(at, of.hash)).await?;
+    blocking(move || postcard::to_stdvec(&BlockFindings::of(&Patch::decode(rows)?)).map_err(Error::invalid)).await
 }
 
 /// One block's part in a verification. The bodies are binary, and private to a release of Freewheel.

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::{Routes, Worker, gateway::ask};
 use crate::{
     Client, Cut, Error, Progress, Result, Source,
-    json::{BeginLoad, FinishLoad, GalleryLoad, Loading, Model},
+    json::{BeginLoad, FinishLoad, GalleryLoad, Inspection, Loading, Model, Pinned},
 };
 
 pub(super) fn routes() -> Routes {
@@ -21,6 +21,8 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(models, load_gallery))
         .routes(routes!(model, delete_model))
         .routes(routes!(layout))
+        .routes(routes!(rows))
+        .routes(routes!(inspect))
         .routes(routes!(begin_load))
         .routes(routes!(finish_load))
 }
@@ -59,6 +61,20 @@ async fn delete_model(State(gateway): Worker, Path(name): Path<String>) -> Resul
     responses((status = 200, body = Object)))]
 async fn layout(State(gateway): Worker, Path(model): Path<u64>) -> Result<Json<Arc<Layout>>> {
     Ok(Json(gateway.layout(ModelId(model)).await?))
+}
+
+/// The hashes that pin a model's rows, for a client that reads its blocks where they lie.
+#[utoipa::path(get, path = "/v1/models/{model}/rows", tag = "transfer", params(("model" = String, Path)),
+    responses((status = 200, body = Pinned)))]
+async fn rows(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<Pinned>> {
+    Ok(Json(gateway.pinned(gateway.model(&name).await?.rows).await?))
+}
+
+/// What kind of matrix it is, how it will be solved, and what is guaranteed. Every block is read, where it lies.
+#[utoipa::path(get, path = "/v1/models/{model}/inspection", tag = "models", params(("model" = String, Path)),
+    responses((status = 200, body = Inspection)))]
+async fn inspect(Extension(client): Extension<Client>, Path(name): Path<String>) -> Result<Json<Inspection>> {
+    Ok(Json(client.inspect(&name, &Progress::default()).await?))
 }
 
 /// Opens a model for loading. Loading the same data under the same name restores lost blocks.

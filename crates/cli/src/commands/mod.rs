@@ -3,6 +3,7 @@
 mod cluster;
 mod doctor;
 mod etcd;
+mod inspect;
 mod jobs;
 mod models;
 mod options;
@@ -23,6 +24,7 @@ use crate::{
 #[derive(clap::Subcommand)]
 pub enum Command {
     Solve(solve::Solve),
+    Inspect(inspect::Inspect),
     Load(models::Load),
     Models(models::Models),
     Submit(jobs::Submit),
@@ -61,6 +63,7 @@ impl Command {
     pub async fn run(self, output: Output) -> Result {
         match self {
             Self::Solve(command) => command.run(output).await,
+            Self::Inspect(command) => command.run(output).await,
             Self::Load(command) => command.run(output).await,
             Self::Models(command) => command.run(output).await,
             Self::Submit(command) => command.run(output).await,

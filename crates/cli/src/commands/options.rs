@@ -31,6 +31,15 @@ impl InputOptions {
         open_source(&self.input, self.rhs.clone()).await
     }
 
+    /// The same, but a matrix file needs no right-hand side.
+    pub async fn open_matrix(&self) -> Result<Source> {
+        if self.rhs.is_some() || !self.input.is_file() {
+            return self.open().await;
+        }
+        let input = self.input.clone();
+        blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await
+    }
+
     pub fn cut(&self) -> Cut {
         Cut { blocks: self.blocks, overlap: self.overlap }
     }

@@ -1,5 +1,6 @@
 //! What people see. Colour and progress bars appear only on a terminal.
 
+mod inspection;
 mod lists;
 mod progress;
 mod reports;
@@ -11,6 +12,7 @@ use std::{
 };
 
 use console::style;
+pub use inspection::inspection;
 pub use lists::{cluster, jobs, models};
 pub use progress::{Descent, Steps};
 pub use reports::{estimate, member, status, verdict, verification};
