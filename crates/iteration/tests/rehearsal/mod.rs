@@ -23,6 +23,7 @@ pub use systems::{basin, block, line};
 const REST_S: f64 = 0.025;
 /// How often the true residual is looked at, once the blocks' hints say that it is worth it.
 const CHECK_S: f64 = 0.005;
+const LARGE: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fleet {
@@ -189,11 +190,20 @@ impl Rehearsal {
 
     /// Runs until the relative residual is under `tolerance`, or the run is `limit_s` old.
     pub fn solve(&mut self, tolerance: f64, limit_s: f64) -> Outcome {
-        let load = self.load();
+        let mut worth_a_look = 10.0 * tolerance * self.load();
         while self.now < limit_s {
             self.run_for(CHECK_S);
-            if self.hint() <= 10.0 * tolerance * load && self.residual() <= tolerance {
-                break;
+            let hint = self.hint();
+            if std::env::var("HINT").is_ok() { if hint <= worth_a_look / 1000.0 { break } else { continue } } //X
+            if hint <= worth_a_look {
+                let excess = self.residual() / tolerance;
+                if excess <= 1.0 {
+                    break;
+                }
+                // A look at a large system costs as much as a sweep, so the next waits for half of the fall that is due.
+                if self.layout.unknowns > LARGE {
+                    worth_a_look = hint / excess.sqrt();
+                }
             }
         }
         let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
@@ -223,27 +233,29 @@ impl Rehearsal {
     }
 
     pub fn values(&mut self) -> Vec<Slab<f64>> {
-        self.members.values_mut().take(self.patches.len()).map(|block| block.unit.values().into()).collect()
+        let blocks = Vec::from_iter(self.members.values_mut().take(self.patches.len()));
+        blocks.into_par_iter().map(|block| block.unit.values().into()).collect()
     }
 
     pub fn residual(&mut self) -> f64 {
-        let (values, mut sum) = (self.values(), 0.0);
-        for ((patch, own), b) in self.patches.iter().zip(&values).zip(&self.rhs) {
+        let (values, patches) = (self.values(), &self.patches);
+        let squared = |((patch, own), b): ((&Arc<Patch>, &Slab<f64>), &Slab<f64>)| {
             let mut x = own.to_vec();
             x.resize(patch.within[1] as usize, 0.0);
             for neighbour in &patch.neighbours {
                 let other = neighbour.block.index();
-                let back = self.patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
+                let back = patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
                 for (&here, &there) in neighbour.imports[0].iter().zip(back.exports[0].iter()) {
                     x[here as usize] = values[other][there as usize];
                 }
             }
-            for i in 0..own.len() {
-                let (columns, entries) = patch.row(i);
-                sum += (b[i] - columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()).powi(2);
-            }
-        }
-        sum.sqrt() / self.load()
+            let product = |(columns, entries): (&[u32], &[f64])| {
+                columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()
+            };
+            (0..own.len()).map(|i| (b[i] - product(patch.row(i))).powi(2)).sum()
+        };
+        let squares: Vec<f64> = patches.par_iter().zip(&values).zip(&self.rhs).map(squared).collect();
+        squares.iter().sum::<f64>().sqrt() / self.load()
     }
 
     fn blocks(&self) -> impl Iterator<Item = &Member> {
@@ -329,8 +341,16 @@ impl Rehearsal {
             Readiness::Stale if now < self.members[id].rests_until => Readiness::Blocked,
             readiness => readiness,
         };
-        let best = awake.map(|(turn, id)| (readiness(id), turn)).rev().max_by_key(|best| best.0);
-        let Some((_, turn)) = best.filter(|best| best.0 != Readiness::Blocked) else { return };
+        let best = awake.clone().map(|(turn, id)| (readiness(id), turn)).rev().max_by_key(|best| best.0);
+        let Some((class, mut turn)) = best.filter(|best| best.0 != Readiness::Blocked) else { return };
+        if let Ok(aging) = std::env::var("AGING") && class == Readiness::Fresh && worker.units[turn].tier == 0 { //X
+            let aging: f64 = aging.parse().unwrap();
+            let need = |id: &UnitId| {
+                let m = &self.members[id];
+                0.5 * m.hint.min(1e200).ln() + (now - m.rests_until + REST_S) / 0.055 * aging.ln()
+            };
+            turn = awake.filter(|(_, id)| id.tier == 0 && readiness(id) == class).rev().max_by(|a, b| need(a.1).total_cmp(&need(b.1))).unwrap().0;
+        }
         let id = worker.units.remove(turn);
         worker.units.push(id);
         let member = self.members.get_mut(&id).unwrap();

@@ -34,7 +34,7 @@ impl CoarseMatrix {
             let ground = row_sums[a.extent().index(top + row, left + column, layer)] + 1e-14 * entry + 1e-32;
             let tiles = (1 + u8::from(down == 0 && shape.rows.is_shared(row)))
                 * (1 + u8::from(across == 0 && shape.columns.is_shared(column)));
-            (SOFTNESS * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
+            (crate::knob!("SOFT", SOFTNESS) * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
         };
         Self { extent, conductances: forward_pairs(extent, PLANES).map(conductance).collect() }
     }
