@@ -11,7 +11,9 @@ mod nonlinear;
 mod plain;
 mod remedied;
 mod tiers;
+mod turns;
 mod unit;
 
 pub use method::{Method, Role};
+pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

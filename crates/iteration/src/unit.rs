@@ -100,7 +100,7 @@ pub enum Readiness {
     Blocked,
     /// Little. It is stepped now and then, when its worker has nothing better to do.
     Stale,
-    /// It takes turns with its worker's other units.
+    /// It shares its worker with the other units, by [`next_turn`](crate::next_turn).
     Fresh,
     /// Others wait for it, so it goes first.
     Urgent,

@@ -11,7 +11,7 @@ mod systems;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_iteration::{Channel, Method, Payload, Readiness, Start, Unit, UnitId, Update};
+use freewheel_iteration::{Channel, Claim, Method, Payload, Readiness, Start, Unit, UnitId, Update, next_turn};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
 pub use member::Member;
@@ -72,8 +72,8 @@ pub struct Outcome {
 #[derive(Default)]
 struct Worker {
     slowdown: f64,
-    /// In the order of their turns.
     units: Vec<UnitId>,
+    steps: u64,
     is_busy: bool,
     /// Time spent on blocks less time spent on upper units, which go first only while this is not negative.
     credit_s: f64,
@@ -194,7 +194,6 @@ impl Rehearsal {
         while self.now < limit_s {
             self.run_for(CHECK_S);
             let hint = self.hint();
-            if std::env::var("HINT").is_ok() { if hint <= worth_a_look / 1000.0 { break } else { continue } } //X
             if hint <= worth_a_look {
                 let excess = self.residual() / tolerance;
                 if excess <= 1.0 {
@@ -335,26 +334,24 @@ impl Rehearsal {
         if worker.is_busy {
             return;
         }
-        let awake = worker.units.iter().enumerate().filter(|(_, id)| self.members[id].paused_until <= now);
-        let readiness = |id: &UnitId| match self.members[id].unit.readiness() {
+        let readiness = |member: &Member| match member.unit.readiness() {
+            _ if now < member.paused_until => Readiness::Blocked,
             Readiness::Urgent if worker.credit_s < 0.0 => Readiness::Fresh,
-            Readiness::Stale if now < self.members[id].rests_until => Readiness::Blocked,
+            Readiness::Stale if now < member.rests_until => Readiness::Blocked,
             readiness => readiness,
         };
-        let best = awake.clone().map(|(turn, id)| (readiness(id), turn)).rev().max_by_key(|best| best.0);
-        let Some((class, mut turn)) = best.filter(|best| best.0 != Readiness::Blocked) else { return };
-        if let Ok(aging) = std::env::var("AGING") && class == Readiness::Fresh && worker.units[turn].tier == 0 { //X
-            let aging: f64 = aging.parse().unwrap();
-            let need = |id: &UnitId| {
-                let m = &self.members[id];
-                0.5 * m.hint.min(1e200).ln() + (now - m.rests_until + REST_S) / 0.055 * aging.ln()
-            };
-            turn = awake.filter(|(_, id)| id.tier == 0 && readiness(id) == class).rev().max_by(|a, b| need(a.1).total_cmp(&need(b.1))).unwrap().0;
-        }
-        let id = worker.units.remove(turn);
-        worker.units.push(id);
+        let members = || worker.units.iter().map(|id| &self.members[id]);
+        let Some(best) = members().map(readiness).max().filter(|&best| best != Readiness::Blocked) else { return };
+        let claim = |member: &Member| Claim {
+            rounds_waited: (worker.steps + 1 - member.turn) as f64 / worker.units.len() as f64,
+            residual_squared: member.claim_squared.filter(|_| best == Readiness::Fresh),
+        };
+        let claims =
+            members().filter(|member| readiness(member) == best).map(|member| (member.role.unit, claim(member)));
+        let id = next_turn(&Vec::from_iter(claims)).expect("some unit is ready");
+        worker.steps += 1;
         let member = self.members.get_mut(&id).unwrap();
-        member.owed_since = Some(now);
+        (member.owed_since, member.turn) = (Some(now), worker.steps);
         let seconds = if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
             row_s * member.role.weight

@@ -50,6 +50,8 @@ pub(crate) struct Host {
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     credit_s: f64,
     rest: Rest,
+    /// How many steps it has made.
+    turns: u64,
     /// The fields that belong to the worker and not to any block.
     effort: Progress,
     /// When it last added to the run's age.
@@ -90,6 +92,7 @@ impl Host {
             computing: None,
             credit_s: 0.0,
             rest: Rest::default(),
+            turns: 0,
             effort: Progress::default(),
             aged_at: None,
             steps: 0,

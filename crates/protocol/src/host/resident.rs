@@ -7,7 +7,7 @@ use std::{
 };
 
 use freewheel_certificate::Equations;
-use freewheel_iteration::{Channel, Payload, Readiness, Step, Unit, UnitId, Update};
+use freewheel_iteration::{Channel, Claim, Payload, Readiness, Step, Unit, UnitId, Update};
 use freewheel_model::Trimmer;
 
 use super::{cut::Cut, task::Begun};
@@ -32,6 +32,9 @@ pub(super) struct Resident {
     /// Made by the first task that needs it.
     pub trimmer: Arc<OnceLock<Trimmer>>,
     pub stepped_at: Time,
+    /// Which of its host's steps was its last.
+    pub turn: u64,
+    has_just_swept: bool,
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
@@ -59,6 +62,8 @@ impl Resident {
             cut,
             trimmer: Arc::default(),
             stepped_at,
+            turn: 0,
+            has_just_swept: false,
             failure,
             rhs_squared,
             round_at: Time::ZERO,
@@ -86,6 +91,8 @@ impl Resident {
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.comparison, self.progress) = (begun.comparison, Progress::of(begun.run));
+        self.progress = Progress::of(begun.run);
+        self.has_just_swept = false;
         self.sources.clear();
         self.said_once.clear();
         mailbox.mark_unread(self.id);
@@ -108,6 +115,12 @@ impl Resident {
         self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
     }
 
+    /// On its host's `turn`-th step, which it shares among so many `units`.
+    pub fn claim(&self, turn: u64, units: usize) -> Claim {
+        let residual_squared = self.has_just_swept.then_some(self.progress.residual_squared);
+        Claim { rounds_waited: (turn - self.turn) as f64 / units as f64, residual_squared }
+    }
+
     pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
         for Update { peer, channel, payload } in updates {
             if matches!(channel, Channel::Start(_)) {
@@ -115,6 +128,7 @@ impl Resident {
             }
             self.write(peer, Lane::Update(channel), self.progress.run.0, payload, mailbox);
         }
+        self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
         match step {
             Step::Swept { residual_squared } if self.id.block().is_some() => {
                 let progress = &mut self.progress;

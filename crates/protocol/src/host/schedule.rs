@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freewheel_iteration::{Readiness, UnitId};
+use freewheel_iteration::{Readiness, UnitId, next_turn};
 
 use super::{
     Host,
@@ -123,23 +123,35 @@ impl Host {
     }
 
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
-        let (mut best, is_resting) = (None, self.rest.lasts_until().is_some_and(|end| now < end));
+        let (mut ready, turn, units) = (Vec::new(), self.turns + 1, self.residents.len());
+        let is_resting = self.rest.lasts_until().is_some_and(|end| now < end);
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
+            let mut claim = resident.claim(turn, units);
             let rank = match resident.readiness() {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
-                Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => 0,
+                Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
-                Readiness::Fresh => 1,
-                Readiness::Urgent => 2,
-                Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => 3,
+                Readiness::Fresh => Rank::Fresh,
+                Readiness::Urgent => Rank::OutOfCredit,
+                Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => Rank::Stale,
                 Readiness::Stale | Readiness::Blocked => continue,
             };
-            let candidate = (rank, resident.stepped_at, resident.id);
-            best = Some(best.map_or(candidate, |best| candidate.min(best)));
+            claim.residual_squared.take_if(|_| rank != Rank::Fresh);
+            ready.push((rank, (resident.id, claim)));
         }
-        let resident = self.residents.get_mut(&best?.2)?;
-        resident.stepped_at = now;
+        let first = ready.iter().map(|&(rank, _)| rank).min()?;
+        let claims = ready.into_iter().filter(|&(rank, _)| rank == first).map(|(_, claim)| claim);
+        let resident = self.residents.get_mut(&next_turn(&Vec::from_iter(claims))?)?;
+        (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);
         Some((resident.id, Work::Step(resident.unit.take()?)))
     }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Urgent,
+    Fresh,
+    OutOfCredit,
+    Stale,
 }

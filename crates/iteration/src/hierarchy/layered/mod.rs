@@ -55,7 +55,6 @@ struct Layered {
     /// For each neighbour, which of the ring's places it owns, and the own places on its ring.
     imports: Vec<Vec<usize>>,
     exports: Vec<Vec<(usize, usize)>>,
-    theirs: Vec<Shape>,
 }
 
 impl Layered {
@@ -67,11 +66,10 @@ impl Layered {
             imports.push((0..ring.len()).filter(|&index| theirs.owns(ring[index])).collect());
             exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
         }
-        let theirs = patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)).collect();
         let mut cells = Cells::new(geometry.layout, patch);
         let mut frame = Frame::new(shape, cells.survey());
         let suits = cells.have_one_sign() && (cells.are_plain() || trial::converges(&mut frame, &cells));
-        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports, theirs })
+        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
     }
 }
 
@@ -87,7 +85,7 @@ impl Hierarchy for Layered {
     }
 
     fn import(&mut self, neighbour: usize, detail: &[f64]) {
-        let (places, layers) = (&self.imports[neighbour], 2 * self.frame.shape().layers);
+        let (places, layers) = (&self.imports[neighbour], self.frame.shape().layers);
         if detail.len() == places.len() * layers {
             for (&place, line) in places.iter().zip(detail.chunks_exact(layers)) {
                 self.frame.ring_detail(place).copy_from_slice(line);
@@ -101,7 +99,7 @@ impl Hierarchy for Layered {
 
     fn export(&self, neighbour: usize) -> Vec<f64> {
         let mut detail = Vec::with_capacity(self.exports[neighbour].len() * self.frame.shape().layers);
-        self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(&self.theirs[neighbour], place)));
+        self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(place)));
         detail
     }
 

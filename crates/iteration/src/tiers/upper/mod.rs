@@ -23,7 +23,7 @@ use super::{
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::GUESS};
 
 /// A cycle is urgent once this part of the children have news.
-const URGENT_NEWS: f64 = 0.3;
+const URGENT_NEWS: f64 = 0.1;
 
 pub(crate) struct UpperUnit {
     assembly: Option<Assembly>,

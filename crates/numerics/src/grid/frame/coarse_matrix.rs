@@ -10,7 +10,7 @@ const PLANES: usize = FORWARD.len();
 
 /// The detail gives way when the coarse values move, so the Galerkin product is stiffer than what it stands for. A top
 /// that believed it would misjudge the other sites, and learn better only a crossing later.
-const SOFTNESS: f64 = 0.85;
+const SOFTNESS: f64 = 0.8;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CoarseMatrix {
@@ -34,7 +34,7 @@ impl CoarseMatrix {
             let ground = row_sums[a.extent().index(top + row, left + column, layer)] + 1e-14 * entry + 1e-32;
             let tiles = (1 + u8::from(down == 0 && shape.rows.is_shared(row)))
                 * (1 + u8::from(across == 0 && shape.columns.is_shared(column)));
-            (crate::knob!("SOFT", SOFTNESS) * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
+            (SOFTNESS * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
         };
         Self { extent, conductances: forward_pairs(extent, PLANES).map(conductance).collect() }
     }

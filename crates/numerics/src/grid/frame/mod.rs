@@ -95,32 +95,25 @@ impl Frame {
     /// The detail under the `index`-th place of [`Shape::ring`], to be set to what its owner's [`detail`](Self::detail)
     /// gave.
     pub fn ring_detail(&mut self, index: usize) -> &mut [f64] {
-        &mut self.ring.detail[2 * index * self.shape.layers..][..2 * self.shape.layers]
+        &mut self.ring.detail[index * self.shape.layers..][..self.shape.layers]
     }
 
     /// How far `x` is from the straight line between the coarse values, under a place on a coarse line.
-    pub fn detail(&self, theirs: &Shape, place: (usize, usize)) -> impl Iterator<Item = f64> {
+    pub fn detail(&self, place: (usize, usize)) -> impl Iterator<Item = f64> {
         let (row, column) = self.shape.local(place);
-        let inwards = |span: &Span, line: usize| if !span.ring().any(|ring| ring == line) { 0 } else if line == span.all.start { 1 } else { -1_isize };
-        let (down, across) = (inwards(&theirs.rows, place.0), inwards(&theirs.columns, place.1));
-        let at = |n: isize| (row.wrapping_add_signed(n * down), column.wrapping_add_signed(n * across));
-        let (between, border) = (Between::new(&self.shape, (row, column), 0), Between::new(&self.shape, at(self.shape.spacing as isize), 0));
-        let l = crate::knob!("L", 1.0);
-        self.finest.x.line(row, column).zip(self.finest.x.line(at(1).0, at(1).1)).enumerate().flat_map(move |(layer, (x, inner))| {
-            let s = between.straight(&self.coarse, layer);
-            [x - s + (l - 1.0) * (x - inner), s - border.straight(&self.coarse, layer)]
-        })
+        let between = Between::new(&self.shape, (row, column), 0);
+        self.finest.x.line(row, column).enumerate().map(move |(layer, x)| x - between.straight(&self.coarse, layer))
     }
 
     /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
     pub fn sweep(&mut self, u: &[f64], read_a: impl ReadCells, read_b: impl ReadValues) -> f64 {
-        self.ring.set(&self.coarse, u, &mut self.finest, &mut self.coarser.first().b);
+        self.ring.set(&self.coarse, &mut self.finest, &mut self.coarser.first().b);
         if self.drift.is_too_large() {
             self.finest.refresh(&self.shape, read_a, read_b);
             self.p.restrict_all(&mut self.coarser.first().b, &self.finest.r);
             self.drift = Drift::default();
         }
-        kernels::scale(self.coarser.first().b.all_mut(), crate::knob!("OC", OVERCORRECTION));
+        kernels::scale(self.coarser.first().b.all_mut(), OVERCORRECTION);
         self.load_news(u);
         self.coarser.solve();
         let residual_squared = self.pass(true);

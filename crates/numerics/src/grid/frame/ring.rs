@@ -38,8 +38,6 @@ impl Between {
 /// All that moving one cell takes. Half the ring runs across the rows of memory, where each look-up is a cache miss.
 struct Tie {
     between: Between,
-    border: Between,
-    kappa: f64,
     /// Its position and that of the next cell inwards, on the finest level.
     outside: u32,
     inside: u32,
@@ -67,14 +65,7 @@ impl Ring {
                         (parents[count], count) = ((next.position(row, column, layer) as u32, weight), count + 1);
                     }
                 });
-                let at = |n: usize| (row.wrapping_add(n.wrapping_mul(inside.0.wrapping_sub(row))), column.wrapping_add(n.wrapping_mul(inside.1.wrapping_sub(column))));
-                let l = crate::knob!("L", 1.0);
-                let c = |n: usize| f64::from(finest.conductance(at(n), at(n + 1), layer)) * if n == 0 { l } else { 1.0 };
-                let resistance: f64 = (0..shape.spacing).map(|n| 1.0 / c(n)).sum();
-                let kappa = if c(0) > 0.0 { crate::knob!("K", 1.0) * (l - 1.0) / resistance / c(0) } else { 0.0 };
                 ties.push(Tie {
-                    border: Between::new(shape, at(shape.spacing), layer),
-                    kappa,
                     between: Between::new(shape, place, layer),
                     outside: finest.x.position(row, column, layer) as u32,
                     inside: finest.x.position(inside.0, inside.1, layer) as u32,
@@ -83,14 +74,14 @@ impl Ring {
                 });
             }
         }
-        Self { detail: vec![0.0; 2 * ties.len()], ties }
+        Self { detail: vec![0.0; ties.len()], ties }
     }
 
     /// Gives the ring its latest detail, and the residual and its restriction the effect of that.
-    pub fn set(&self, coarse: &[f64], u: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
+    pub fn set(&self, coarse: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
         let (x, r, restricted) = (finest.x.all_mut(), finest.r.all_mut(), restricted.all_mut());
-        for (tie, detail) in self.ties.iter().zip(self.detail.chunks(2)) {
-            let new = tie.between.straight(coarse, 0) + detail[0] + tie.kappa * (tie.between.straight(u, 0) - tie.border.straight(u, 0) - detail[1]);
+        for (tie, detail) in self.ties.iter().zip(&self.detail) {
+            let new = tie.between.straight(coarse, 0) + detail;
             let inflow = tie.conductance * (new - std::mem::replace(&mut x[tie.outside as usize], new)) as f32;
             r[tie.inside as usize] += inflow;
             tie.parents.iter().for_each(|&(parent, weight)| restricted[parent as usize] += weight * inflow);

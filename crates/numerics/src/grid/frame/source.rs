@@ -30,13 +30,12 @@ pub(super) struct Reader<'a> {
     ring: RingLines,
     cells: Vec<Cell>,
     line: Vec<f64>,
-    loosened: Vec<f64>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(shape: &'a Shape) -> Self {
         let cells = vec![Cell::default(); shape.columns.all.len() * shape.layers];
-        Self { shape, ring: shape.ring_lines(0), cells, line: vec![0.0; shape.layers], loosened: vec![] }
+        Self { shape, ring: shape.ring_lines(0), cells, line: vec![0.0; shape.layers] }
     }
 
     /// The ring's cells are coupled only inwards, and have no leak.
@@ -55,7 +54,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn matrix_row(&mut self, a: &mut Stencil<f64>, row: usize, read: &mut impl ReadCells) {
-        let Self { shape, ring, cells, loosened, .. } = self;
+        let Self { shape, ring, cells, .. } = self;
         for (column, line) in cells.chunks_exact_mut(shape.layers).enumerate() {
             let (on_row, on_column) = (ring.rows.contains(&row), ring.columns.contains(&column));
             if on_row && (row > 0 || on_column) || on_column && column > 0 {
@@ -67,29 +66,6 @@ impl<'a> Reader<'a> {
                 line.iter_mut().for_each(|cell| *cell = Cell { south: cell.south, ..Cell::default() });
             } else if on_column {
                 line.iter_mut().for_each(|cell| *cell = Cell { east: cell.east, ..Cell::default() });
-            }
-        }
-        let (cut, layers, extent) = (1.0 - 1.0 / crate::knob!("L", 1.0), shape.layers, shape.extent());
-        if cut > 0.0 {
-            let loosen = |coupling: &mut f64| { let less = cut * *coupling; *coupling -= less; less };
-            if row == 0 && ring.rows.contains(&0) {
-                *loosened = cells.iter_mut().map(|cell| loosen(&mut cell.south)).collect();
-            } else if !ring.rows.contains(&row) {
-                if row == 1 && ring.rows.contains(&0) {
-                    cells.iter_mut().zip(&*loosened).for_each(|(cell, less)| cell.diagonal += less);
-                }
-                if ring.rows.contains(&(row + 1)) {
-                    cells.iter_mut().for_each(|cell| cell.diagonal += loosen(&mut cell.south));
-                }
-                for layer in 0..layers {
-                    if ring.columns.contains(&0) {
-                        cells[layers + layer].diagonal += loosen(&mut cells[layer].east);
-                    }
-                    if ring.columns.contains(&(extent.columns - 1)) {
-                        let cell = &mut cells[(extent.columns - 2) * layers + layer];
-                        cell.diagonal += loosen(&mut cell.east);
-                    }
-                }
             }
         }
         let stride = a.extent().stride();
