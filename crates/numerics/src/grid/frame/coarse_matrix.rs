@@ -9,8 +9,9 @@ use crate::grid::storage::{DIAGONAL, Extent, FORWARD, Stencil, forward_pairs};
 const PLANES: usize = FORWARD.len();
 
 /// The detail gives way when the coarse values move, so the Galerkin product is stiffer than what it stands for. A top
-/// that believed it would misjudge the other sites, and learn better only a crossing later.
-const SOFTNESS: f64 = 0.8;
+/// that believed it would misjudge the other sites, and learn better only a crossing later. Each level adds about
+/// this much to the excess.
+const SOFTNESS_A_LEVEL: f64 = 0.93;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct CoarseMatrix {
@@ -28,13 +29,14 @@ impl CoarseMatrix {
             row_sums[i] += value;
             row_sums[j] += if plane == DIAGONAL { 0.0 } else { value };
         });
+        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
         let conductance = |(plane, [row, column, layer], _): (usize, [usize; 3], usize)| {
             let (entry, [down, across, _]) = (a.entries.get(plane, top + row, left + column, layer), FORWARD[plane]);
             // The margin covers the rounding of a row's sum, and gives an inactive cell a diagonal.
             let ground = row_sums[a.extent().index(top + row, left + column, layer)] + 1e-14 * entry + 1e-32;
             let tiles = (1 + u8::from(down == 0 && shape.rows.is_shared(row)))
                 * (1 + u8::from(across == 0 && shape.columns.is_shared(column)));
-            (SOFTNESS * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
+            (softness * if plane == DIAGONAL { ground } else { -entry } / f64::from(tiles)) as f32
         };
         Self { extent, conductances: forward_pairs(extent, PLANES).map(conductance).collect() }
     }
