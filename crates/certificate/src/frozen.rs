@@ -120,6 +120,7 @@ impl Frozen {
     }
 
     fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {
-        self.equations.patch.neighbours.iter().filter(|neighbour| !neighbour.imports[0].is_empty())
+        let is_adjacent = |other: &&Neighbour| !(other.imports[0].is_empty() && other.exports[0].is_empty());
+        self.equations.patch.neighbours.iter().filter(is_adjacent)
     }
 }

@@ -5,11 +5,13 @@
 //! certificate decides whether an answer is good.
 
 pub mod hierarchy;
+mod krylov;
 mod lockstep;
 mod method;
 mod nonlinear;
 mod plain;
 mod remedied;
+mod rounds;
 mod tiers;
 mod turns;
 mod unit;

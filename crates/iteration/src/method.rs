@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Unit, UnitId,
     hierarchy::{algebraic, layered},
+    krylov::{KrylovBlock, Summer},
     lockstep::{LockstepBlock, LockstepUpper},
     nonlinear::Linearised,
     plain::{PlainBlock, Sweep},
@@ -27,7 +28,9 @@ pub enum Method {
     Tiers,
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
     Plain,
-    /// The same with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix. On a decision process,
+    /// Minimal residuals over consistent cuts, for matrices on which relaxation diverges. Everybody waits for everybody.
+    Krylov,
+    /// Chaotic relaxation with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix. On a decision process,
     /// this is value iteration.
     GaussSeidel,
     /// The best tiers' parts under conjugate gradients, with everybody waiting for everybody. Only a yardstick.
@@ -47,14 +50,15 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 5] =
-        [Method::GridTiers, Method::Tiers, Method::Plain, Method::GaussSeidel, Method::Lockstep];
+    pub const ALL: [Method; 6] =
+        [Method::GridTiers, Method::Tiers, Method::Plain, Method::Krylov, Method::GaussSeidel, Method::Lockstep];
 
     pub fn name(self) -> &'static str {
         match self {
             Method::GridTiers => "grid-tiers",
             Method::Tiers => "tiers",
             Method::Plain => "plain",
+            Method::Krylov => "krylov",
             Method::GaussSeidel => "gauss-seidel",
             Method::Lockstep => "lockstep",
         }
@@ -69,7 +73,7 @@ impl Method {
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
-        grid.into_iter().chain(algebraic).chain([Method::Plain, Method::GaussSeidel]).collect()
+        grid.into_iter().chain(algebraic).chain([Method::Plain, Method::Krylov, Method::GaussSeidel]).collect()
     }
 
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
@@ -77,9 +81,14 @@ impl Method {
         layout.nonlinear.is_some() && self != Method::GaussSeidel
     }
 
+    /// Whether a run must begin again when a unit is lost. Its successor then reports [`Step::Unsuited`](crate::Step).
+    pub fn restarts_after_a_loss(self) -> bool {
+        self == Method::Krylov
+    }
+
     /// Every unit of the method, in order of id.
     pub fn roles(self, layout: &Layout) -> Vec<Role> {
-        let tree = self.is_tiered().then(|| Tree::new(layout));
+        let tree = (self.is_tiered() || self == Method::Krylov).then(|| Tree::new(layout));
         let role = |id| {
             let (unit, block) = (UnitId::from(id), layout.block(id));
             let parent = tree.as_ref().and_then(|tree| tree.parent(unit));
@@ -109,6 +118,8 @@ impl Method {
         match (self, patch) {
             (Method::Plain, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
             (Method::GaussSeidel, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
+            (Method::Krylov, Some(patch)) => Box::new(KrylovBlock::new(&layout, patch, parent())),
+            (Method::Krylov, None) => Box::new(Summer::new(id, &tree())),
             (Method::Lockstep, Some(patch)) => {
                 let preconditioner = Method::best_tiers(&layout).tiered_block(&layout, Arc::clone(&patch), parent());
                 Box::new(LockstepBlock::new(patch, preconditioner, parent()))

@@ -10,7 +10,10 @@
 use std::sync::Arc;
 
 use freewheel_model::{Patch, Slab};
-use freewheel_numerics::{ConjugateResiduals, CsrView, algebraic::Multigrid};
+use freewheel_numerics::{
+    ConjugateResiduals, CsrView, Relaxation,
+    algebraic::{Multigrid, is_dominant},
+};
 
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, nonlinear};
 
@@ -42,10 +45,39 @@ pub(crate) struct PlainBlock {
     run: Run,
 }
 
-struct Cycle {
-    multigrid: Multigrid,
-    krylov: ConjugateResiduals,
-    residual: Vec<f64>,
+enum Cycle {
+    /// Where the diagonal dominates, a coarse level would add nothing.
+    Relaxation(Relaxation),
+    Multigrid {
+        multigrid: Box<Multigrid>,
+        krylov: ConjugateResiduals,
+        residual: Vec<f64>,
+    },
+}
+
+impl Cycle {
+    fn new(a: CsrView) -> Self {
+        if let Some(relaxation) =
+            (is_dominant(a, false) || std::env::var("RELAX").is_ok()).then(|| Relaxation::new(a)).flatten()
+        {
+            return Self::Relaxation(relaxation);
+        }
+        let (multigrid, residual) = (Box::new(Multigrid::new(a)), vec![0.0; a.height()]);
+        Self::Multigrid { multigrid, krylov: ConjugateResiduals::default(), residual }
+    }
+
+    /// Returns the squared norm of the residual that it met on the first `own` rows.
+    fn improve(&mut self, a: CsrView, b: &[f64], x: &mut [f64], own: usize) -> f64 {
+        match self {
+            Self::Relaxation(relaxation) => relaxation.sweep(a, b, x, own),
+            Self::Multigrid { multigrid, krylov, residual } => {
+                a.residual(b, x, residual);
+                let residual_squared = residual[..own].iter().map(|r| r * r).sum();
+                krylov.improve(a, (x, residual), (REDUCTION, MOST_CYCLES), |r, z| multigrid.correct(r, z));
+                residual_squared
+            }
+        }
+    }
 }
 
 #[derive(Default)]
@@ -125,15 +157,7 @@ impl PlainBlock {
             gauss_seidel(&self.patch, &b, x, own..a.height());
             return residual_squared;
         }
-        let Cycle { multigrid, krylov, residual } = self.cycle.get_or_insert_with(|| Cycle {
-            multigrid: Multigrid::new(a),
-            krylov: ConjugateResiduals::default(),
-            residual: vec![0.0; a.height()],
-        });
-        a.residual(&b, x, residual);
-        let residual_squared = residual[..own].iter().map(|r| r * r).sum();
-        krylov.improve(a, (x, residual), (REDUCTION, MOST_CYCLES), |r, z| multigrid.correct(r, z));
-        residual_squared
+        self.cycle.get_or_insert_with(|| Cycle::new(a)).improve(a, &b, x, own)
     }
 }
 

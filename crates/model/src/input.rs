@@ -7,8 +7,8 @@ use crate::{
     error::ensure,
     matrix::Matrix,
     parallel,
-    partition::{GridCut, Groups, Owners, overlap},
-    patch::{GrownPoints, Partitioned, TilePoints},
+    partition::{GridCut, Groups, Owners, is_small_world, overlap, sited},
+    patch::{GrownPoints, Partitioned, Ranges, TilePoints},
     remedy::Prescription,
 };
 
@@ -17,8 +17,14 @@ pub struct Input {
     system: System,
     layout: Layout,
     prescription: Prescription,
-    /// Absent if the blocks are tiles, whose points follow from the layout.
-    irregular: Option<Irregular>,
+    blocks: Blocks,
+}
+
+enum Blocks {
+    /// Their points follow from the layout.
+    Tiles,
+    Ranges(Ranges),
+    Irregular(Irregular),
 }
 
 struct Irregular {
@@ -37,7 +43,7 @@ pub struct Parts {
 }
 
 impl System {
-    /// Cuts the system into tiles if it is a grid, and by its graph if not.
+    /// Cuts the system into tiles if it is a grid, into runs of rows if it is a small world, and else by its graph.
     pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
         let &Cutting { ref sites, blocks, overlap, workers, threads } = cutting;
         let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), workers)).min(self.unknowns() as u32);
@@ -46,7 +52,7 @@ impl System {
                 let tiled = Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?;
                 let (tiled, prescription) = self.describe(tiled);
                 let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
-                Ok(Input { system: self.clone(), layout, prescription, irregular: None })
+                Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Tiles })
             }
             Some((grid, GridCut::Turned)) => self.cut_among(
                 Owners::of_turned_grid(grid, sites, blocks, threads)?,
@@ -54,6 +60,9 @@ impl System {
                 overlap,
                 threads,
             ),
+            None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
+                self.cut_into_ranges(sites, blocks, threads)
+            }
             Some((_, GridCut::Graph)) | None => {
                 let graph = self.graph(threads)?;
                 self.cut_among(Owners::of_graph(&graph, sites, blocks, threads)?, graph, overlap, threads)
@@ -95,6 +104,22 @@ impl System {
         (layout, prescription)
     }
 
+    fn cut_into_ranges(&self, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Input> {
+        let (sites, site_of_block) = sited(sites, blocks)?;
+        let ranges = Ranges::new(&self.matrix, site_of_block.len(), threads);
+        let info = |(block, site)| {
+            let rows = ranges.rows(block);
+            BlockInfo { site, rows: rows.len() as u32, span: rows.start.into()..rows.end.into(), tile: None }
+        };
+        let blocks = site_of_block.into_iter().enumerate().map(info).collect();
+        let (layout, prescription) =
+            self.describe(Layout { unknowns: self.unknowns(), sites, blocks, ..Layout::default() });
+        // However long its hubs' rows are, the rest of it is no mesh.
+        let layout = Layout { has_dense_rows: false, ..layout };
+        layout.validate()?;
+        Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Ranges(ranges) })
+    }
+
     fn graph(&self, threads: usize) -> Result<Matrix> {
         if self.survey.symmetric_pattern { Ok(self.matrix.clone()) } else { self.matrix.symmetrised(threads) }
     }
@@ -117,7 +142,12 @@ impl System {
         });
         layout.validate()?;
         let points = layout.block_ids().map(|_| OnceLock::new()).collect();
-        Ok(Input { system: self.clone(), layout, prescription, irregular: Some(Irregular { graph, blocks, points }) })
+        Ok(Input {
+            system: self.clone(),
+            layout,
+            prescription,
+            blocks: Blocks::Irregular(Irregular { graph, blocks, points }),
+        })
     }
 }
 
@@ -138,18 +168,25 @@ impl Input {
 
     fn rows(&self, block: BlockId) -> Result<Patch> {
         let matrix = &self.system.matrix;
-        if let Some(irregular) = &self.irregular {
-            return irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap));
+        match &self.blocks {
+            Blocks::Tiles => Ok(self.tile(block)),
+            Blocks::Ranges(ranges) => ranges.patch(matrix, block),
+            Blocks::Irregular(irregular) => {
+                irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap))
+            }
         }
-        let points = TilePoints::new(&self.layout, block);
-        Ok(points.patch(|row, column, layer| {
+    }
+
+    fn tile(&self, block: BlockId) -> Patch {
+        let (matrix, points) = (&self.system.matrix, TilePoints::new(&self.layout, block));
+        points.patch(|row, column, layer| {
             let (faces, mut stencil) = (points.grid.faces(row, column, layer), [0.0; 7]);
             let mut slots = faces.iter().zip(&mut stencil);
             for (column, value) in matrix.row(faces[3] as u32) {
                 *slots.find(|(face, _)| **face == u64::from(column)).expect("the matrix is a grid").1 = value;
             }
             stencil
-        }))
+        })
     }
 
     /// A value for each stored row.
@@ -181,13 +218,18 @@ impl Input {
     }
 
     fn stored_ids(&self, block: BlockId) -> Vec<u64> {
-        if let Some(irregular) = &self.irregular {
-            return irregular.points(block, self.layout.overlap).stored().iter().map(|&row| row.into()).collect();
+        match &self.blocks {
+            Blocks::Tiles => {
+                let points = TilePoints::new(&self.layout, block);
+                let mut ids = points.ids();
+                ids.truncate(points.within()[self.layout.overlap as usize] as usize);
+                ids
+            }
+            Blocks::Ranges(ranges) => ranges.rows(block.index()).map(u64::from).collect(),
+            Blocks::Irregular(irregular) => {
+                irregular.points(block, self.layout.overlap).stored().iter().map(|&row| row.into()).collect()
+            }
         }
-        let points = TilePoints::new(&self.layout, block);
-        let mut ids = points.ids();
-        ids.truncate(points.within()[self.layout.overlap as usize] as usize);
-        ids
     }
 }
 

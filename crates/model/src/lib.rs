@@ -18,6 +18,7 @@
 
 mod edit;
 mod error;
+mod fixed_point;
 mod formats;
 mod gallery;
 mod grid;
@@ -38,8 +39,9 @@ mod system;
 
 pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
 pub use error::{Error, Result};
+pub use fixed_point::Links;
 pub use formats::{Vector, VectorWriter};
-pub use gallery::{Climate, Gallery};
+pub use gallery::{Climate, Gallery, Web};
 pub use grid::{Grid, Tile};
 pub use hash::Hash;
 pub use input::{Input, Parts};

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use crate::{
     Error, Result, Vector, VectorWriter,
     error::{ensure, invalid},
-    formats,
+    fixed_point, formats,
     kind::{Nonlinear, Row, Terms},
     matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
@@ -32,6 +32,15 @@ pub struct System {
 
 const TERMS: &str = "terms.npz";
 
+/// What a matrix and a vector stand for.
+#[derive(Clone, Copy)]
+enum Form {
+    /// A and b of `A x = b`.
+    Equations,
+    /// M and c of `x = M x + c`.
+    FixedPoint,
+}
+
 impl System {
     /// Opens a folder with `A.npz` and `b.npy`, or one matrix file: SciPy, Matrix Market or PETSc binary.
     ///
@@ -44,7 +53,7 @@ impl System {
             let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
             return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
         }
-        let (system, terms) = (Self::open_linear(path, rhs, threads)?, path.join(TERMS));
+        let (system, terms) = (Self::open_linear(Form::Equations, path, rhs, threads)?, path.join(TERMS));
         if !terms.exists() {
             return Ok(system);
         }
@@ -52,7 +61,12 @@ impl System {
         read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms.display()))
     }
 
-    fn open_linear(path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+    /// Opens M and c of `x = M x + c`, from files like those of A and b.
+    pub fn open_fixed_point(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+        Self::open_linear(Form::FixedPoint, path.as_ref(), rhs, threads)
+    }
+
+    fn open_linear(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let (matrix_path, rhs_path) = if path.is_dir() {
             let rhs = rhs.map_or_else(|| find(path, ["b.npy", "b.mtx"]), |rhs| Ok(rhs.into()));
             (find(path, ["A.npz", "A.mtx"])?, Some(rhs?))
@@ -61,12 +75,12 @@ impl System {
         };
         let (matrix, rhs) = (map_file(&matrix_path)?, rhs_path.as_deref().map(map_file).transpose()?);
         let rhs_name = rhs_path.as_ref().unwrap_or(&matrix_path).display();
-        Self::read((matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
+        Self::read(form, (matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
     }
 
     /// Reads the contents of the files that [`open`](Self::open) takes.
     pub fn from_bytes(matrix: Bytes, rhs: Option<Bytes>, threads: usize) -> Result<Self> {
-        Self::read((matrix, &"A"), (rhs, &"b"), threads)
+        Self::read(Form::Equations, (matrix, &"A"), (rhs, &"b"), threads)
     }
 
     /// Copies compressed sparse rows. A row's entries may come in any order, and repeated ones are summed.
@@ -137,9 +151,13 @@ impl System {
         Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None })
     }
 
-    fn read(matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
+    fn read(form: Form, matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
         let ((matrix, matrix_name), (rhs, rhs_name)) = (matrix, rhs);
         let (matrix, attached) = formats::read_matrix(matrix, threads).map_err(|error| error.within(matrix_name))?;
+        let matrix = match form {
+            Form::Equations => matrix,
+            Form::FixedPoint => fixed_point::complement(&matrix, threads).map_err(|error| error.within(matrix_name))?,
+        };
         let survey = Survey::of(&matrix, threads).map_err(|error| error.within(matrix_name))?;
         let unknowns = matrix.rows() as u64;
         let rhs = match (rhs, attached) {

@@ -4,6 +4,8 @@ pub mod algebraic;
 mod csr;
 pub mod grid;
 mod krylov;
+mod relaxation;
 
 pub use csr::{Csr, CsrView, Real};
-pub use krylov::ConjugateResiduals;
+pub use krylov::{ConjugateResiduals, Subspace};
+pub use relaxation::Relaxation;

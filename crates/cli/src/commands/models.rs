@@ -1,12 +1,18 @@
 //! Commands about models.
 
-use std::{path::PathBuf, time::Instant};
+use std::{
+    path::{Path, PathBuf},
+    time::Instant,
+};
 
 use freewheel_api::{Source, json::Model};
-use freewheel_model::Gallery;
+use freewheel_model::{Gallery, Web};
 use serde::Serialize;
 
-use super::{blocking, cores, options::InputOptions};
+use super::{
+    blocking, cores,
+    options::{InputOptions, web_named},
+};
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count, seconds},
@@ -47,10 +53,8 @@ impl Load {
             Source::Gallery(_) if self.input.rhs.is_some() => {
                 return Err(Failure::bad_input("a gallery model has its own right-hand side; give --rhs to `submit`"));
             }
-            Source::Gallery(_) => path.to_string_lossy().split(':').next().unwrap_or_default().to_owned(),
-            Source::System(_) => {
-                path.canonicalize().as_ref().unwrap_or(path).file_stem().unwrap_or_default().to_string_lossy().into()
-            }
+            _ if !path.exists() => path.to_string_lossy().split(':').next().unwrap_or_default().to_owned(),
+            _ => path.canonicalize().as_ref().unwrap_or(path).file_stem().unwrap_or_default().to_string_lossy().into(),
         };
         let name = self.name.unwrap_or(usual_name);
         let model = client.load(&name, source, self.input.cut(), &steps.begin("storing")).await?;
@@ -84,7 +88,7 @@ impl Models {
     }
 }
 
-/// Write a gallery model as A.npz and b.npy, for SciPy or another solver
+/// Write a gallery model as A.npz and b.npy, or its graph as links.npy, for SciPy or another solver
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  freewheel gallery basin:side=200,seed=3,climate=wet,night=1 --out basin/")]
 pub struct Export {
@@ -100,18 +104,33 @@ impl Export {
     const MAX_UNKNOWNS: u64 = 100_000_000;
 
     pub async fn run(self, output: Output) -> Result {
-        let gallery: Gallery = self.name.parse()?;
-        let (name, unknowns, folder) = (gallery.to_string(), gallery.unknowns(), self.out.clone());
-        if unknowns > Self::MAX_UNKNOWNS {
-            return Err(Failure::bad_input(format!(
-                "{name} is too large for one file; `load` it on a cluster instead"
-            )));
-        }
-        blocking(move || Ok(gallery.system(cores())?.save(folder)?)).await?;
+        let folder = self.out.clone();
+        let (name, unknowns) = match web_named(self.name.as_ref())? {
+            Some(web) => (web.to_string(), blocking(move || Self::write_links(web, &folder)).await?),
+            None => {
+                let gallery: Gallery = self.name.parse()?;
+                (gallery.to_string(), blocking(move || Self::write_system(&gallery, &folder)).await?)
+            }
+        };
         output.result(
             &serde_json::json!({ "gallery": name, "unknowns": unknowns, "out": self.out.to_string_lossy() }),
             || display::done(format!("Wrote {name} to {}: {} unknowns.", self.out.display(), count(unknowns))),
         );
         Ok(Exit::Done)
+    }
+
+    fn write_system(gallery: &Gallery, folder: &Path) -> Result<u64> {
+        if gallery.unknowns() > Self::MAX_UNKNOWNS {
+            let advice = "`load` it on a cluster instead";
+            return Err(Failure::bad_input(format!("{gallery} is too large for one file; {advice}")));
+        }
+        gallery.system(cores())?.save(folder)?;
+        Ok(gallery.unknowns())
+    }
+
+    fn write_links(web: Web, folder: &Path) -> Result<u64> {
+        let links = web.links(cores())?;
+        links.save(folder.join("links.npy"))?;
+        Ok(links.pages() as u64)
     }
 }

@@ -6,10 +6,12 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::{Cut, Source, json::Submission};
 use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
-use freewheel_model::{Gallery, System, Vector};
+use freewheel_model::{Gallery, Links, System, Vector, Web};
 
 use super::{blocking, cores};
 use crate::exit::{Failure, Result};
+
+const USUAL_DAMPING: f64 = 0.85;
 
 #[derive(clap::Args)]
 pub struct InputOptions {
@@ -18,6 +20,15 @@ pub struct InputOptions {
     /// The right-hand side (.npy or .mtx), if it does not come with the matrix
     #[arg(long, value_name = "FILE")]
     pub rhs: Option<PathBuf>,
+    /// The matrix and the right-hand side are M and c of x = Mx + c
+    #[arg(long, conflicts_with = "pagerank")]
+    fixed_point: bool,
+    /// The input lists links, from and to (text or .npy), and --rhs any teleport weights. The ranks are x over its sum
+    #[arg(long)]
+    pagerank: bool,
+    /// For PageRank, the chance of following a link [default: 0.85]
+    #[arg(long, value_name = "ALPHA", allow_hyphen_values = true)]
+    damping: Option<f64>,
     /// How many blocks to cut it into [default: to suit its size and the workers]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
     blocks: Option<u32>,
@@ -28,7 +39,23 @@ pub struct InputOptions {
 
 impl InputOptions {
     pub async fn open(&self) -> Result<Source> {
-        open_source(&self.input, self.rhs.clone()).await
+        let (input, rhs, web) = (self.input.clone(), self.rhs.clone(), web_named(&self.input)?);
+        if self.pagerank || web.is_some() {
+            let damping = self.damping.unwrap_or(USUAL_DAMPING);
+            return blocking(move || {
+                let links = web.map_or_else(|| Links::open(input, cores()), |web| web.links(cores()))?;
+                Ok(Source::System(System::pagerank(&links, damping, rhs.map(Vector::open).transpose()?, cores())?))
+            })
+            .await;
+        }
+        if self.damping.is_some() {
+            return Err(Failure::bad_input("--damping is for a list of links; add --pagerank"));
+        }
+        if self.fixed_point {
+            return blocking(move || Ok(Source::System(System::open_fixed_point(input, rhs.as_deref(), cores())?)))
+                .await;
+        }
+        open_source(&input, rhs).await
     }
 
     /// The same, but a matrix file needs no right-hand side.
@@ -62,6 +89,11 @@ pub fn gallery_named(path: &Path) -> Result<Option<Gallery>> {
     }
     let neither = |why| Failure::bad_input(format!("there is no file or folder {name}, and as a gallery name: {why}"));
     name.parse().map(Some).map_err(|why| if name.contains(':') { Failure::from(why) } else { neither(why) })
+}
+
+pub fn web_named(path: &Path) -> Result<Option<Web>> {
+    let name = path.to_string_lossy();
+    Ok((!path.exists() && name.split(':').next() == Some(Web::NAME)).then(|| name.parse()).transpose()?)
 }
 
 pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<Vector>> {

@@ -22,6 +22,8 @@ Examples:
   freewheel solve my_system/ --out x.npy             The folder has A.npz and b.npy
   freewheel solve A.mtx --rhs b.mtx --rtol 1e-10
   freewheel solve basin:side=500 --max-error 0.001   Every head within a millimetre
+  freewheel solve M.npz --rhs c.npy --fixed-point    x = Mx + c
+  freewheel solve links.txt --pagerank --out x.npy
 
 Exit status: 0 certified, 2 bad input, 3 not certified.")]
 pub struct Solve {

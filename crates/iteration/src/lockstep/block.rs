@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use freewheel_model::Patch;
 
-use super::{BORDER, OVERLAP, PRODUCTS, Rounds, TIERS, is_set_up};
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, tiers::TieredBlock};
+use super::{BORDER, OVERLAP, PRODUCTS, TIERS, is_set_up};
+use crate::{
+    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds, tiers::TieredBlock,
+};
 
 pub(crate) struct LockstepBlock {
     patch: Arc<Patch>,
@@ -135,7 +137,7 @@ impl LockstepBlock {
             *ap = az - beta * *ap;
             *r -= alpha * *ap;
         }
-        run.rounds.iteration += 1;
+        run.rounds.advance();
         self.begin_iteration();
     }
 }

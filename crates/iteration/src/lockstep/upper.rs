@@ -1,8 +1,9 @@
 //! A middle block's or a top's part of each iteration: one cycle from zero, and the sums of the inner products.
 
-use super::{PRODUCTS, Rounds, TIERS, is_set_up};
+use super::{PRODUCTS, TIERS, is_set_up};
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
+    rounds::Rounds,
     tiers::{Tree, UpperUnit},
 };
 
@@ -18,12 +19,12 @@ pub(crate) struct LockstepUpper {
     unread: Vec<UnitId>,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone)]
 enum Phase {
     Cycling,
     Gathering,
     /// With the sums of the children's products.
-    Scattering([f64; 3]),
+    Scattering(Vec<f64>),
     Lost,
 }
 
@@ -65,14 +66,6 @@ impl LockstepUpper {
         }
         step
     }
-
-    /// Sums in order of id, so that every top gets the same bits.
-    fn sum(&self, peers: &[UnitId], own: Option<[f64; 3]>) -> [f64; 3] {
-        let heard = peers.iter().filter_map(|&peer| Some((peer, self.rounds.get(peer, PRODUCTS)?.try_into().ok()?)));
-        let mut terms: Vec<(UnitId, [f64; 3])> = heard.chain(own.map(|own| (self.id, own))).collect();
-        terms.sort_by_key(|term| term.0);
-        std::array::from_fn(|k| terms.iter().map(|term| term.1[k]).sum())
-    }
 }
 
 impl Unit for LockstepUpper {
@@ -101,19 +94,20 @@ impl Unit for LockstepUpper {
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
-        match self.phase {
+        match self.phase.clone() {
             _ if self.readiness() == Readiness::Blocked => {}
             Phase::Cycling => return self.cycle(publish),
             Phase::Gathering => {
-                let sums = self.sum(&self.children, None);
-                publish.extend(self.others.iter().map(|&other| self.rounds.say(other, PRODUCTS, sums)));
+                let sums = self.rounds.sum(&self.children, PRODUCTS, None);
+                publish.extend(self.others.iter().map(|&other| self.rounds.say(other, PRODUCTS, sums.iter().copied())));
                 self.phase = Phase::Scattering(sums);
             }
             Phase::Scattering(own) => {
                 let is_top = self.others.iter().all(|other| other.tier == self.id.tier);
-                let sums = self.sum(&self.others, is_top.then_some(own));
-                publish.extend(self.children.iter().map(|&child| self.rounds.say(child, PRODUCTS, sums)));
-                self.rounds.iteration += 1;
+                let sums = self.rounds.sum(&self.others, PRODUCTS, is_top.then_some((self.id, &own)));
+                publish
+                    .extend(self.children.iter().map(|&child| self.rounds.say(child, PRODUCTS, sums.iter().copied())));
+                self.rounds.advance();
                 self.begin_iteration();
             }
             Phase::Lost => return Step::Unsuited,

@@ -1,6 +1,9 @@
 //! Matrix Market text (Boisvert, Pozo and Remington 1996), parsed by many threads at once.
 
-use super::numbers::Numbers;
+use super::{
+    numbers::Numbers,
+    text::{data_lines, integer, line_number, lines, pieces},
+};
 use crate::{
     Result,
     error::{ensure, invalid},
@@ -110,9 +113,7 @@ impl Header {
 impl Table {
     fn parse(text: &[u8], threads: usize) -> Result<Self> {
         let (header, body) = Header::parse(text)?;
-        let line_start = |at: usize| memchr::memchr(b'\n', &text[at..]).map_or(text.len(), |newline| at + newline + 1);
-        let pieces = parallel::pieces(text.len() - body, 1 << 20);
-        let pieces: Vec<_> = pieces.map(|piece| line_start(body + piece.start)..line_start(body + piece.end)).collect();
+        let pieces = pieces(text, body);
         let counts = parallel::map(threads, pieces.clone(), |piece| data_lines(&text[piece]).count());
         let (found, declared) = (counts.iter().sum::<usize>(), header.entries);
         ensure!(
@@ -148,30 +149,8 @@ impl Table {
     }
 }
 
-/// Each line, after the position where it starts.
-fn lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    let ends = memchr::memchr_iter(b'\n', text).chain([text.len()]);
-    ends.scan(0, |next, end| {
-        let start = std::mem::replace(next, end + 1);
-        Some((start, &text[start..end]))
-    })
-}
-
-fn data_lines(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    lines(text).filter(|(_, line)| line.trim_ascii_start().first().is_some_and(|&first| first != b'%'))
-}
-
-fn line_number(text: &[u8], position: usize) -> usize {
-    memchr::memchr_iter(b'\n', &text[..position]).count() + 1
-}
-
 fn words(line: &[u8]) -> impl Iterator<Item = &[u8]> {
     line.split(u8::is_ascii_whitespace).filter(|word| !word.is_empty())
-}
-
-fn integer(word: &[u8]) -> Option<u64> {
-    let digit = |sum: u64, digit: &u8| digit.is_ascii_digit().then(|| 10 * sum + u64::from(digit - b'0'));
-    (word.len() <= 18).then(|| word.iter().try_fold(0, digit))?
 }
 
 fn real(word: &[u8]) -> Option<f64> {

@@ -1,5 +1,6 @@
 //! The files that systems come in. A format is known by its first bytes, never by its name.
 
+mod links;
 mod market;
 mod npy;
 mod npz;
@@ -7,13 +8,16 @@ mod numbers;
 mod petsc;
 pub(crate) mod process;
 pub(crate) mod terms;
+mod text;
 mod vector;
 mod writer;
 
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
+pub(crate) use links::{read as read_links, write as write_links};
 pub(crate) use npz::write as write_npz;
+pub(crate) use numbers::Numbers;
 pub use vector::Vector;
 pub use writer::VectorWriter;
 

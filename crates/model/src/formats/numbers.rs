@@ -30,6 +30,12 @@ impl From<Array<f64>> for Numbers {
     }
 }
 
+impl From<Array<u32>> for Numbers {
+    fn from(indices: Array<u32>) -> Self {
+        Self { bytes: indices.bytes().clone(), kind: Kind::Unsigned, width: 4, big_endian: false }
+    }
+}
+
 impl Numbers {
     pub fn len(&self) -> usize {
         self.bytes.len() / self.width

@@ -11,21 +11,25 @@ mod name;
 mod noise;
 mod quadtree;
 mod ragged;
+mod transport;
+mod web;
 mod wetland;
 mod whole;
 
 pub use basin::Climate;
 use serde::{Deserialize, Serialize};
+pub use web::Web;
 
 use self::{
     basin::Basin, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
-    wetland::Wetland,
+    transport::Transport, wetland::Wetland,
 };
 use crate::{BlockId, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure};
 
 /// A model problem, written like `basin:side=1732,seed=1,climate=arid,night=0`. Only the side must be given.
 ///
-/// The linear ones are symmetric and positive definite. A night changes recharge and pumping, and so b, but never A.
+/// The linear ones but `transport` are symmetric and positive definite. A night changes the sources, and so b,
+/// but never A.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase", deny_unknown_fields)]
 pub enum Gallery {
@@ -43,6 +47,8 @@ pub enum Gallery {
     Wetland { side: u32, seed: u64, night: u32 },
     /// A Markov decision process whose discount is `1 − 1 / horizon`. Nonlinear. side² unknowns.
     Fishery { side: u32, seed: u64, horizon: u32, night: u32 },
+    /// A solute carried by meandering flows through eight layers, by upwind differences. 8 side² unknowns.
+    Transport { side: u32, seed: u64, night: u32 },
 }
 
 /// A model that makes its own blocks.
@@ -55,7 +61,7 @@ trait Source {
 }
 
 impl Gallery {
-    pub const NAMES: [&str; 7] = ["basin", "ragged", "contrast", "mesh", "cube", "wetland", "fishery"];
+    pub const NAMES: [&str; 8] = ["basin", "ragged", "contrast", "mesh", "cube", "transport", "wetland", "fishery"];
 
     /// The arid basin on its first night.
     pub fn basin(side: u32, seed: u64) -> Self {
@@ -69,6 +75,7 @@ impl Gallery {
         | Self::Ragged { night: tonight, .. }
         | Self::Contrast { night: tonight, .. }
         | Self::Mesh { night: tonight, .. }
+        | Self::Transport { night: tonight, .. }
         | Self::Wetland { night: tonight, .. }
         | Self::Fishery { night: tonight, .. }
         | Self::Cube { night: tonight, .. }) = &mut model;
@@ -134,6 +141,7 @@ impl Gallery {
             Self::Cube { side, seed, night } => ("cube", side, seed, night),
             Self::Wetland { side, seed, night } => ("wetland", side, seed, night),
             Self::Fishery { side, seed, night, .. } => ("fishery", side, seed, night),
+            Self::Transport { side, seed, night } => ("transport", side, seed, night),
         }
     }
 
@@ -148,6 +156,7 @@ impl Gallery {
             Self::Cube { .. } => Box::new(Cube { side, noise: basin.noise, night }),
             Self::Wetland { .. } => Box::new(Wetland(Basin { climate: Climate::Wet, ..basin })),
             Self::Fishery { horizon, .. } => Box::new(Fishery { side, noise: basin.noise, night, horizon }),
+            Self::Transport { .. } => Box::new(Transport { side, noise: basin.noise, night }),
         }
     }
 }

@@ -39,11 +39,10 @@ impl FromStr for Gallery {
             "cube" => Self::Cube { side: side?, seed, night },
             "wetland" => Self::Wetland { side: side?, seed, night },
             "fishery" => Self::Fishery { side: side?, seed, horizon: options.take("horizon")?.unwrap_or(100), night },
+            "transport" => Self::Transport { side: side?, seed, night },
             _ => return Err(invalid!("the gallery has no model `{name}`; it has {}", Self::NAMES.join(", "))),
         };
-        if let Some(unknown) = options.0.keys().next() {
-            return Err(invalid!("{name} has no option `{unknown}`; in full it is written {model}"));
-        }
+        options.finish(name, &model)?;
         model.validate().map(|()| model)
     }
 }
@@ -69,10 +68,10 @@ impl FromStr for Climate {
     }
 }
 
-struct Options<'a>(BTreeMap<&'a str, &'a str>);
+pub(super) struct Options<'a>(BTreeMap<&'a str, &'a str>);
 
 impl<'a> Options<'a> {
-    fn parse(text: &'a str) -> Result<Self> {
+    pub fn parse(text: &'a str) -> Result<Self> {
         let mut options = BTreeMap::new();
         for option in text.split_terminator(',') {
             let (key, value) = option.split_once('=').ok_or_else(|| invalid!("write `{option}` as name=value"))?;
@@ -81,7 +80,13 @@ impl<'a> Options<'a> {
         Ok(Self(options))
     }
 
-    fn take<T: FromStr<Err: fmt::Display>>(&mut self, key: &str) -> Result<Option<T>> {
+    /// Fails if any option was not taken.
+    pub fn finish(self, name: &str, model: impl fmt::Display) -> Result<()> {
+        let refuse = |unknown| Err(invalid!("{name} has no option `{unknown}`; in full it is written {model}"));
+        self.0.keys().next().map_or(Ok(()), refuse)
+    }
+
+    pub fn take<T: FromStr<Err: fmt::Display>>(&mut self, key: &str) -> Result<Option<T>> {
         let parse = |value: &str| value.parse().map_err(|why| invalid!("{key} cannot be `{value}`: {why}"));
         self.0.remove(key).map(parse).transpose()
     }

@@ -2,6 +2,7 @@
 
 mod assemble;
 mod survey;
+mod writer;
 
 use std::{hint::black_box, ops::Range};
 

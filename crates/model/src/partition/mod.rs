@@ -1,18 +1,21 @@
 //! Deciding which block owns each unknown, and which site holds each block.
 //!
-//! A grid is cut into tiles through its shortest axis. Anything else goes to the graph partitioner.
+//! A grid is cut into tiles through its shortest axis. A small world is cut into runs of rows. Anything else goes to
+//! the graph partitioner.
 
 mod clusters;
 mod graph;
 mod groups;
 pub(crate) mod overlap;
 mod shares;
+mod small_world;
 mod tiles;
 
 pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
 pub use shares::SiteShare;
 use shares::blocks_by_site;
+pub(crate) use small_world::is_small_world;
 pub(crate) use tiles::tiles;
 
 use crate::{Grid, Layout, Result, matrix::Matrix, parallel};
@@ -61,9 +64,8 @@ pub(crate) struct Owners {
 
 impl Owners {
     pub fn given(block_of_row: Vec<u32>, sites: &[SiteShare]) -> Result<Self> {
-        let (sites, counts) =
-            blocks_by_site(sites, block_of_row.iter().max().map_or(0, |last| last.saturating_add(1)))?;
-        Ok(Self { sites, site_of_block: site_of_block(&counts), block_of_row })
+        let (sites, site_of_block) = sited(sites, block_of_row.iter().max().map_or(0, |last| last.saturating_add(1)))?;
+        Ok(Self { sites, site_of_block, block_of_row })
     }
 
     pub fn of_graph(graph: &Matrix, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Self> {
@@ -89,6 +91,11 @@ impl Owners {
         });
         Ok(Self { sites, site_of_block: tiles.iter().map(|&(site, _)| site).collect(), block_of_row })
     }
+}
+
+/// The sites that get any of so many blocks, and the site of each block.
+pub(crate) fn sited(sites: &[SiteShare], blocks: u32) -> Result<(Vec<String>, Vec<u16>)> {
+    blocks_by_site(sites, blocks).map(|(sites, counts)| (sites, site_of_block(&counts)))
 }
 
 fn site_of_block(blocks_by_site: &[u32]) -> Vec<u16> {

@@ -4,10 +4,12 @@ mod check;
 mod format;
 mod grown;
 mod outline;
+mod ranged;
 mod tiled;
 
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
+pub(crate) use ranged::Ranges;
 pub(crate) use tiled::TilePoints;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};
@@ -18,7 +20,8 @@ use crate::{BlockId, Remedy, Slab, kind::Terms};
 /// Distances 1 to `overlap` have their rows stored too. Distance `overlap + 1` appears only as columns.
 ///
 /// Distance counts steps in the graph of A + Aᵀ. On a grid it is the larger of the distances in rows and in columns,
-/// so that the points within any distance form a tile.
+/// so that the points within any distance form a tile. In a small world it counts steps in the graph of A alone, so a
+/// block may export to a neighbour from which it imports nothing.
 ///
 /// A block's right-hand side has a value for each stored row. Its guess and its result have one for each own row.
 #[derive(Clone, Debug, PartialEq)]

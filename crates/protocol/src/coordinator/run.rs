@@ -332,7 +332,9 @@ impl Coordinator {
             return self.give_up(now, format!("the time limit of {limit} s ran out"));
         }
         if run.progress.unsuited {
-            return self.follow(now, Verdict::Failed("does not suit this system"));
+            let is_loss = run.order.method.restarts_after_a_loss();
+            return self
+                .follow(now, if is_loss { Verdict::Rewind } else { Verdict::Failed("does not suit this system") });
         }
         if run.vigil.is_stuck(now, run.job.stuck_after) {
             run.job.stuck_after *= 2;

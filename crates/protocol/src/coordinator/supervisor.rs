@@ -43,7 +43,7 @@ impl Patience {
     pub fn with_methods_left(left: usize) -> Self {
         match left {
             0 => Self { rounds: 1000, factor: 0.99 },
-            1 | 2 => Self { rounds: 200, factor: 0.9 },
+            1..=3 => Self { rounds: 200, factor: 0.9 },
             _ => Self { rounds: 60, factor: 0.3 },
         }
     }

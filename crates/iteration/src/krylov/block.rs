@@ -1,0 +1,182 @@
+//! A block's part of each step. Its preconditioner is one cycle on its patch, for the nearest matrix that suits multigrid.
+
+use std::sync::Arc;
+
+use freewheel_model::{Layout, Patch};
+use freewheel_numerics::{Csr, CsrView, Subspace, algebraic::Multigrid};
+
+use super::{BORDER, OVERLAP, PRODUCTS};
+use crate::{Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds};
+
+/// All blocks together keep directions with about this many values...
+const DIRECTION_VALUES: u64 = 8 << 20;
+/// ...but no fewer directions than it takes to get anywhere, nor more than it pays to be orthogonal to.
+const DIRECTIONS: [u64; 2] = [30, 400];
+/// The values that snapshots see change only once in so many steps, so that most snapshots are of one step's vector.
+const STEPS_A_SWEEP: u32 = 5;
+
+pub(crate) struct KrylovBlock {
+    patch: Arc<Patch>,
+    parent: UnitId,
+    capacity: usize,
+    preconditioner: Option<Multigrid>,
+    run: Run,
+}
+
+#[derive(Default)]
+struct Run {
+    start: Start,
+    phase: Phase,
+    rounds: Rounds,
+    /// Absent in the first round, which multiplies the guess to find the residual.
+    subspace: Option<Subspace>,
+    steps: u32,
+    values: Vec<f64>,
+}
+
+#[derive(Default)]
+enum Phase {
+    #[default]
+    Choosing,
+    /// With the direction, on the own rows and those next to them.
+    AwaitingBorder(Vec<f64>),
+    /// With the direction and its image.
+    AwaitingOverlap(Vec<f64>, Vec<f64>),
+    AwaitingSums,
+}
+
+impl KrylovBlock {
+    pub(crate) fn new(layout: &Layout, patch: Arc<Patch>, parent: UnitId) -> Self {
+        let capacity = (DIRECTION_VALUES / layout.unknowns).clamp(DIRECTIONS[0], DIRECTIONS[1]) as usize;
+        Self { patch, parent, capacity, preconditioner: None, run: Run::default() }
+    }
+
+    fn can_step(&self) -> bool {
+        let (rounds, neighbours) = (&self.run.rounds, self.patch.neighbours.iter().map(|other| other.block.into()));
+        match self.run.phase {
+            Phase::Choosing => self.run.start.rhs.is_some(),
+            Phase::AwaitingBorder(_) => rounds.has_all(neighbours, BORDER),
+            Phase::AwaitingOverlap(..) => rounds.has_all(neighbours, OVERLAP),
+            Phase::AwaitingSums => rounds.has_all([self.parent], PRODUCTS),
+        }
+    }
+
+    fn choose(&mut self, publish: &mut Vec<Update>) -> Phase {
+        let Self { patch, preconditioner, run, .. } = self;
+        let mut z = vec![0.0; patch.ids.len()];
+        match &run.subspace {
+            None => z[..run.values.len()].copy_from_slice(&run.values),
+            Some(subspace) => preconditioner
+                .get_or_insert_with(|| Multigrid::new(diffusive_part(rows_of(patch)).view()))
+                .correct(subspace.source(), &mut z),
+        }
+        for neighbour in &patch.neighbours {
+            let border = neighbour.exports[0].iter().map(|&point| z[point as usize]);
+            publish.push(run.rounds.say(neighbour.block.into(), BORDER, border));
+        }
+        Phase::AwaitingBorder(z)
+    }
+
+    fn multiply(&mut self, mut z: Vec<f64>, publish: &mut Vec<Update>) -> Phase {
+        let Self { patch, parent, run, .. } = self;
+        for neighbour in &patch.neighbours {
+            let border = run.rounds.get(neighbour.block.into(), BORDER).unwrap_or_default();
+            neighbour.imports[0].iter().zip(border).for_each(|(&point, &value)| z[point as usize] = value);
+        }
+        let (own, mut image) = (patch.own_rows(), vec![0.0; patch.stored_rows()]);
+        rows_of(patch).top(own).multiply(&z, &mut image[..own]);
+        let products = run.subspace.as_ref().map(|subspace| subspace.products(&image));
+        publish.push(run.rounds.say(*parent, PRODUCTS, products.unwrap_or_default()));
+        for neighbour in &patch.neighbours {
+            let points = neighbour.exports[..patch.overlap()].iter().flat_map(|points| points.iter());
+            publish.push(run.rounds.say(neighbour.block.into(), OVERLAP, points.map(|&point| image[point as usize])));
+        }
+        Phase::AwaitingOverlap(z[..own].to_vec(), image)
+    }
+
+    fn propose(&mut self, z: Vec<f64>, mut image: Vec<f64>) -> Phase {
+        let Self { patch, capacity, run, .. } = self;
+        for neighbour in &patch.neighbours {
+            let points = neighbour.imports[..patch.overlap()].iter().flat_map(|points| points.iter());
+            let overlap = run.rounds.get(neighbour.block.into(), OVERLAP).unwrap_or_default();
+            points.zip(overlap).for_each(|(&point, &value)| image[point as usize] = value);
+        }
+        match &mut run.subspace {
+            Some(subspace) => subspace.propose(z, image),
+            None => {
+                let rhs = run.start.rhs.as_deref().expect("a block begins with a right-hand side");
+                let residual = rhs.iter().zip(image).map(|(b, product)| b - product).collect();
+                run.subspace = Some(Subspace::new(z, residual, *capacity));
+            }
+        }
+        Phase::AwaitingSums
+    }
+
+    fn advance(&mut self, publish: &mut Vec<Update>) -> (Phase, Step) {
+        let Run { rounds, subspace: Some(subspace), steps, values, .. } = &mut self.run else {
+            unreachable!("the first round has made the subspace")
+        };
+        let more_products = subspace.absorb(rounds.get(self.parent, PRODUCTS).unwrap_or_default());
+        rounds.advance();
+        if let Some(products) = more_products {
+            publish.push(rounds.say(self.parent, PRODUCTS, products));
+            return (Phase::AwaitingSums, Step::Preparing);
+        }
+        *steps = (*steps + 1) % STEPS_A_SWEEP;
+        if *steps > 0 {
+            return (Phase::Choosing, Step::Preparing);
+        }
+        values.copy_from_slice(subspace.x());
+        (Phase::Choosing, Step::Swept { residual_squared: subspace.residual_squared() })
+    }
+}
+
+impl Unit for KrylovBlock {
+    fn begin(&mut self, start: Start) {
+        let values = start.guess.as_deref().map_or_else(|| vec![0.0; self.patch.own_rows()], <[f64]>::to_vec);
+        self.run = Run { start, values, ..Run::default() };
+    }
+
+    fn receive(&mut self, update: Update) {
+        self.run.rounds.receive(update);
+    }
+
+    fn readiness(&self) -> Readiness {
+        if self.can_step() { Readiness::Fresh } else { Readiness::Blocked }
+    }
+
+    fn step(&mut self, publish: &mut Vec<Update>) -> Step {
+        if self.run.start.late {
+            return Step::Unsuited;
+        }
+        let mut step = Step::Preparing;
+        if self.can_step() {
+            (self.run.phase, step) = match std::mem::take(&mut self.run.phase) {
+                Phase::Choosing => (self.choose(publish), step),
+                Phase::AwaitingBorder(z) => (self.multiply(z, publish), step),
+                Phase::AwaitingOverlap(z, image) => (self.propose(z, image), step),
+                Phase::AwaitingSums => self.advance(publish),
+            };
+        }
+        step
+    }
+
+    fn values(&mut self) -> Vec<f64> {
+        self.run.values.clone()
+    }
+}
+
+/// Keeps the entries that pull against their diagonal, and raises that until it dominates them. A shifted Laplacian
+/// becomes the Laplacian (Bayliss, Goldstein and Turkel, 1983), and central differences become upwind ones.
+fn diffusive_part(a: CsrView) -> Csr {
+    let mut part = Csr::with_capacity(a.width, a.height(), a.nonzeros());
+    for i in 0..a.height() {
+        let diagonal = a.entries(i).find(|&(j, _)| j == i).map_or(1.0, |(_, value)| value);
+        let pulls = a.entries(i).filter(|&(_, value)| (value < 0.0) != (diagonal < 0.0));
+        let pull: f64 = pulls.clone().map(|(_, value)| value.abs()).sum();
+        pulls.for_each(|(j, value)| part.push(j as u32, value));
+        part.push(i as u32, pull.max(diagonal.abs()).copysign(diagonal));
+        part.end_row();
+    }
+    part
+}

@@ -1,0 +1,77 @@
+//! A directed graph as a list of its links, read in place.
+
+use std::path::Path;
+
+use bytes::Bytes;
+
+use crate::{
+    Error, Result,
+    error::ensure,
+    formats::{self, Numbers},
+    matrix::Matrix,
+    parallel::{self, CHUNK},
+    storage::map_file,
+};
+
+/// Pairs (from, to) of pages, which count from 0. Cloning it is cheap.
+#[derive(Clone)]
+pub struct Links {
+    ends: Numbers,
+    /// How far apart two links are stored, and how far a link's two ends.
+    strides: [usize; 2],
+    pages: usize,
+}
+
+impl Links {
+    /// Opens a NumPy array of integers with two columns, or text with a pair on each line, which may be gzipped.
+    pub fn open(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
+        let path = path.as_ref();
+        Self::from_bytes(map_file(path)?, threads).map_err(|error| error.within(path.display()))
+    }
+
+    pub fn from_bytes(bytes: Bytes, threads: usize) -> Result<Self> {
+        let (ends, by_columns) = formats::read_links(bytes, threads)?;
+        Self::new(ends, by_columns, threads)
+    }
+
+    pub(crate) fn new(ends: Numbers, by_columns: bool, threads: usize) -> Result<Self> {
+        /// Each number up to the highest gets a row, so a few huge ones must not claim all memory.
+        const PAGES_A_LINK: u64 = 16;
+        let links = ends.len() / 2;
+        let highest = |piece: std::ops::Range<usize>| piece.map(|at| ends.integer(at)).max();
+        let highest = parallel::map(threads, parallel::pieces(ends.len(), 8 * CHUNK), highest).into_iter().max();
+        let highest = highest.flatten();
+        ensure!(highest.is_some(), "there are no links, so there is nothing to rank");
+        let highest = highest.unwrap_or_default();
+        ensure!(
+            highest < Matrix::MAX_ROWS.min(PAGES_A_LINK * links as u64 + (1 << 20)),
+            "one of the {links} links names page {}; number the pages 0, 1, 2 and so on, \
+             as numpy.unique(links, return_inverse=True) does",
+            highest as i64
+        );
+        Ok(Self { ends, strides: if by_columns { [1, links] } else { [2, 1] }, pages: highest as usize + 1 })
+    }
+
+    /// One more than the highest page that a link names.
+    pub fn pages(&self) -> usize {
+        self.pages
+    }
+
+    pub fn count(&self) -> usize {
+        self.ends.len() / 2
+    }
+
+    #[inline]
+    pub fn get(&self, link: usize) -> (u32, u32) {
+        let at = link * self.strides[0];
+        (self.ends.integer(at) as u32, self.ends.integer(at + self.strides[1]) as u32)
+    }
+
+    /// Writes a NumPy array with two columns, in a folder that is made if need be.
+    pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
+        let path = path.as_ref();
+        path.parent().map_or(Ok(()), std::fs::create_dir_all).map_err(Error::io(path))?;
+        let links = (0..self.count()).map(|link| self.get(link));
+        std::fs::File::create(path).and_then(|file| formats::write_links(links, file)).map_err(Error::io(path))
+    }
+}

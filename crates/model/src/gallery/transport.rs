@@ -1,0 +1,96 @@
+//! Steady transport of a decaying solute through a layered aquifer, by upwind finite volumes: a nonsymmetric M-matrix.
+//!
+//! Each layer's flow comes from a stream function, so that water is conserved exactly. It runs from west to east, at a
+//! speed that differs from layer to layer, and meanders so much that it closes into eddies here and there.
+
+use super::{Source, noise::Noise};
+use crate::{
+    BlockId, Grid, Layout, Patch, Result, SiteShare, Slab, error::ensure, partition::overlap, patch::TilePoints,
+};
+
+const LAYERS: u32 = 8;
+const SPEEDS: [f64; LAYERS as usize] = [1.0, 0.7, 0.02, 1.5, 0.9, 0.01, 0.4, 0.2];
+/// The meanders' wavelengths in cells. Each adds flows of about this part of the mean.
+const WAVELENGTHS: [u32; 2] = [23, 97];
+const MEANDER: f64 = 0.5;
+/// Dispersion in a layer, as a part of its speed: a cell's Péclet number is 20. Between layers it is weaker still.
+const DISPERSION: f64 = 0.05;
+const EXCHANGE: f64 = 0.002;
+const DECAY: f64 = 1e-5;
+/// The part of the top cells into which the solute leaks.
+const SPILLS: f64 = 0.01;
+
+pub(super) struct Transport {
+    pub side: u32,
+    pub noise: Noise,
+    pub night: u32,
+}
+
+impl Transport {
+    fn grid(&self) -> Grid {
+        Grid { rows: self.side, columns: self.side, layers: LAYERS }
+    }
+}
+
+impl Source for Transport {
+    fn unknowns(&self) -> u64 {
+        self.grid().cells()
+    }
+
+    fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
+        let layout = Layout { symmetric: false, ..Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)? };
+        Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
+    }
+
+    fn fits(&self, layout: &Layout) -> Result<()> {
+        ensure!(layout.grid == Some(self.grid()), "its grid has another shape");
+        Ok(())
+    }
+
+    fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
+        let points = TilePoints::new(layout, block);
+        let mut corners = points.stored();
+        (corners.rows.end, corners.columns.end) = (corners.rows.end + 1, corners.columns.end + 1);
+        let meanders = |layer: u32| {
+            let mut stream = vec![0.0; corners.area() as usize];
+            for length in WAVELENGTHS {
+                let field = self.noise.field(u64::from(length << 8 | layer), &corners, &[length]);
+                let height = MEANDER * f64::from(length) / 2.0;
+                stream.iter_mut().zip(field).for_each(|(stream, wave)| *stream += height * wave);
+            }
+            stream
+        };
+        let meanders: Vec<_> = (0..LAYERS).map(meanders).collect();
+        points.patch(|row, column, layer| {
+            let speed = SPEEDS[layer as usize];
+            let stream = |row, column| speed * (f64::from(row) + meanders[layer as usize][corners.index(row, column)]);
+            let [north_west, north_east, south_west, south_east] =
+                [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(down, along)| stream(row + down, column + along));
+            // For each face: whether a cell lies beyond it, the water that enters by it, and its dispersion.
+            let faces = [
+                (row > 0, north_west - north_east, DISPERSION * speed),
+                (column > 0, south_west - north_west, DISPERSION * speed),
+                (layer > 0, 0.0, EXCHANGE),
+                (false, 0.0, 0.0),
+                (layer + 1 < LAYERS, 0.0, EXCHANGE),
+                (column + 1 < self.side, north_east - south_east, DISPERSION * speed),
+                (row + 1 < self.side, south_east - south_west, DISPERSION * speed),
+            ];
+            // What enters from outside is clean, and as much water leaves as enters.
+            let mut stencil =
+                faces.map(|(inside, inflow, spread)| if inside { -inflow.max(0.0) - spread } else { 0.0 });
+            let leaving = |&(inside, inflow, spread): &(bool, f64, f64)| inflow.max(0.0) + f64::from(inside) * spread;
+            stencil[3] = DECAY + faces.iter().map(leaving).sum::<f64>();
+            stencil
+        })
+    }
+
+    fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
+        let (points, tonight) = (TilePoints::new(layout, block), (u64::from(self.night) + 1) << 32);
+        let column = |&(row, column): &(u32, u32)| {
+            let spill = (1.0 - self.noise.uniform(tonight, row, column) / SPILLS).max(0.0);
+            (0..LAYERS).map(move |layer| if layer == 0 { spill } else { 0.0 })
+        };
+        points.stored_places().iter().flat_map(column).collect()
+    }
+}

@@ -1,0 +1,123 @@
+//! One block's part of a flexible minimal-residual method, whose inner products somebody else sums over the blocks.
+//!
+//! It is conjugate residuals, with two cures for indefinite matrices. After a step that gained little, the next direction
+//! comes from the last image and not from the residual, which would only give the same one again (Jiránek and Rozložník,
+//! 2010). And when memory is full, the directions are folded into the one correction that they made, which is kept
+//! (de Sturler, 1996): a plain restart forgets so much that it stalls.
+
+use super::{add, dot};
+
+/// A step that removes less than this part of the squared residual has gained little.
+const LITTLE: f64 = 0.2;
+/// An image that projection shrinks to less than this part of its square is projected once more (Daniel et al., 1976).
+const SHRUNKEN: f64 = 0.5;
+
+/// `x` and directions have a value for each own row. Residuals and images may go on, over an overlap.
+pub struct Subspace {
+    x: Vec<f64>,
+    residual: Vec<f64>,
+    capacity: usize,
+    /// Their images are orthonormal, and orthogonal to the residual. The first few are folded ones.
+    directions: Vec<Direction>,
+    folded: usize,
+    candidate: Option<(Direction, Projected)>,
+    is_stagnant: bool,
+}
+
+struct Direction {
+    z: Vec<f64>,
+    /// `A z`.
+    image: Vec<f64>,
+    /// How far `x` has moved along it.
+    length: f64,
+}
+
+#[derive(PartialEq)]
+enum Projected {
+    Never,
+    Once,
+}
+
+impl Subspace {
+    /// Every block must have the same `capacity`, which is how many directions it may hold.
+    pub fn new(x: Vec<f64>, residual: Vec<f64>, capacity: usize) -> Self {
+        Self { x, residual, capacity, directions: Vec::new(), folded: 0, candidate: None, is_stagnant: false }
+    }
+
+    pub fn x(&self) -> &[f64] {
+        &self.x
+    }
+
+    /// On the own rows.
+    pub fn residual_squared(&self) -> f64 {
+        let own = &self.residual[..self.x.len()];
+        dot(own, own)
+    }
+
+    /// What to precondition for the next direction.
+    pub fn source(&self) -> &[f64] {
+        self.directions.last().filter(|_| self.is_stagnant).map_or(&self.residual, |last| &last.image)
+    }
+
+    /// This block's terms of the inner products that [`Subspace::absorb`] needs, for an image's own rows.
+    pub fn products(&self, image: &[f64]) -> Vec<f64> {
+        let image = &image[..self.x.len()];
+        let others = [image, &self.residual].into_iter().chain(self.directions.iter().map(|old| &old.image[..]));
+        [self.residual_squared()].into_iter().chain(others.map(|other| dot(image, &other[..image.len()]))).collect()
+    }
+
+    pub fn propose(&mut self, z: Vec<f64>, image: Vec<f64>) {
+        self.candidate = Some((Direction { z, image, length: 0.0 }, Projected::Never));
+    }
+
+    /// Takes the products of the proposed direction, summed over all blocks. Every block then does the same: it steps
+    /// along that direction, or drops it, or returns more products that must be summed first.
+    pub fn absorb(&mut self, sums: &[f64]) -> Option<Vec<f64>> {
+        let ((mut new, projected), (&[residual_squared, size, gain], overlaps)) =
+            (self.candidate.take()?, sums.split_first_chunk()?);
+        for (old, overlap) in self.directions.iter().zip(overlaps) {
+            new.add(-overlap, old);
+        }
+        let left = size - dot(overlaps, overlaps);
+        if !(left > SHRUNKEN * size && left.is_normal()) {
+            if projected == Projected::Never {
+                let products = self.products(&new.image);
+                self.candidate = Some((new, Projected::Once));
+                return Some(products);
+            }
+            // It was nothing but rounding. Only a fresh start can find another.
+            (self.directions, self.folded) = (Vec::new(), 0);
+            return None;
+        }
+        let scale = left.sqrt().recip();
+        new.z.iter_mut().chain(&mut new.image).for_each(|value| *value *= scale);
+        new.length = gain * scale;
+        add(&mut self.x, new.length, &new.z);
+        add(&mut self.residual, -new.length, &new.image);
+        self.is_stagnant = new.length * new.length < LITTLE * residual_squared;
+        self.directions.push(new);
+        if self.directions.len() == self.capacity {
+            self.fold();
+        }
+        None
+    }
+
+    fn fold(&mut self) {
+        let recent = self.directions.split_off(self.folded);
+        let length = recent.iter().map(|direction| direction.length * direction.length).sum::<f64>().sqrt();
+        if length.is_normal() {
+            let mut sum = Direction { z: vec![0.0; self.x.len()], image: vec![0.0; self.residual.len()], length };
+            recent.iter().for_each(|direction| sum.add(direction.length / length, direction));
+            self.directions.push(sum);
+        }
+        self.directions.drain(..self.directions.len().saturating_sub(self.capacity / 3));
+        (self.folded, self.is_stagnant) = (self.directions.len(), false);
+    }
+}
+
+impl Direction {
+    fn add(&mut self, factor: f64, other: &Self) {
+        add(&mut self.z, factor, &other.z);
+        add(&mut self.image, factor, &other.image);
+    }
+}
