@@ -69,9 +69,27 @@ def test_an_island_without_a_solution_is_pointed_at(tmp_path):
     assert job["worst_row"] >= 400 and "time limit" not in job["message"]
 
 
-def test_an_indefinite_system_ends_by_itself(tmp_path):
-    job = solve(tmp_path, poisson(40) - 3 * sparse.eye(1600), noise(1600), "--blocks", 4).json(NOT_CERTIFIED)
+@pytest.mark.parametrize("drift", [0, 0.3], ids=["still", "drifting"])
+def test_only_the_krylov_method_certifies_an_indefinite_system(tmp_path, drift):
+    a = poisson(40) - 0.3 * sparse.eye(1600) + sparse.diags([-drift, drift], [-40, 40], shape=(1600, 1600))
+    assert certifies(tmp_path, a, noise(1600), "--blocks", 4)["method"] == "krylov"
+    solve(tmp_path, a, noise(1600), "--blocks", 4, "--method", "gauss-seidel").json(NOT_CERTIFIED)
+
+
+def test_a_system_that_defeats_every_method_ends_by_itself(tmp_path):
+    """Each row hangs on the next, round a cycle so long that no few hundred directions make any headway."""
+    size = 3000
+    a = sparse.eye(size, k=1) + sparse.eye(size, k=1 - size) + 0.1 * sparse.eye(size)
+    job = solve(tmp_path, a, np.eye(1, size)[0], "--blocks", 4).json(NOT_CERTIFIED)
     assert "none is left to try" in job["message"]
+
+
+def test_the_tiers_carry_a_solute_downstream_whatever_the_signs_of_the_rows(tmp_path):
+    freewheel("gallery", "transport:side=64", "--out", tmp_path, "--json").json()
+    a, b = sparse.load_npz(tmp_path / "A.npz"), np.load(tmp_path / "b.npy")
+    assert abs(a - a.T).max() > 1 and a.sum(axis=0).min() > 0 and a.sum(axis=1).min() > 0
+    signs = np.random.default_rng(6).choice([-1.0, 1.0], len(b))
+    assert certifies(tmp_path, sparse.diags(signs) @ a, signs * b, "--blocks", 6)["method"] == "tiers"
 
 
 def test_a_tolerance_beyond_float64_is_answered_with_one_that_can_be_met(tmp_path):

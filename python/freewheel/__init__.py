@@ -11,8 +11,9 @@ from . import series
 from .cluster import Cluster, connect
 from .embedded import solve
 from .errors import BadInput, Error, NotCertified, Unavailable
-from .nonlinear import DecisionProcess, Nonlinear
+from .forms import FixedPoint, PageRank
 from .inspection import Inspection, inspect
+from .nonlinear import DecisionProcess, Nonlinear
 from .records import Certificate, Job, Model, Result
 
 __all__ = [
@@ -22,10 +23,12 @@ __all__ = [
     "DecisionProcess",
     "Error",
     "Inspection",
+    "FixedPoint",
     "Job",
     "Model",
     "Nonlinear",
     "NotCertified",
+    "PageRank",
     "Result",
     "Unavailable",
     "connect",

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from . import command
+from . import command, forms
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
@@ -48,7 +48,8 @@ class Cluster:
     def load(self, name: str, A: Matrix, b: Values | None = None, *, blocks: int | None = None) -> Model:
         """Stores a system, given as to `freewheel.solve`. Loading the same data under the same name does no harm."""
         with temporary_files() as files:
-            return read(Model, self._run("load", files.matrix(A), rhs=files.vector("b", b), name=name, blocks=blocks))
+            source, rhs = files.matrix(A), files.vector("b", b)
+            return read(Model, self._run("load", source, rhs=rhs, name=name, blocks=blocks, **forms.flags(A)))
 
     def inspect(self, model: Model | str) -> Inspection:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""

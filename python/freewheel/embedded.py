@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from . import command
+from . import command, forms
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
 from .records import Job, Norm, Result
@@ -28,7 +28,8 @@ def solve(
 
     Args:
         A: A square SciPy matrix in any format, with no zero on its diagonal. Or the path of a SciPy, Matrix Market or
-            PETSc file, or a gallery name such as `"basin:side=200"`. Or a `DecisionProcess` or a `Nonlinear` system.
+            PETSc file, or a gallery name such as `"basin:side=200"`. Or a `FixedPoint`, a `PageRank`, a
+            `DecisionProcess` or a `Nonlinear` system.
         b: The right-hand side. It may be left out only if `A` names something that brings its own.
         rtol, atol, reduction: Certify that `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x0‖)`. `rtol` is 1e-8
             unless it, `reduction` or `max_error` is given.
@@ -64,6 +65,7 @@ def solve(
             out=out,
             live=descent.shown,
             hear=descent.hear,
+            **forms.flags(A),
         )
         job = Job.from_json(answer)
         certificate = job.certified()

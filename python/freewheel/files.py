@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike
 from scipy import sparse
 
 from .errors import BadInput
+from .forms import FixedPoint, PageRank
 from .nonlinear import DecisionProcess, Nonlinear
 
 Matrix: TypeAlias = Any
@@ -26,6 +27,9 @@ class Files:
         self.folder = folder
 
     def matrix(self, a: Matrix) -> str:
+        if isinstance(a, PageRank):
+            return self.links(a.links)
+        a = a.M if isinstance(a, FixedPoint) else a
         if isinstance(a, str | os.PathLike):
             return os.fspath(a)
         if isinstance(a, DecisionProcess | Nonlinear):
@@ -37,6 +41,15 @@ class Files:
         _require_real("A", a.dtype)
         sparse.save_npz(self.folder / "A.npz", sparse.csr_matrix(a, dtype=np.float64), compressed=False)
         return str(self.folder / "A.npz")
+
+    def links(self, links: Values) -> str:
+        if isinstance(links, str | os.PathLike):
+            return os.fspath(links)
+        array = np.asarray(links)
+        if array.dtype.kind not in "iu":
+            raise BadInput(f"links must be pairs of integers, but their type is {array.dtype}")
+        np.save(self.folder / "links.npy", array)
+        return str(self.folder / "links.npy")
 
     def vector(self, name: str, values: Values | None) -> str | None:
         if values is None:
@@ -64,7 +77,7 @@ def temporary_files() -> Iterator[Files]:
         except BadInput as error:
             # The user gave `A` and `b`, and has never heard of their files.
             message = str(error).replace(folder + os.sep + "A.npz", "A")
-            for name in ("b", "x0"):
+            for name in ("b", "x0", "links"):
                 message = message.replace(f"{folder}{os.sep}{name}.npy", name)
             raise BadInput(message.replace(folder + os.sep, "").removeprefix(folder + ": ")) from None
 

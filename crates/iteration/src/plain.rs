@@ -164,6 +164,9 @@ impl PlainBlock {
 impl Unit for PlainBlock {
     fn begin(&mut self, start: Start) {
         let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE } else { 0 };
+        if let Some(Cycle::Relaxation(relaxation)) = &mut self.cycle {
+            relaxation.begin();
+        }
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
         self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
     }
