@@ -57,9 +57,7 @@ enum Cycle {
 
 impl Cycle {
     fn new(a: CsrView) -> Self {
-        if let Some(relaxation) =
-            (is_dominant(a, false) || std::env::var("RELAX").is_ok()).then(|| Relaxation::new(a)).flatten()
-        {
+        if let Some(relaxation) = is_dominant(a, false).then(|| Relaxation::new(a)).flatten() {
             return Self::Relaxation(relaxation);
         }
         let (multigrid, residual) = (Box::new(Multigrid::new(a)), vec![0.0; a.height()]);

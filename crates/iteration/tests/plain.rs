@@ -3,6 +3,7 @@
 mod rehearsal;
 
 use freewheel_iteration::Method;
+use freewheel_model::{Cutting, SiteShare, System};
 use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 #[test]
@@ -37,6 +38,22 @@ fn a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work() {
         rehearsal.run_for(0.4);
         assert!(rehearsal.residual() < 1e-6, "{:e} after the loss", rehearsal.residual());
     }
+}
+
+#[test]
+fn the_krylov_method_solves_an_indefinite_system_across_sites_and_through_middle_units() {
+    let shifted = |(i, j): (u32, u32)| [(i, j, -1.0), (j, i, -1.0), (i, i, 0.99), (j, j, 0.99)];
+    let entries: Vec<_> = (1..140).map(|i| (i - 1, i)).flat_map(shifted).collect();
+    let system = System::from_triplets(&entries, (0..140).map(|i| f64::from(i * i).cos()).collect()).unwrap();
+    let sites = [("north", 65.0), ("south", 2.0)].map(|(name, share)| SiteShare { name: name.into(), share }).to_vec();
+    let parts = system
+        .cut(&Cutting { sites, blocks: Some(67), overlap: Some(0), ..Cutting::default() })
+        .unwrap()
+        .parts()
+        .unwrap();
+    let fleet = Fleet { delay_s: 0.001, row_s: Some(1e-6), ..Fleet::default() };
+    let outcome = Rehearsal::new(&parts, Method::Krylov, fleet).solve(1e-8, 1.5);
+    assert!(outcome.residual <= 1e-8, "{outcome:?}");
 }
 
 #[test]

@@ -59,8 +59,9 @@ fn blocks_made_apart_are_parts_of_one_system() {
 
 /// A symmetric, diagonally dominant matrix is positive definite if every row has a path to a strictly dominant one.
 #[test]
-fn every_model_is_symmetric_and_positive_definite() {
-    for model in small_models().chain(["ragged:side=150".parse().unwrap()]) {
+fn every_model_of_flow_is_symmetric_and_positive_definite() {
+    let of_flow = small_models().filter(|model| !matches!(model, Gallery::Transport { .. }));
+    for model in of_flow.chain(["ragged:side=150".parse().unwrap()]) {
         let system = model.system(2).unwrap();
         assert!(entries(&system).all(|(row, column, value)| system.row(column).any(|entry| entry == (row, value))));
         assert!(entries(&system).all(|(row, column, value)| (value > 0.0) == (row == column)));

@@ -157,3 +157,27 @@ fn a_layout_that_contradicts_itself_is_refused() {
         assert!(layout.validate().is_err(), "{layout:?}");
     }
 }
+
+#[test]
+fn a_power_law_graph_is_cut_into_even_runs_of_rows_that_import_only_what_they_use() {
+    let links = "web:pages=50000".parse::<freewheel_model::Web>().unwrap().links(2).unwrap();
+    let system = System::pagerank(&links, 0.85, None, 2).unwrap();
+    let Parts { layout, patches, .. } = cut(&system, 7);
+    assert!(layout.overlap == 0 && layout.blocks.is_sorted_by(|a, b| a.span.end == b.span.start));
+    for patch in &patches {
+        Patch::decode(patch.encode()).unwrap().fits(&layout).unwrap();
+        assert!(patch.columns.len() as u64 * 7 < layout.nonzeros * 5 / 4);
+        let used: std::collections::BTreeSet<_> = patch.columns.iter().collect();
+        assert_eq!(used.len(), patch.ids.len());
+        for (point, &id) in patch.ids[..patch.own_rows()].iter().enumerate() {
+            let (columns, values) = patch.row(point);
+            assert!(columns.iter().zip(values).map(|(&j, &value)| (patch.ids[j as usize], value)).eq(system.row(id)));
+        }
+        for neighbour in &patch.neighbours {
+            let other = &patches[neighbour.block.index()];
+            let back = other.neighbours.iter().find(|back| back.block == patch.block).unwrap();
+            let ids = |patch: &Patch, points: &[u32]| Vec::from_iter(points.iter().map(|&j| patch.ids[j as usize]));
+            assert_eq!(ids(patch, &neighbour.imports[0]), ids(other, &back.exports[0]));
+        }
+    }
+}

@@ -11,6 +11,8 @@ use super::{add, dot};
 const LITTLE: f64 = 0.2;
 /// An image that projection shrinks to less than this part of its square is projected once more (Daniel et al., 1976).
 const SHRUNKEN: f64 = 0.5;
+/// If this little is left, it is the rounding of the projection, and no longer the image of its direction.
+const VANISHED: f64 = 1e-14;
 
 /// `x` and directions have a value for each own row. Residuals and images may go on, over an overlap.
 pub struct Subspace {
@@ -20,7 +22,8 @@ pub struct Subspace {
     /// Their images are orthonormal, and orthogonal to the residual. The first few are folded ones.
     directions: Vec<Direction>,
     folded: usize,
-    candidate: Option<(Direction, Projected)>,
+    /// With the squared size that its image had, if that has been projected once.
+    candidate: Option<(Direction, Option<f64>)>,
     is_stagnant: bool,
 }
 
@@ -30,12 +33,6 @@ struct Direction {
     image: Vec<f64>,
     /// How far `x` has moved along it.
     length: f64,
-}
-
-#[derive(PartialEq)]
-enum Projected {
-    Never,
-    Once,
 }
 
 impl Subspace {
@@ -67,25 +64,25 @@ impl Subspace {
     }
 
     pub fn propose(&mut self, z: Vec<f64>, image: Vec<f64>) {
-        self.candidate = Some((Direction { z, image, length: 0.0 }, Projected::Never));
+        self.candidate = Some((Direction { z, image, length: 0.0 }, None));
     }
 
     /// Takes the products of the proposed direction, summed over all blocks. Every block then does the same: it steps
     /// along that direction, or drops it, or returns more products that must be summed first.
     pub fn absorb(&mut self, sums: &[f64]) -> Option<Vec<f64>> {
-        let ((mut new, projected), (&[residual_squared, size, gain], overlaps)) =
+        let ((mut new, first_size), (&[residual_squared, size, gain], overlaps)) =
             (self.candidate.take()?, sums.split_first_chunk()?);
         for (old, overlap) in self.directions.iter().zip(overlaps) {
             new.add(-overlap, old);
         }
         let left = size - dot(overlaps, overlaps);
-        if !(left > SHRUNKEN * size && left.is_normal()) {
-            if projected == Projected::Never {
-                let products = self.products(&new.image);
-                self.candidate = Some((new, Projected::Once));
-                return Some(products);
-            }
-            // It was nothing but rounding. Only a fresh start can find another.
+        if first_size.is_none() && left <= SHRUNKEN * size {
+            let products = self.products(&new.image);
+            self.candidate = Some((new, Some(size)));
+            return Some(products);
+        }
+        if !(left > VANISHED * first_size.unwrap_or(size) && left.is_normal()) {
+            // Only a fresh start can find another.
             (self.directions, self.folded) = (Vec::new(), 0);
             return None;
         }
