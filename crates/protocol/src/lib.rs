@@ -25,9 +25,9 @@ mod worker;
 
 pub use catalog::*;
 pub use driver::*;
-pub use host::{Computed, Task};
+pub use host::{Computed, Effort, Task};
 pub use ids::*;
 pub use memory_store::MemoryStore;
-pub use post::{Freshness, MAX_FRAME_BYTES};
+pub use post::{Class, Freshness, MAX_FRAME_BYTES, pieces_of};
 pub use request::*;
 pub use worker::Worker;

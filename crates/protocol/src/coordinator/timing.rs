@@ -9,7 +9,7 @@ use crate::{Time, notice::Progress};
 /// Snapshots for status keep within this share of each worker's time, unless the job names another.
 const STATUS_SHARE: f64 = 0.0125;
 /// And within this share of a slow link's, on which their borders are exact and go first.
-const LINK_SHARE: f64 = 0.1;
+const LINK_SHARE: f64 = 0.05;
 /// What a snapshot costs until one has been timed.
 const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
 const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;

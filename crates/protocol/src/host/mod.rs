@@ -3,6 +3,7 @@
 //! A host waits for nobody. If its lead falls silent, it carries on with its last briefing.
 
 mod cut;
+mod effort;
 mod held;
 mod resident;
 mod rest;
@@ -13,6 +14,7 @@ mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+pub use effort::Effort;
 use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
@@ -118,6 +120,10 @@ impl Host {
     /// How long it takes to sweep each of its blocks once.
     pub fn sweep(&self) -> Duration {
         Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
+    }
+
+    pub fn unit_computing(&self) -> Option<UnitId> {
+        self.computing.as_ref()?.unit
     }
 
     pub fn next_wake(&self) -> Option<Time> {

@@ -41,7 +41,7 @@ pub(crate) enum Slot {
 
 /// Classes share a busy link by weight, so that the urgent go first and none starves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Class {
+pub enum Class {
     Control,
     Snapshot,
     Setup,
@@ -58,7 +58,9 @@ impl Class {
         match self {
             Self::Control => 256,
             Self::Snapshot | Self::Setup => 64,
-            Self::UpperTiers | Self::Rings => 8,
+            // Every block of the other site waits for a top's share, and only a few for any one ring.
+            Self::UpperTiers => 24,
+            Self::Rings => 8,
             Self::Interim => 1,
         }
     }

@@ -15,8 +15,9 @@ use bytes::Bytes;
 pub(crate) use letter::{Lane, Letter, Stamp};
 pub(crate) use link::Office;
 use link::{Frame, Link, Sender};
-pub use link::{Freshness, MAX_FRAME_BYTES};
+pub use link::{Freshness, MAX_FRAME_BYTES, pieces_of};
 pub(crate) use mailbox::Mailbox;
+pub use message::Class;
 pub(crate) use message::{Errand, Message, Slot};
 use suspicion::Suspicion;
 
@@ -195,7 +196,13 @@ impl Post {
             let hold_acks = brisk && !beat && !link.far;
             let frames = std::iter::from_fn(|| link.poll_frame(now, sender, hold_acks));
             out.extend(frames.map(|frame| Output::Send { to, frame }));
+            self.stirred.extend(link.paced_until().map(|_| to));
         }
+    }
+
+    /// After a flush, the links that are still stirred are those that wait for their pace.
+    pub fn next_wake(&self) -> Option<Time> {
+        self.stirred.iter().filter_map(|id| self.peers[id].link.paced_until()).min()
     }
 
     pub fn suspect_no_sooner_than(&mut self, least: Time) {

@@ -10,6 +10,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub(crate) use directory::{Directory, Holder};
 use errands::Asked;
+use freewheel_iteration::UnitId;
 pub(crate) use outputs::Outputs;
 use seat::Seat;
 
@@ -123,6 +124,14 @@ impl Worker {
         match &self.0 {
             Stage::Registering(start) => start.next_attempt,
             Stage::Running(running) => running.next_wake(),
+        }
+    }
+
+    /// The unit that the outstanding [`Output::Compute`] is for.
+    pub fn unit_computing(&self) -> Option<UnitId> {
+        match &self.0 {
+            Stage::Registering(_) => None,
+            Stage::Running(running) => running.host.unit_computing(),
         }
     }
 }
@@ -303,7 +312,7 @@ impl Running {
     }
 
     fn next_wake(&self) -> Time {
-        let roles = [self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
+        let roles = [self.post.next_wake(), self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
         roles.into_iter().flatten().fold(self.last_beat + self.beat, Time::min)
     }
 }

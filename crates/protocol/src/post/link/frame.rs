@@ -59,3 +59,9 @@ impl Frame {
         (bytes.len() <= MAX_FRAME_BYTES).then(|| postcard::from_bytes(bytes).ok())?
     }
 }
+
+/// The class and the length of each piece in a frame, so that a simulation can charge for it.
+pub fn pieces_of(frame: &[u8]) -> impl Iterator<Item = (Class, usize)> + use<> {
+    let pieces = Frame::decode(frame).into_iter().flat_map(|frame| frame.pieces);
+    pieces.map(|piece| (piece.class, piece.bytes.len()))
+}

@@ -19,9 +19,9 @@ use std::{collections::BTreeMap, time::Duration};
 use backlog::Backlog;
 use bytes::Bytes;
 use frame::Ack;
-pub use frame::MAX_FRAME_BYTES;
 pub(crate) use frame::Office;
 pub(super) use frame::{Frame, Sender};
+pub use frame::{MAX_FRAME_BYTES, pieces_of};
 pub use freshness::Freshness;
 use inbox::Inbox;
 use outbox::{Outbox, Stub};
@@ -33,7 +33,7 @@ use crate::{Incarnation, LinkView, Time};
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
 const NEAR_FRAME_BYTES: usize = 96 << 10;
 const FAR_FRAME_BYTES: std::ops::Range<usize> = 1200..15 << 10;
-const FAR_FRAMES_IN_WINDOW: usize = 32;
+const FAR_FRAMES_IN_WINDOW: usize = 16;
 /// Within a site the network is not the limit, and the window only bounds what a stalled peer is sent.
 const NEAR_WINDOW_BYTES: usize = 2 << 20;
 /// Control messages may pass a full window by this much.
@@ -115,6 +115,10 @@ impl Link {
     }
 
     pub fn poll_frame(&mut self, now: Time, sender: Sender, hold_acks: bool) -> Option<Bytes> {
+        // Acknowledgements wait too, and ride on that frame.
+        if self.paced_until().is_some_and(|next| now < next) {
+            return None;
+        }
         let far_room = (self.window.bytes() / FAR_FRAMES_IN_WINDOW).clamp(FAR_FRAME_BYTES.start, FAR_FRAME_BYTES.end);
         let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
@@ -144,11 +148,18 @@ impl Link {
         self.bytes_sent += flight.bytes as u64;
         if !pieces.is_empty() {
             self.bytes_in_flight += flight.bytes;
+            self.window.handle_departure(now, flight.bytes);
             self.in_flight.insert(self.frames_sent, flight);
         }
         let (receiver, number) = (self.incarnation(), self.frames_sent);
         let acks = self.acks.drain(..self.acks.len().min(MOST_ACKS)).collect();
         Some(encode(&Frame { sender, receiver, number, sent_at: now, ping, acks, pieces }))
+    }
+
+    /// When the next frame may go, if there is one that only its pace holds back.
+    pub fn paced_until(&self) -> Option<Time> {
+        let has_room = !self.broken && self.bytes_in_flight < self.window.bytes();
+        (self.far && has_room && !self.outbox.is_empty()).then_some(self.window.next_frame_at)
     }
 
     pub fn handle_frame(&mut self, now: Time, me: Incarnation, frame: Frame) -> Arrival {
@@ -180,9 +191,9 @@ impl Link {
     }
 
     fn handle_ack(&mut self, now: Time, ack: &Ack) {
-        let was_full = 2 * self.bytes_in_flight > self.window_bytes();
         let flight = self.in_flight.get(&ack.frame);
-        let on_its_way = self.window.handle_ack(now, ack, flight.map_or(0, |flight| flight.bytes), was_full);
+        let on_its_way =
+            self.window.handle_ack(now, ack, flight.map_or(0, |flight| flight.bytes), self.bytes_in_flight);
         for stub in flight.filter(|_| ack.accepted).into_iter().flat_map(|flight| &flight.stubs) {
             let Some(since) = stub.since else { continue };
             let age = ack.sent_at.saturating_sub(since) + on_its_way;

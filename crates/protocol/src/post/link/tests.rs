@@ -21,10 +21,12 @@ struct Wire {
     /// Frames on their way to each end, and when they arrive.
     travelling: [VecDeque<(Time, Bytes)>; 2],
     bytes_per_second: f64,
-    free_at: Time,
+    free_at: [Time; 2],
     bytes_sent: usize,
     /// Every frame whose count is a multiple of this is lost.
     lose_every: usize,
+    /// Each end looks at its socket only this often, and then finds only what came this long ago.
+    sluggishness: Duration,
     frames: usize,
     frames_lost: usize,
     /// The latest letter from each sender, and how many came.
@@ -43,18 +45,31 @@ impl Wire {
             free_at,
             bytes_sent,
             lose_every: usize::MAX,
+            sluggishness: Duration::ZERO,
             frames,
             frames_lost,
             received,
         }
     }
 
-    /// The letter's sequence is the time at which it was written, in milliseconds.
+    /// Its ends have seen how quick it is with nothing to do.
+    fn once_idle(bytes_per_second: f64, sluggishness: Duration) -> Self {
+        let mut wire = Self::new(bytes_per_second);
+        wire.ends.iter_mut().for_each(|end| end.ping_if_quiet(Time::ZERO, TICK));
+        wire.run(200);
+        Self { sluggishness, ..wire }
+    }
+
     fn write(&mut self, from: u32, lane: Lane, values: Slab<f64>) {
+        self.write_at(0, from, lane, values);
+    }
+
+    /// The letter's sequence is the time at which it was written, in milliseconds.
+    fn write_at(&mut self, end: usize, from: u32, lane: Lane, values: Slab<f64>) {
         let (to, from) = (UnitId { tier: 0, index: 0 }, UnitId { tier: 0, index: from });
         let stamp =
             Stamp { setup: SetupId(1), occasion: 1, tenure: Default::default(), sequence: self.now.as_millis() as u64 };
-        self.ends[0].put_letter(self.now, Letter { to, from, lane, stamp, payload: Payload::Values(values) });
+        self.ends[end].put_letter(self.now, Letter { to, from, lane, stamp, payload: Payload::Values(values) });
     }
 
     fn run(&mut self, ticks: u32) {
@@ -65,7 +80,11 @@ impl Wire {
     }
 
     fn tick(&mut self, end: usize) {
-        while let Some((_, frame)) = self.travelling[end].pop_front_if(|(due, _)| *due <= self.now) {
+        if !self.now.as_millis().is_multiple_of(self.sluggishness.as_millis().max(1)) {
+            return;
+        }
+        while let Some((_, frame)) = self.travelling[end].pop_front_if(|(due, _)| *due + self.sluggishness <= self.now)
+        {
             for message in
                 self.ends[end].handle_frame(self.now, SENDER.incarnation, Frame::decode(&frame).unwrap()).messages
             {
@@ -76,13 +95,10 @@ impl Wire {
         }
         self.ends[end].probe_if_owed(self.now);
         while let Some(frame) = self.ends[end].poll_frame(self.now, SENDER, false) {
-            let mut leaves = self.now;
-            if end == 0 {
-                self.bytes_sent += frame.len();
-                self.free_at =
-                    self.free_at.max(self.now) + Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second);
-                leaves = self.free_at;
-            }
+            let takes = Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second);
+            let leaves = self.free_at[end].max(self.now) + takes;
+            self.free_at[end] = leaves;
+            self.bytes_sent += if end == 0 { frame.len() } else { 0 };
             self.frames += 1;
             if self.frames.is_multiple_of(self.lose_every) {
                 self.frames_lost += 1;
@@ -155,6 +171,36 @@ fn a_flood_fills_the_link_with_fresh_values_and_holds_no_border_back() {
         let (letter, count) = &wire.received[&from];
         assert!(count - counts_before[&from].1 > 25, "edge {from} starves");
         assert!(wire.now.as_millis() as u64 - letter.stamp.sequence < 200, "edge {from} is stale");
+    }
+}
+
+#[test]
+fn a_link_that_is_flooded_both_ways_is_kept_busy_with_young_values() {
+    for sluggishness in [0, 3, 7] {
+        let (mut wire, ring) = (Wire::once_idle(0.5e6, sluggishness * TICK), wavy(4000, 1.0));
+        for tick in 0..20_000 {
+            if tick == 6000 {
+                wire.ends[0].freshness = Freshness::default();
+            }
+            (0..32).for_each(|from| wire.write_at(from as usize % 2, from, RING, ring.clone()));
+            wire.run(1);
+        }
+        let Freshness { delivered_bytes, ages, .. } = &wire.ends[0].freshness;
+        let (busy, oldest_ms) = (*delivered_bytes as f64 / 7e6, ((ages.len() - 1) as f64 / 8.0).exp2());
+        assert!(busy > 0.9 && oldest_ms < 150.0, "{busy:.2} busy, and as old as {oldest_ms:.0} ms");
+    }
+}
+
+#[test]
+fn a_wide_link_is_kept_busy_although_both_its_ends_have_become_slow_to_look() {
+    for sluggishness in [0, 13, 31] {
+        let mut wire = Wire::once_idle(25e6, sluggishness * TICK);
+        let border = wavy(20_000, 1.0);
+        for _ in 0..40 {
+            (1..=20).for_each(|from| wire.write(from, Lane::Border, border.clone()));
+            wire.run(100);
+        }
+        assert!(wire.bytes_sent > 40_000_000, "{} bytes in four seconds", wire.bytes_sent);
     }
 }
 

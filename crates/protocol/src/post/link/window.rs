@@ -1,7 +1,13 @@
-//! How many bytes may be on their way: enough to keep the link busy, and so few that none waits long in a socket or a
-//! router, where it could no longer be replaced.
+//! How many bytes may be on their way, and how closely they may follow each other: enough to keep the link busy, and so
+//! few that none waits long in a socket or a router, where it could no longer be replaced.
 //!
-//! The window steers the queueing delay towards a target, as LEDBAT does (RFC 6817).
+//! The window grows until frames are delayed for a while on end, as in LEDBAT (RFC 6817). But a busy machine at either
+//! end delays frames just as a queue does, and the two can be told apart only by a *trial*: the link is given less than
+//! it has been delivering, and whatever delay remains is not our doing (as in BBR, Cardwell et al. 2016).
+//!
+//! Near the link's limit, frames go by the clock and not by acknowledgements. On a link that is full both ways those come
+//! in bunches, and each bunch would let out a burst that queues behind itself while the link is idle half the time
+//! (Zhang, Shenker and Clark 1991).
 
 use std::time::Duration;
 
@@ -9,91 +15,171 @@ use super::{backlog::Backlog, capacity::Capacity, frame::Ack};
 use crate::Time;
 
 const FIRST_BYTES: f64 = 512e3;
-const LEAST_BYTES: f64 = 24e3;
+const LEAST_BYTES: f64 = 12e3;
 const MOST_BYTES: f64 = 16e6;
-const CAUTIOUS_GROWTH: f64 = 0.1;
+/// Over one round trip, the window grows by a fraction of itself that rises with its distance from the last limit.
+const GROWTH: std::ops::Range<f64> = 0.01..0.6;
 const TARGET_DELAY_S: f64 = 0.010;
-/// A busy machine at either end delays frames too, but now and then lets one through at once. A queue lets none.
-const STANDING_QUEUE: Duration = Duration::from_millis(400);
+/// Far from any known limit, frames go in bursts, which queue behind themselves.
+const BURST_DELAY_S: f64 = 0.045;
+/// A queue that lets no frame through promptly for this long is a standing one.
+const STANDING_QUEUE: Duration = Duration::from_millis(300);
+const LONGEST_TRIAL: Duration = Duration::from_millis(400);
+/// The part of the link's rate that it is given during a trial.
+const TRIAL_RATE: f64 = 0.8;
+const MOST_LATENESS_S: f64 = 0.1;
+/// A sender that wakes late may catch up by this much.
+const PACING_SLACK: Duration = Duration::from_millis(15);
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Window {
-    bytes: f64,
-    /// Since when every frame has been delayed, and the bytes that have been delivered since.
-    queue: Option<(Time, usize)>,
-    /// Its size when a standing queue last shrank it: about what the link holds.
-    sufficient_bytes: f64,
+    size: Size,
+    queue: Option<Queue>,
+    trial: Option<Trial>,
+    /// The delay that the latest trial did not remove.
+    lateness_s: f64,
+    pub next_frame_at: Time,
     backlog: Backlog,
     capacity: Capacity,
     pub least_round_trip: Option<Duration>,
     pub latest_round_trip: Duration,
 }
 
-impl Default for Window {
+#[derive(Clone, Copy, Debug)]
+struct Size {
+    /// For each round trip.
+    bytes: f64,
+    /// What the link carried in one, behind the latest standing queue.
+    limit_bytes: f64,
+}
+
+/// Every frame since some moment has been delayed.
+#[derive(Debug)]
+struct Queue {
+    /// On the receiver's clock, which shows the link's rate even if acknowledgements come in bunches.
+    since: Time,
+    delivered_bytes: usize,
+    least_wait_s: f64,
+}
+
+#[derive(Debug)]
+struct Trial {
+    /// When the window had room again.
+    began: Option<Time>,
+    former_size: Size,
+    former_wait_s: f64,
+    least_wait_s: f64,
+}
+
+impl Default for Size {
     fn default() -> Self {
-        Self {
-            bytes: FIRST_BYTES,
-            queue: None,
-            sufficient_bytes: 0.0,
-            backlog: Backlog::default(),
-            capacity: Capacity::default(),
-            least_round_trip: None,
-            latest_round_trip: Duration::ZERO,
-        }
+        Self { bytes: FIRST_BYTES, limit_bytes: 0.0 }
+    }
+}
+
+impl Size {
+    fn grow(&mut self, delivered_bytes: usize) {
+        let growth = ((self.bytes / self.limit_bytes - 1.0) / 4.0).clamp(GROWTH.start, GROWTH.end);
+        self.bytes = MOST_BYTES.min(self.bytes + growth * delivered_bytes as f64);
+    }
+
+    fn is_paced(self) -> bool {
+        self.bytes < 2.0 * self.limit_bytes
     }
 }
 
 impl Window {
+    /// Frames that are paced need not wait for late acknowledgements.
     pub fn bytes(&self) -> usize {
-        self.bytes as usize
+        let round_trips = 2.0 * (1.0 + self.lateness_s / self.paced_round_trip_s());
+        (self.size.bytes * if self.size.is_paced() { round_trips } else { 1.0 }) as usize
     }
 
     /// The longest that these bytes can take on a link that is working.
     pub fn longest_to_send(&self, bytes: usize) -> Duration {
-        self.least_round_trip.unwrap_or_default().mul_f64(bytes as f64 / LEAST_BYTES)
+        self.least_round_trip.unwrap_or_default().mul_f64(bytes as f64 / (2.0 * LEAST_BYTES))
     }
 
-    /// `was_full` says whether the window held anything back. If not, the delay says nothing about its size.
+    pub fn handle_departure(&mut self, now: Time, bytes: usize) {
+        let takes = Duration::from_secs_f64(self.seconds_to_send(bytes));
+        self.next_frame_at = self.next_frame_at.max(now.saturating_sub(PACING_SLACK)) + takes;
+    }
+
     /// Returns how long the frame was on its way.
-    pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, was_full: bool) -> Duration {
+    pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, bytes_in_flight: usize) -> Duration {
+        // If the window held nothing back, the delay says nothing about its size.
+        let was_full = 2.0 * bytes_in_flight as f64 > self.size.bytes;
         let round_trip = now.saturating_sub(ack.sent_at);
-        self.latest_round_trip = round_trip;
-        self.least_round_trip = Some(self.least_round_trip.map_or(round_trip, |least| least.min(round_trip)));
+        let least_round_trip = self.least_round_trip.map_or(round_trip, |least| least.min(round_trip));
+        (self.latest_round_trip, self.least_round_trip) = (round_trip, Some(least_round_trip));
+        self.capacity.handle_delivery(ack.arrived_at, bytes, was_full);
 
-        let queueing_s = self.backlog.measure(now, ack.sent_at, ack.arrived_at);
-
-        self.capacity.handle_delivery(now, bytes, was_full);
-        if queueing_s > TARGET_DELAY_S {
-            self.handle_queue(now, bytes, round_trip.as_secs_f64() - queueing_s, was_full);
-        } else {
-            self.queue = None;
-            // Over one round trip, the window grows by this fraction of itself. Doubling from a size that has just
-            // sufficed would overflow the router, and TCP takes long to mend that.
-            let is_bold = queueing_s < TARGET_DELAY_S / 4.0 && self.bytes >= 2.0 * self.sufficient_bytes;
-            let growth = if is_bold { 1.0 } else { CAUTIOUS_GROWTH };
-            if was_full {
-                self.bytes = MOST_BYTES.min(self.bytes + growth * bytes as f64);
-            }
-        }
         // The peer's clock may say anything, but no frame took longer than its round trip.
-        let unhindered = self.least_round_trip.unwrap_or_default() / 2;
-        Duration::from_secs_f64((unhindered.as_secs_f64() + queueing_s).min(round_trip.as_secs_f64()))
+        let delay_s = self.backlog.measure(now, ack.sent_at, ack.arrived_at).min(round_trip.as_secs_f64());
+        // On a narrow link, much of a frame's delay is its own length.
+        let wait_s = (delay_s - self.seconds_to_send(bytes)).max(0.0);
+        if self.trial.is_some() {
+            self.continue_trial(now, ack.sent_at, wait_s, bytes_in_flight - bytes);
+        } else if let Some(queue) = self.watch_queue(ack.arrived_at, bytes, wait_s).filter(|_| was_full) {
+            self.begin_trial(&queue, ack.arrived_at);
+        } else if was_full && self.queue.is_none() {
+            self.size.grow(bytes);
+        }
+        (least_round_trip / 2 + Duration::from_secs_f64(delay_s)).min(round_trip)
     }
 
-    /// Behind a standing queue, frames are delivered at the link's own rate. That gives the right size in one step.
-    fn handle_queue(&mut self, now: Time, bytes: usize, unqueued_round_trip_s: f64, was_full: bool) {
-        let (since, delivered) = self.queue.get_or_insert((now, 0));
-        *delivered += bytes;
-        if now >= *since + STANDING_QUEUE {
-            let rate = *delivered as f64 / (now - *since).as_secs_f64();
-            if was_full {
-                let fitting = rate * (unqueued_round_trip_s + 2.0 * TARGET_DELAY_S);
-                let least_round_trip_s = self.least_round_trip.unwrap_or_default().as_secs_f64();
-                let harmless = self.capacity.bytes_per_s() * (least_round_trip_s + TARGET_DELAY_S);
-                self.bytes = fitting.min(self.bytes).max(harmless).clamp(LEAST_BYTES, MOST_BYTES);
-                self.sufficient_bytes = self.bytes;
-            }
+    /// Returns the queue once it is a standing one.
+    fn watch_queue(&mut self, arrived_at: Time, bytes: usize, wait_s: f64) -> Option<Queue> {
+        let allowed_s = if self.size.is_paced() { TARGET_DELAY_S } else { BURST_DELAY_S };
+        if wait_s <= self.lateness_s + allowed_s {
             self.queue = None;
+        } else if let Some(queue) = &mut self.queue {
+            queue.delivered_bytes += bytes;
+            queue.least_wait_s = queue.least_wait_s.min(wait_s);
+        } else {
+            self.queue = Some(Queue { since: arrived_at, delivered_bytes: 0, least_wait_s: wait_s });
         }
+        self.queue.take_if(|queue| arrived_at.saturating_sub(queue.since) >= STANDING_QUEUE)
+    }
+
+    /// Behind a standing queue, frames are delivered at the link's own rate. That gives the limit in one step.
+    fn begin_trial(&mut self, queue: &Queue, until: Time) {
+        let (former_size, former_wait_s) = (self.size, queue.least_wait_s);
+        self.trial = Some(Trial { began: None, former_size, former_wait_s, least_wait_s: f64::INFINITY });
+        let rate =
+            (queue.delivered_bytes as f64 / (until - queue.since).as_secs_f64()).max(self.capacity.bytes_per_s());
+        let limit_bytes = (rate * self.paced_round_trip_s()).clamp(LEAST_BYTES, MOST_BYTES);
+        self.size = Size { bytes: TRIAL_RATE * limit_bytes, limit_bytes };
+    }
+
+    fn continue_trial(&mut self, now: Time, sent_at: Time, wait_s: f64, bytes_in_flight: usize) {
+        let (has_room, Some(trial)) = (bytes_in_flight < self.bytes(), &mut self.trial) else { return };
+        trial.began = trial.began.or(has_room.then_some(now));
+        let Some(began) = trial.began.filter(|&began| sent_at >= began) else { return };
+        trial.least_wait_s = trial.least_wait_s.min(wait_s);
+        let has_drained = wait_s <= self.lateness_s + TARGET_DELAY_S / 2.0;
+        let Some(trial) = self.trial.take_if(|_| has_drained || sent_at >= began + LONGEST_TRIAL) else { return };
+
+        self.size.bytes = self.size.limit_bytes;
+        if has_drained {
+            // Only a trial that runs its length can add to the lateness, or each would excuse a little more queue.
+            self.lateness_s = self.lateness_s.min(trial.least_wait_s);
+        } else if trial.least_wait_s > MOST_LATENESS_S {
+            self.capacity = Capacity::default(); // the link is not what it was
+        } else {
+            self.lateness_s = trial.least_wait_s;
+            if trial.least_wait_s > trial.former_wait_s / 2.0 && !trial.former_size.is_paced() {
+                self.size = trial.former_size;
+            }
+        }
+    }
+
+    /// Zero unless it is paced.
+    fn seconds_to_send(&self, bytes: usize) -> f64 {
+        if self.size.is_paced() { self.paced_round_trip_s() * bytes as f64 / self.size.bytes } else { 0.0 }
+    }
+
+    fn paced_round_trip_s(&self) -> f64 {
+        self.least_round_trip.unwrap_or_default().as_secs_f64() + TARGET_DELAY_S
     }
 }

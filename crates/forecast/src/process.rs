@@ -1,0 +1,193 @@
+//! One worker: a thread for the protocol, one that computes with what the first leaves of their core, and a disk.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use cpu_time::ThreadTime;
+use freewheel_protocol::{
+    BlobName, Computed, Config, Input, Output, Refusal, Reply, RequestId, Task, Transaction, TransactionId, Worker,
+    WorkerId,
+};
+
+use crate::{
+    meter::Meter,
+    scenario::{Fleet, site_name},
+    tariff::{BytesByClass, Tariff},
+};
+
+/// A task takes up to this much more or less than its price.
+const TASK_SPREAD: f64 = 0.3;
+/// A sync takes this long however little is written.
+const SYNC_S: f64 = 0.003;
+
+pub struct Process {
+    worker: Worker,
+    site: usize,
+    /// Of a core.
+    share: f64,
+    dice: fastrand::Rng,
+    arrivals: BTreeMap<(Duration, u64), Arrival>,
+    arrivals_made: u64,
+    task: Option<(Duration, Computed)>,
+    timer: Duration,
+    thread_free_at: Duration,
+    /// How long the protocol's thread will wait for the core when it next wakes.
+    lateness: Duration,
+    blobs: BTreeMap<BlobName, Bytes>,
+    disk_free_at: Duration,
+    pub departures: Vec<(Duration, Departure)>,
+    pub meter: Meter,
+}
+
+pub enum Arrival {
+    /// And what it costs to receive.
+    Input(Input, f64),
+    Blob(BlobName, Bytes),
+}
+
+pub enum Departure {
+    Frame { to: usize, frame: Bytes, bytes: BytesByClass },
+    Blob { to: usize, name: BlobName, bytes: Bytes },
+    Transaction(TransactionId, Transaction),
+    Reply(RequestId, Box<Result<Reply, Refusal>>),
+}
+
+pub fn id_of(worker: usize) -> WorkerId {
+    WorkerId(SocketAddr::from(([10, 0, 0, 1], worker as u16)))
+}
+
+pub fn index_of(id: WorkerId) -> usize {
+    id.0.port().into()
+}
+
+impl Process {
+    pub fn new(fleet: &Fleet, index: usize, mut dice: fastrand::Rng) -> Self {
+        let (site, share) = (fleet.site_of(index), fleet.share_of(index));
+        let config = Config {
+            id: id_of(index),
+            site: site_name(site),
+            machine: format!("machine{site}-{}", index / fleet.workers_a_machine),
+            api: String::new(),
+            speed: share,
+            copies: 2,
+            checkpoint_interval: Duration::from_secs(60),
+            scrub_interval: Duration::from_secs(86_400),
+            nonce: (index as u64) << 32,
+        };
+        // A brisk worker starts first and so leads. Waiting for a slow lead to abdicate would only take longer.
+        let is_first = (index.saturating_sub(2)..index).all(|other| fleet.site_of(other) != site || other % 4 == 3);
+        let starts_s = if is_first && index % 4 != 3 { 0.0 } else { 0.5 + 0.5 * dice.f64() };
+        Self {
+            worker: Worker::new(config, Vec::new(), Default::default()),
+            site,
+            share,
+            dice,
+            arrivals: BTreeMap::new(),
+            arrivals_made: 0,
+            task: None,
+            timer: Duration::from_secs_f64(starts_s),
+            thread_free_at: Duration::ZERO,
+            lateness: Duration::ZERO,
+            blobs: BTreeMap::new(),
+            disk_free_at: Duration::ZERO,
+            departures: Vec::new(),
+            meter: Meter::default(),
+        }
+    }
+
+    pub fn deliver(&mut self, when: Duration, arrival: Arrival) {
+        self.arrivals_made += 1;
+        self.arrivals.insert((when, self.arrivals_made), arrival);
+    }
+
+    pub fn next_wake(&self) -> Duration {
+        let causes = [self.arrivals.keys().next().map(|&(when, _)| when), self.task.as_ref().map(|&(ends, _)| ends)];
+        let cause = causes.into_iter().flatten().fold(self.timer, Duration::min);
+        if cause <= self.thread_free_at { self.thread_free_at } else { cause + self.lateness }
+    }
+
+    /// Like the runtime, it hands the worker all that has come, and then polls it.
+    pub fn wake(&mut self, now: Duration, fleet: &Fleet, tariff: &Tariff) {
+        let (began, mut charged_s) = (ThreadTime::now(), 0.0);
+        while let Some(entry) = self.arrivals.first_entry().filter(|entry| entry.key().0 <= now) {
+            match entry.remove() {
+                Arrival::Input(input, cost_s) => {
+                    self.worker.handle(now, input);
+                    charged_s += cost_s;
+                }
+                Arrival::Blob(name, bytes) => self.save(now, name, bytes, tariff),
+            }
+        }
+        if let Some((_, computed)) = self.task.take_if(|(ends, _)| *ends <= now) {
+            self.worker.handle(now, Input::Computed(computed));
+        }
+        let outputs = self.worker.poll(now);
+        charged_s += began.elapsed().as_secs_f64() * tariff.costs.timed_factor;
+
+        let mut task = None;
+        for output in outputs {
+            match output {
+                Output::Send { to, frame } => {
+                    let bytes = tariff.frame_bytes(&frame, fleet.site_of(index_of(to)) != self.site);
+                    charged_s += tariff.frame_s(bytes.iter().sum());
+                    self.departures
+                        .push((now + self.elapsed(charged_s), Departure::Frame { to: index_of(to), frame, bytes }));
+                }
+                Output::Compute(next) => task = Some(next),
+                other => self.carry_out(now + self.elapsed(charged_s), other, tariff),
+            }
+        }
+        let took = self.elapsed(charged_s);
+        self.meter.note_wake(took);
+        self.task.iter_mut().for_each(|(ends, _)| *ends += took);
+        (self.thread_free_at, self.timer) = (now + took, self.worker.next_wake());
+        let wait_s = -(1.0 - self.dice.f64()).ln() * tariff.costs.wake_ms / 1e3;
+        self.lateness = self.elapsed(wait_s);
+        task.into_iter().for_each(|task| self.compute(task, tariff));
+    }
+
+    fn compute(&mut self, task: Task, tariff: &Tariff) {
+        let (began, unit) = (ThreadTime::now(), self.worker.unit_computing());
+        let (computed, effort) = task.run_metered();
+        let price_s = tariff.task_s(unit, effort, began.elapsed().as_secs_f64());
+        let spread = 1.0 + TASK_SPREAD * (2.0 * self.dice.f64() - 1.0);
+        let took = self.elapsed(price_s * spread);
+        self.meter.note_task(unit, effort, self.thread_free_at, took);
+        self.task = Some((self.thread_free_at + took, computed));
+    }
+
+    fn carry_out(&mut self, now: Duration, output: Output, tariff: &Tariff) {
+        match output {
+            Output::Save { name, bytes, mirror } => {
+                let copy = mirror.map(|to| Departure::Blob { to: index_of(to), name, bytes: bytes.clone() });
+                self.departures.extend(copy.map(|copy| (now, copy)));
+                self.save(now, name, bytes, tariff);
+            }
+            Output::Load(name) => {
+                let found = self.blobs.get(&name).map_or(Input::Lost(name), |bytes| Input::Loaded(name, bytes.clone()));
+                self.deliver(now, Arrival::Input(found, 0.0));
+            }
+            Output::Copy { name, to } => {
+                let copy = |bytes: &Bytes| (now, Departure::Blob { to: index_of(to), name, bytes: bytes.clone() });
+                self.departures.extend(self.blobs.get(&name).map(copy));
+            }
+            Output::Delete(name) => drop(self.blobs.remove(&name)),
+            Output::Transact(id, transaction) => self.departures.push((now, Departure::Transaction(id, transaction))),
+            Output::Reply(id, reply) => self.departures.push((now, Departure::Reply(id, Box::new(reply)))),
+            Output::Check(_) | Output::Remember(_) => {} // nothing fails here
+            _ => unreachable!("nothing gives cause for it"),
+        }
+    }
+
+    fn save(&mut self, now: Duration, name: BlobName, bytes: Bytes, tariff: &Tariff) {
+        if self.blobs.insert(name, bytes).is_none() {
+            self.disk_free_at = self.disk_free_at.max(now) + self.elapsed(tariff.store_s());
+            let synced_at = self.disk_free_at + Duration::from_secs_f64(SYNC_S);
+            self.deliver(synced_at, Arrival::Input(Input::Saved(name), 0.0));
+        }
+    }
+
+    fn elapsed(&self, core_s: f64) -> Duration {
+        Duration::from_secs_f64(core_s / self.share)
+    }
+}

@@ -1,0 +1,156 @@
+//! Riverbend's night: the basin is loaded, solved to 1e-8, and solved again with other nights' pumping.
+
+use std::{sync::Arc, time::Duration};
+
+use freewheel_certificate::Tolerance;
+use freewheel_model::{Gallery, Layout, SiteShare};
+use freewheel_protocol::{
+    ClusterView, Guess, JobOptions, JobRecord, JobSpec, JobState, ModelId, Refusal, Reply, Request, RequestId, Rhs,
+};
+use serde_json::{Value, json};
+
+use crate::{
+    meter::{self, rounded},
+    scenario::{SITES, Scenario, site_name},
+    tariff::Tariff,
+    world::World,
+};
+
+const RTOL: f64 = 1e-8;
+const PATIENCE: Duration = Duration::from_secs(200);
+const GLANCES_EVERY: Duration = Duration::from_millis(500);
+/// Before each job, so that it finds the fleet at rest.
+const REST: Duration = Duration::from_secs(6);
+
+pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<(), String> {
+    let cut = |gallery: &Gallery| {
+        let sites = SiteShare::equal((0..SITES).map(site_name));
+        gallery.layout(&sites, Some(scenario.blocks)).map(with_one_coarse_cell).map_err(|error| error.to_string())
+    };
+    let miniature = Gallery::basin((f64::from(scenario.side) / scenario.shrink).round() as u32, scenario.seed);
+    let layout = cut(&miniature)?;
+    let tariff = Tariff::new(&scenario.costs, &cut(&Gallery::basin(scenario.side, scenario.seed))?, &layout);
+    let mut user = User(World::new(&scenario.fleet, tariff, scenario.seed));
+    user.await_fleet(scenario.fleet.workers.into())?;
+    let model = user.load(&miniature, layout)?;
+    for night in 0..=scenario.re_solves {
+        let rhs = if night == 0 { Rhs::Model } else { Rhs::Gallery(miniature.on_night(night)) };
+        let options = JobOptions {
+            tolerance: Tolerance::relative(RTOL),
+            time_limit_s: Some(scenario.time_limit_s),
+            status_share: None,
+            method: None,
+            audit: false,
+        };
+        let mut figures = user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options })?;
+        figures["night"] = night.into();
+        report(figures);
+    }
+    Ok(())
+}
+
+/// A full-size tile's overlap is one cell of its coarse grid, whose lines the tiles' edges lie on. A tiny one's would be more.
+fn with_one_coarse_cell(layout: Layout) -> Layout {
+    let tiles = layout.blocks.iter().filter_map(|block| block.tile.as_ref());
+    let edges = tiles.fold(0, |bits, tile| bits | tile.rows.start | tile.columns.start);
+    Layout { overlap: 1 << (edges | layout.overlap).trailing_zeros(), ..layout }
+}
+
+struct User(World);
+
+impl User {
+    fn await_fleet(&mut self, workers: u32) -> Result<(), String> {
+        while self.cluster()?.sites.iter().map(|site| site.workers).sum::<u32>() < workers {
+            if self.0.now > PATIENCE {
+                return Err("the fleet never came together".into());
+            }
+            self.rest(GLANCES_EVERY);
+        }
+        Ok(())
+    }
+
+    fn load(&mut self, gallery: &Gallery, layout: Layout) -> Result<ModelId, String> {
+        let begin =
+            Request::BeginLoad { name: "basin".into(), layout: Arc::new(layout), gallery: Some(gallery.clone()) };
+        let Reply::Loading { model, .. } = self.call(begin)? else { unreachable!("a load is answered so") };
+        self.call(Request::FinishLoad { model, uploaded: None })?;
+        Ok(model)
+    }
+
+    fn solve(&mut self, spec: JobSpec) -> Result<Value, String> {
+        self.rest(REST);
+        self.0.tariff.is_loading = false;
+        meter::reset(&mut self.0);
+        let (began, mut estimates) = (self.0.now, Vec::new());
+        let (mut question, mut glance, mut next_glance) = (self.0.ask(Request::Submit(spec), PATIENCE), None, began);
+        let job = loop {
+            self.0.run_round();
+            if self.0.now >= next_glance && glance.is_none() {
+                (glance, next_glance) = (Some(self.0.ask(Request::Cluster, PATIENCE)), self.0.now + GLANCES_EVERY);
+            }
+            if let Some(reply) = glance.and_then(|id| self.reply_to(id)) {
+                glance = None;
+                if let Reply::Cluster(ClusterView { activity: Some(now), .. }) = reply? {
+                    estimates.push(json!([
+                        rounded(now.elapsed_s),
+                        rounded(now.sweeps),
+                        now.estimated_relative_residual
+                    ]));
+                }
+            }
+            match self.reply_to(question).transpose()? {
+                Some(Reply::Job(job)) if job.state.has_ended() => break job,
+                Some(Reply::Job(job)) => {
+                    question = self.0.ask(Request::Watch { job: job.id, after_version: job.version }, PATIENCE);
+                }
+                _ => {}
+            }
+        };
+        let mut figures = figures_of(&job, self.0.now - began);
+        (figures["estimates"], figures["meters"]) = (estimates.into(), meter::read(&self.0, began));
+        Ok(figures)
+    }
+
+    fn cluster(&mut self) -> Result<ClusterView, String> {
+        let Reply::Cluster(view) = self.call(Request::Cluster)? else { unreachable!("a look is answered so") };
+        Ok(view)
+    }
+
+    fn call(&mut self, request: Request) -> Result<Reply, String> {
+        let id = self.0.ask(request, PATIENCE);
+        loop {
+            self.0.run_round();
+            if let Some(reply) = self.reply_to(id) {
+                return reply;
+            }
+        }
+    }
+
+    fn reply_to(&mut self, id: RequestId) -> Option<Result<Reply, String>> {
+        self.0.replies.get(&id).filter(|(arrives, _)| *arrives <= self.0.now)?;
+        let refused = |refusal: Refusal| format!("after {:.1?} of simulated time: {refusal}", self.0.now);
+        self.0.replies.remove(&id).map(|(_, reply)| reply.map_err(refused))
+    }
+
+    fn rest(&mut self, duration: Duration) {
+        let ends = self.0.now + duration;
+        while self.0.now < ends {
+            self.0.run_round();
+        }
+    }
+}
+
+fn figures_of(job: &JobRecord, took: Duration) -> Value {
+    let milestones = job.history.iter().map(|milestone| (rounded(milestone.elapsed_s), milestone.relative_residual));
+    json!({
+        "simulated_seconds": rounded(took.as_secs_f64()),
+        "certified": job.state == JobState::Converged,
+        "method": job.method,
+        "sweeps": job.report.map(|report| rounded(report.sweeps)),
+        "called_s": job.report.map(|report| rounded(report.called_s)),
+        "tallied_s": job.report.map(|report| rounded(report.tallied_s)),
+        "stored_s": job.report.and_then(|report| report.stored_s).map(rounded),
+        "reports": Vec::from_iter(milestones),
+        "events": Vec::from_iter(job.events.iter().map(|event| &event.text)),
+    })
+}

@@ -1,0 +1,110 @@
+//! The whole fleet, advanced in rounds.
+//!
+//! Nothing that a worker does can reach another within a round, so in each they all run at once, on as many cores as
+//! there are (the time windows of Lubachevsky 1989).
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_protocol::{Input, MemoryStore, Refusal, Reply, Request, RequestId};
+use rayon::prelude::*;
+
+use crate::{
+    process::{Arrival, Departure, Process, id_of},
+    scenario::{Fleet, SITES},
+    tariff::{BytesByClass, Tariff},
+};
+
+/// Between two machines of a site. It is also the length of a round.
+const NEAR_DELAY: Duration = Duration::from_millis(1);
+const WAKES_WORTH_A_THREAD: usize = 4;
+/// A packet's headers, as a part of it.
+const HEADERS: f64 = 0.05;
+
+pub struct World {
+    pub now: Duration,
+    pub tariff: Tariff,
+    pub processes: Vec<Process>,
+    pub links: [[Link; SITES]; SITES],
+    fleet: Fleet,
+    wakes: Vec<Duration>,
+    store: MemoryStore,
+    requests_made: u64,
+    pub replies: BTreeMap<RequestId, (Duration, Result<Reply, Refusal>)>,
+}
+
+#[derive(Default)]
+pub struct Link {
+    free_at: Duration,
+    pub carried: BytesByClass,
+}
+
+impl World {
+    pub fn new(fleet: &Fleet, tariff: Tariff, seed: u64) -> Self {
+        let mut dice = fastrand::Rng::with_seed(seed);
+        let processes: Vec<_> =
+            (0..fleet.workers.into()).map(|index| Process::new(fleet, index, dice.fork())).collect();
+        let (wakes, fleet) = (processes.iter().map(Process::next_wake).collect(), fleet.clone());
+        let (now, links, store, requests_made, replies) = Default::default();
+        Self { now, tariff, processes, links, fleet, wakes, store, requests_made, replies }
+    }
+
+    /// A client asks an ordinary worker of the first site.
+    pub fn ask(&mut self, request: Request, patience: Duration) -> RequestId {
+        self.requests_made += 1;
+        let id = RequestId(self.requests_made);
+        self.deliver(1, self.now + NEAR_DELAY, Arrival::Input(Input::Request { id, request, patience }, 0.0));
+        id
+    }
+
+    pub fn run_round(&mut self) {
+        let ends = self.wakes.iter().copied().min().expect("there are workers").max(self.now) + NEAR_DELAY;
+        let all = self.processes.iter_mut().zip(&mut self.wakes).enumerate();
+        let mut due: Vec<_> = all.filter(|(_, (_, wake))| **wake < ends).collect();
+        due.par_iter_mut().with_min_len(WAKES_WORTH_A_THREAD).for_each(|(_, (process, wake))| {
+            while **wake < ends {
+                process.wake(**wake, &self.fleet, &self.tariff);
+                **wake = process.next_wake();
+            }
+        });
+        let mut departures = Vec::new();
+        for (from, (process, _)) in due {
+            departures.extend(process.departures.drain(..).map(|(when, departure)| (from, when, departure)));
+        }
+        self.now = ends;
+        departures.into_iter().for_each(|(from, when, departure)| self.convey(from, when, departure));
+    }
+
+    fn convey(&mut self, from: usize, when: Duration, departure: Departure) {
+        match departure {
+            Departure::Frame { to, frame, bytes } => {
+                let (arrives, cost_s) = (self.travel(from, to, when, bytes), self.tariff.frame_s(bytes.iter().sum()));
+                self.deliver(to, arrives, Arrival::Input(Input::Frame { from: id_of(from), frame }, cost_s));
+            }
+            Departure::Blob { to, name, bytes } => self.deliver(to, when + NEAR_DELAY, Arrival::Blob(name, bytes)),
+            Departure::Transaction(id, transaction) => {
+                let outcome = Input::Transacted(id, Some(self.store.transact(transaction)));
+                let took = Duration::from_secs_f64(self.fleet.transaction_ms / 1e3).max(NEAR_DELAY);
+                self.deliver(from, when + took, Arrival::Input(outcome, 0.0));
+            }
+            Departure::Reply(id, reply) => drop(self.replies.insert(id, (when + NEAR_DELAY, *reply))),
+        }
+    }
+
+    /// When a frame arrives.
+    fn travel(&mut self, from: usize, to: usize, when: Duration, bytes: BytesByClass) -> Duration {
+        let (from, to) = (self.fleet.site_of(from), self.fleet.site_of(to));
+        if from == to {
+            return when + NEAR_DELAY;
+        }
+        let link = &mut self.links[from][to];
+        link.carried.iter_mut().zip(bytes).for_each(|(carried, bytes)| *carried += bytes);
+        let sending_s = bytes.iter().sum::<f64>() * (1.0 + HEADERS) * 8.0 / (self.fleet.mbit * 1e6);
+        link.free_at = link.free_at.max(when) + Duration::from_secs_f64(sending_s);
+        link.free_at + Duration::from_secs_f64(self.fleet.delay_ms / 1e3).max(NEAR_DELAY)
+    }
+
+    fn deliver(&mut self, to: usize, when: Duration, arrival: Arrival) {
+        self.processes[to].deliver(when, arrival);
+        self.wakes[to] = self.processes[to].next_wake();
+    }
+}

@@ -1,0 +1,39 @@
+//! What a driver may learn of a task, so that a simulation can charge for it. No role decides anything by it.
+
+use freewheel_iteration::{Channel, Step, Update};
+
+use super::task::{Computed, Done, Task};
+
+/// What a [`Task`] turned out to be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Effort {
+    /// Generating a blob.
+    Make,
+    SetUp,
+    /// A block's relaxation, or the step in which a unit above the blocks completes a cycle.
+    Sweep,
+    Freeze,
+    Tally,
+    Other,
+}
+
+impl Task {
+    /// Runs it, and says what it was.
+    pub fn run_metered(self) -> (Computed, Effort) {
+        let computed = self.run();
+        let says = |updates: &[Update], channel| updates.iter().any(|update| update.channel == channel);
+        let is_set_up = |update: &Update| matches!(update.channel, Channel::Setup(_));
+        let effort = match &*computed.0 {
+            Done::Made(..) => Effort::Make,
+            Done::Stepped(_, Step::Swept { .. }, _) => Effort::Sweep,
+            Done::Stepped(.., updates) if says(updates, Channel::Ring) || says(updates, Channel::Interim) => {
+                Effort::Sweep
+            }
+            Done::Stepped(.., updates) if !updates.is_empty() && updates.iter().all(is_set_up) => Effort::SetUp,
+            Done::Froze(..) | Done::Held(..) => Effort::Freeze,
+            Done::Tallied(..) => Effort::Tally,
+            _ => Effort::Other,
+        };
+        (computed, effort)
+    }
+}
