@@ -120,11 +120,9 @@ impl Timing {
         let would_pass = |after_s| has_levelled || self.predict(now, after_s) * self.bias * MARGIN <= limit;
         let backoff_s = (0.02 * (f64::from(self.failed_finishes).exp2() - 2.0)).min(interval_s);
         // Blocks that outrun a flooded link solve their own rows exactly, and then their estimates say nothing.
-        let backoff_s = if self.failed_finishes > 0 && self.last_norm > WIDE_MISS * limit {
-            backoff_s.max(link_rest_s)
-        } else {
-            backoff_s
-        };
+        let miss = (self.last_norm / limit).log(WIDE_MISS).min(1.0);
+        let is_misled = self.failed_finishes > u32::from(miss < 1.0);
+        let backoff_s = if is_misled { backoff_s.max(miss * link_rest_s) } else { backoff_s };
         if would_pass(lead_s) && idle_s >= backoff_s {
             return Some(Purpose::Finish);
         }

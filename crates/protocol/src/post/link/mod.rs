@@ -282,9 +282,9 @@ impl Link {
         self.window.least_round_trip.unwrap_or_default()
     }
 
-    /// How long the latest snapshot kept this link busy. A pause or a partition does not count.
+    /// For how long the latest snapshot kept updates off this link. A pause or a partition does not count.
     pub fn snapshot_s(&self) -> f64 {
-        self.borders.longest_wait.min(self.window.longest_to_send(self.borders.bytes)).as_secs_f64()
+        self.borders.longest_wait.as_secs_f64().min(self.window.seconds_to_send(self.borders.bytes))
     }
 
     pub fn view(&self, now: Time, to: &str) -> LinkView {

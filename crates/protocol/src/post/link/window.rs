@@ -95,11 +95,6 @@ impl Window {
         (self.size.bytes * if self.size.is_paced() { round_trips } else { 1.0 }) as usize
     }
 
-    /// The longest that these bytes can take on a link that is working.
-    pub fn longest_to_send(&self, bytes: usize) -> Duration {
-        self.least_round_trip.unwrap_or_default().mul_f64(bytes as f64 / (2.0 * LEAST_BYTES))
-    }
-
     pub fn handle_departure(&mut self, now: Time, bytes: usize) {
         let takes = Duration::from_secs_f64(self.seconds_to_send(bytes));
         self.next_frame_at = self.next_frame_at.max(now.saturating_sub(PACING_SLACK)) + takes;
@@ -174,8 +169,8 @@ impl Window {
         }
     }
 
-    /// Zero unless it is paced.
-    fn seconds_to_send(&self, bytes: usize) -> f64 {
+    /// Zero while the link has room to spare.
+    pub fn seconds_to_send(&self, bytes: usize) -> f64 {
         if self.size.is_paced() { self.paced_round_trip_s() * bytes as f64 / self.size.bytes } else { 0.0 }
     }
 
