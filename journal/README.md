@@ -24,6 +24,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, and supervision |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
+| [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | By measured speed, and then left alone |

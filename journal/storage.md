@@ -41,5 +41,4 @@ would then vouch for other equations.
   labelled with the authority and with the store's identity, and refuses others. The first version also refused to start
   when the label itself had rotted; the fault tests found that.
 
-**Not done.** Nothing reads blobs in the background. A copy that rots while its worker runs still counts until it is read
-or the worker restarts.
+Copies that rot unread, and an etcd that is old rather than empty, are in [keeping-data.md](keeping-data.md).
