@@ -16,9 +16,10 @@ demo: build tools python
 # All that CI runs.
 test: lint test-rust test-processes
 
-lint: python
+lint: python fuzz/Cargo.lock
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
+	cargo check --release --manifest-path fuzz/Cargo.toml --no-default-features --target-dir $(TARGET)
 	$(PYTHON) -m ruff check --quiet
 	$(PYTHON) -m ruff format --quiet --check
 	$(PYTHON) -m mypy --no-error-summary
@@ -40,6 +41,10 @@ simulate:
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
 	bench/sabotage
+
+# So that the fuzz targets meet the very libraries that the product has.
+fuzz/Cargo.lock: Cargo.lock
+	cp $< $@
 
 python: .venv/installed
 

@@ -9,8 +9,10 @@ pub fn read_and_cut(file: Vec<u8>) {
     let read = |length: &str| System::from_bytes(file.clone().into(), Some(zeros(length).into()), 1);
     let system = read("0").or_else(|error| read(rows_named_in(&error.to_string()).ok_or(())?).map_err(drop));
     let _ = System::from_bytes(file.clone().into(), None, 1);
-    let Ok(system) = system else { return };
+    system.iter().for_each(cut_and_evaluate);
+}
 
+pub fn cut_and_evaluate(system: &System) {
     let cutting =
         Cutting { sites: SiteShare::equal(["a", "b"]), blocks: Some(3), overlap: None, workers: 1, threads: 1 };
     let input = system.cut(&cutting).expect("any system can be cut");
@@ -18,6 +20,16 @@ pub fn read_and_cut(file: Vec<u8>) {
         let patch = input.patch(block).expect("the block is small");
         Patch::decode(patch.encode()).and_then(|patch| patch.fits(input.layout())).expect("the patch is sound");
         assert_eq!(input.rhs(block).len(), patch.stored_rows());
+        evaluate(&patch);
+    }
+}
+
+/// Does with each nonlinear row what the methods would.
+pub fn evaluate(patch: &Patch) {
+    for (kind, row) in (0..patch.stored_rows()).filter_map(|point| patch.nonlinear_row(point)) {
+        let (x, mut room) = (vec![kind.start(row); row.entries.len()], vec![0.0; row.entries.len()]);
+        kind.slopes(row, &x, &mut room);
+        std::hint::black_box((kind.value(row, &x), kind.margin(row), kind.relax(row, 1.0, &x, &mut room)));
     }
 }
 
