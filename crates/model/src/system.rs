@@ -190,6 +190,10 @@ impl System {
         self.matrix.rows() as u64
     }
 
+    pub fn terms(&self) -> Option<&Terms> {
+        self.terms.as_ref().map(|(terms, _)| terms)
+    }
+
     pub fn rhs(&self) -> &Vector {
         &self.rhs
     }

@@ -2,7 +2,6 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-#[derive(Clone)]
 pub struct Dice(fastrand::Rng);
 
 impl Dice {

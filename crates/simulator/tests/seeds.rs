@@ -1,30 +1,40 @@
 //! A slice of the search that `simulate` makes.
 
-use freewheel_simulator::{Statistics, simulate};
+use freewheel_simulator::{Statistics, VARIED_EVERY, simulate};
+
+/// Runs them on two threads, and checks that they did not pass for want of these things to judge.
+fn assert_clean(seeds: Vec<u64>, having: &[&str]) {
+    let run = |seeds: &[u64]| {
+        let verdicts =
+            seeds.iter().map(|&seed| simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}")));
+        Vec::from_iter(verdicts)
+    };
+    let (first, second) = seeds.split_at(seeds.len() / 2);
+    let halves = std::thread::scope(|scope| {
+        let first = scope.spawn(|| run(first));
+        [run(second), first.join().unwrap()]
+    });
+    let mut total = Statistics::default();
+    halves.into_iter().flatten().for_each(|statistics| total.include(statistics));
+    having.iter().for_each(|&what| assert!(total.counts.contains_key(what), "no {what} in any run"));
+}
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    let run = |first: u64| {
-        let seeds = (first..160).step_by(2);
-        Vec::from_iter(seeds.map(|seed| simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"))))
-    };
-    let (even, odd) = std::thread::scope(|scope| {
-        let even = scope.spawn(|| run(0));
-        (run(1), even.join().unwrap())
-    });
-    let mut total = Statistics::default();
-    even.into_iter().chain(odd).for_each(|statistics| total.include(statistics));
-    for what in [
-        "reports recomputed",
-        "jobs paused",
-        "workers drained",
-        "jobs certified by tiers",
-        "faults: Destroy",
-        "faults: Rot",
+    let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
+    assert_clean((0..160).collect(), &[&having[..], &["faults: Destroy", "faults: Rot"]].concat());
+}
+
+#[test]
+fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
+    let having = [
+        "jobs certified of kind decision",
+        "jobs certified of kind groundwater",
+        "results judged by their reduction",
+        "error bounds checked",
         "workers that refused a backup",
-    ] {
-        assert!(total.counts.contains_key(what), "no {what} in any run");
-    }
+    ];
+    assert_clean((16..96).map(|seed| seed * VARIED_EVERY).collect(), &having);
 }
 
 #[test]

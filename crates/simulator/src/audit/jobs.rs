@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use freewheel_protocol::{Dataset, JobRecord, JobState, Report, Request};
+use freewheel_certificate::{Norm, Tolerance};
+use freewheel_protocol::{Dataset, JobId, JobRecord, JobState, Report, Request};
 
-use super::{
-    Auditor, Breach, Promise, require,
-    residual::{Recomputed, recompute},
-};
+use super::{Auditor, Breach, Promise, require, residual::Equations};
 use crate::{Order, Source, world::World};
 
 const LONG: Duration = Duration::from_secs(10);
@@ -58,10 +56,42 @@ impl Auditor {
 
     fn judge_report(&mut self, report: &Report, vector: Dataset, order: &Order, world: &World) -> Result<(), Breach> {
         self.count("reports recomputed");
-        let (Recomputed { norm, rounding, .. }, said) = (self.recompute(vector, order, world)?, report.residual.norm);
-        let agrees = (norm - said).abs() <= 1e-12 * norm + rounding;
-        require!(ConsistentReports, agrees, "snapshot {} has a residual of {norm:e}, not {said:e}", report.snapshot);
+        let (equations, snapshot) = (Equations::of(order), report.snapshot);
+        let x = self.gather(vector, &equations, world)?;
+        let residual = equations.residual(&x);
+        for (norm, said) in [(Norm::Two, report.residual.norm), (Norm::Max, report.residual.worst_residual.abs())] {
+            let found = residual.norm(norm);
+            let agrees = (found - said).abs() <= 1e-12 * found + residual.rounding;
+            require!(ConsistentReports, agrees, "snapshot {snapshot} has a residual of {found:e}, not {said:e}");
+        }
+        report.error_bound.map_or(Ok(()), |bound| self.judge_error(&equations, &x, bound))
+    }
+
+    fn judge_error(&mut self, equations: &Equations, x: &[f64], bound: f64) -> Result<(), Breach> {
+        self.count("error bounds checked");
+        let error = equations.error(x);
+        // The solution that it is measured from is rounded too.
+        let holds = error.is_some_and(|error| error <= bound * (1.0 + 1e-6));
+        require!(Certified, holds, "an error of {error:?} was bounded by {bound:e}");
         Ok(())
+    }
+
+    fn judge_tolerance(&mut self, id: JobId, x: &[f64], order: &Order) -> Result<(), Breach> {
+        let Tolerance { relative, absolute, reduction, norm, max_error } = order.options.tolerance;
+        let (equations, zero) = (Equations::of(order), vec![0.0; x.len()]);
+        let guess = match &order.guess {
+            Source::File(guess) => guess,
+            Source::ResultOf(earlier) => &self.results[earlier],
+            _ => &zero,
+        };
+        let [found, of_zero, of_guess] = [x, &zero, guess].map(|x| equations.residual(x).norm(norm));
+        let limit = absolute.max(relative * of_zero).max(reduction * of_guess);
+        let is_waived = [relative, absolute, reduction] == [0.0; 3] && max_error.is_some();
+        require!(Certified, found <= limit || is_waived, "job {id} converged at {found:e}, over {limit:e}");
+        if reduction > 0.0 {
+            self.count("results judged by their reduction");
+        }
+        max_error.map_or(Ok(()), |bound| self.judge_error(&equations, x, bound))
     }
 
     /// Setting everything up anew is the last resort of a job that stands still. It would hide any bug that stops one.
@@ -81,12 +111,16 @@ impl Auditor {
         let is_converged = job.state == JobState::Converged;
         require!(Certified, job.result.is_some() == is_converged, "job {id} is {:?} with {:?}", job.state, job.result);
         if let Some(result) = job.result {
-            let Recomputed { x, norm, rhs_norm, .. } = self.recompute(result, order, world)?;
+            let x = self.gather(result, &Equations::of(order), world)?;
+            self.judge_tolerance(id, &x, order)?;
             self.results.insert(id, x);
-            let limit = options.tolerance.absolute.max(options.tolerance.relative * rhs_norm);
-            require!(Certified, norm <= limit, "job {id} converged with a residual of {norm:e}, over {limit:e}");
             self.judge_stored(result, asked_at, world)?;
             self.count(format!("jobs certified by {}", job.method));
+            order
+                .problem
+                .terms
+                .iter()
+                .for_each(|terms| self.count(format!("jobs certified of kind {}", terms.kind.name())));
         } else if job.state == JobState::Cancelled {
             require!(EndsOnce, self.cancelled.contains(&id), "job {id} was cancelled unasked");
             self.count("jobs cancelled");
@@ -99,10 +133,10 @@ impl Auditor {
         Ok(())
     }
 
-    fn recompute(&self, vector: Dataset, order: &Order, world: &World) -> Result<Recomputed, Breach> {
+    fn gather(&self, vector: Dataset, equations: &Equations, world: &World) -> Result<Vec<f64>, Breach> {
         let blobs = self.fetch(vector.id, world);
         let blobs = blobs.ok_or_else(|| Promise::Durable.broken(format!("no disk has all of vector {}", vector.id)))?;
-        Ok(recompute(order, &blobs))
+        Ok(equations.gather(&blobs))
     }
 
     pub fn judge_reply(&self, request: &Request, asked_at: Duration, job: &JobRecord) -> Result<(), Breach> {

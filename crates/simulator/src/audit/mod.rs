@@ -3,6 +3,7 @@
 //! The auditor sees every disk and every write to the store at the moment that it happens, which no client can.
 
 mod copies;
+mod error;
 mod jobs;
 mod residual;
 mod setbacks;
@@ -17,7 +18,7 @@ use std::{
 use bytes::Bytes;
 use freewheel_iteration::Method;
 use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
-pub use setbacks::Setback;
+pub use setbacks::{HOPELESS, Setback};
 
 use crate::{
     Order, Problem,
@@ -184,6 +185,7 @@ impl Auditor {
     /// The datasets that a user could still ask for, or that a job could.
     fn needed(&self) -> BTreeSet<DatasetId> {
         let mut needed = Vec::from_iter(self.catalog.models.values().flat_map(|model| [model.rows, model.rhs]));
+        needed.extend(self.catalog.models.values().filter_map(|model| model.witness));
         for job in self.catalog.jobs.values() {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.audited));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));

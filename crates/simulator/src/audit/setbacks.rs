@@ -8,10 +8,11 @@ use freewheel_protocol::JobRecord;
 use super::Auditor;
 use crate::{Order, Source};
 
-/// Tolerances from here down are beyond float64, and are asked for only to see the job say so.
-const HOPELESS: f64 = 1e-17;
+/// A relative tolerance that is beyond float64, and is asked for only to see the job say so.
+pub const HOPELESS: f64 = 1e-17;
 /// How jobs say that a method failed. Any other words stand for themselves.
-const CAUSES: [&str; 5] = ["does not suit", "diverged", "stalled", "rounding in float64", "inconsistent"];
+const CAUSES: [&str; 6] =
+    ["does not suit", "diverged", "stalled", "did not settle", "rounding in float64", "inconsistent"];
 
 #[derive(Clone)]
 pub struct Setback {
@@ -39,8 +40,9 @@ impl Auditor {
     pub(super) fn note_steps_down(&mut self, job: &JobRecord) {
         let ladder = Method::ladder(&self.orders[&job.key].0.problem.layout);
         for method in ladder.into_iter().take_while(|&method| job.options.method.is_none() && method != job.method) {
-            let tells =
-                |text: &&str| text.starts_with(&format!("the {method} method")) && text.contains("stepped down");
+            // Newton's steps name no method, and their failure skips all but the last.
+            let is_about = |text: &str| text.starts_with(&format!("the {method} method")) || text.starts_with("Newton");
+            let tells = |text: &&str| is_about(text) && text.contains("stepped down");
             self.note_setback(job, method, job.events.iter().map(|event| event.text.as_str()).find(tells));
         }
     }
@@ -51,7 +53,7 @@ impl Auditor {
         if let Source::ResultOf(earlier) = order.guess {
             order.guess = Source::File(self.results[&earlier].clone());
         }
-        if order.options.tolerance.relative > HOPELESS {
+        if order.options.tolerance.relative != HOPELESS {
             let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
             self.setbacks.entry((job.key.clone(), method)).or_insert(Setback { order: order.into(), method, cause });
         }

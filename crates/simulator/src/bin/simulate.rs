@@ -11,7 +11,7 @@ use std::{
 };
 
 use clap::Parser;
-use freewheel_simulator::{Statistics, print_trace, simulate};
+use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ struct Arguments {
     /// The seeds to run, as A..B.
     #[arg(long, default_value = "0..1000", value_parser = parse_range)]
     seeds: Range<u64>,
+    /// Runs only every tenth of them: those with nonlinear systems, every kind of tolerance, and restored backups.
+    #[arg(long)]
+    varied: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -48,11 +51,13 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
+    let Arguments { seeds, varied, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let (began, next, totals) = (Instant::now(), AtomicU64::new(seeds.start), Mutex::new(Totals::default()));
-    let take_seed = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+    let step = if varied { VARIED_EVERY } else { 1 };
+    let (began, next, totals) =
+        (Instant::now(), AtomicU64::new(seeds.start.next_multiple_of(step)), Mutex::new(Totals::default()));
+    let take_seed = || Some(next.fetch_add(step, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
     let work = || {
         while let Some(seed) = take_seed().filter(|_| totals.lock().unwrap().failed < most_failures) {
             let (verdict, mut totals) = (simulate(seed), totals.lock().unwrap());

@@ -3,9 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_model::{Climate, Gallery, Layout, Parts, SiteShare, Slab, System};
+use freewheel_model::{
+    Climate, Gallery, Layout, Parts, SiteShare, Slab, System,
+    kind::{
+        Terms,
+        decision::{Decision, write_action},
+    },
+};
 
-use crate::Dice;
+use crate::{Dice, Fleet};
 
 pub struct Problem {
     pub name: String,
@@ -14,6 +20,8 @@ pub struct Problem {
     pub gallery: Option<Gallery>,
     /// Each row's columns and entries.
     pub matrix: Vec<Vec<(u64, f64)>>,
+    /// What makes it nonlinear, if anything does.
+    pub terms: Option<Terms>,
     pub rhs: Vec<f64>,
     /// Whether even Gauss-Seidel sweeps solve it soon.
     pub is_easy: bool,
@@ -21,17 +29,27 @@ pub struct Problem {
 }
 
 impl Problem {
-    pub fn draw(name: &str, sites: &[SiteShare], blocks_a_site: usize, dice: &mut Dice) -> Self {
-        let blocks = sites.len() * blocks_a_site + dice.count(0..=4);
-        if dice.chance(0.55) || blocks_a_site > 1 {
+    pub fn draw(name: &str, sites: &[SiteShare], fleet: &Fleet, dice: &mut Dice) -> Self {
+        let blocks = sites.len() * fleet.blocks + dice.count(0..=4);
+        let is_nonlinear = fleet.is_varied && dice.chance(0.5);
+        if dice.chance(0.55) || fleet.blocks > 1 {
             let (rows, leak, overlap) =
                 (blocks * dice.count(1..=24.min(600 / blocks)) + 1, dice.scale(0.15, 1.0), dice.count(0..=3));
             let system = m_matrix(rows, leak, dice.chance(0.6), dice);
+            let system = if is_nonlinear { decision_process(system, dice) } else { system };
             return Self::in_strips(name, &system, blocks, overlap as u32, sites);
         }
         let (side, seed) = (dice.count(4..=8) as u32, dice.count(0..=1_000_000) as u64);
         let basin = Gallery::Basin { side, seed, climate: Climate::Wet, night: 0 };
-        let gallery = dice.pick(&[basin.clone(), basin, Gallery::Cube { side, seed, night: 0 }]);
+        let gallery = if is_nonlinear {
+            // So long a horizon is solved by Newton's steps, as the wetland is.
+            dice.pick(&[
+                Gallery::Wetland { side, seed, night: 0 },
+                Gallery::Fishery { side, seed, horizon: 600, night: 0 },
+            ])
+        } else {
+            dice.pick(&[basin.clone(), basin, Gallery::Cube { side, seed, night: 0 }])
+        };
         let layout = gallery.layout(sites, Some(blocks as u32)).expect("the gallery can cut its own models");
         let system = gallery.system(1).expect("the gallery's models are valid");
         Self::new(name, &system, gallery.parts(&layout), dice.chance(0.7).then_some(gallery), false)
@@ -48,7 +66,8 @@ impl Problem {
     fn new(name: &str, system: &System, parts: Parts, gallery: Option<Gallery>, is_easy: bool) -> Self {
         let matrix = (0..system.unknowns()).map(|row| system.row(row).collect()).collect();
         let layout = Arc::new(parts.layout.clone());
-        Self { name: name.into(), layout, gallery, matrix, rhs: rhs_of(system), is_easy, parts }
+        let terms = system.terms().cloned();
+        Self { name: name.into(), layout, gallery, matrix, terms, rhs: rhs_of(system), is_easy, parts }
     }
 
     /// The right-hand side of another night, and its name in the gallery.
@@ -92,4 +111,19 @@ fn m_matrix(rows: usize, leak: f64, symmetric: bool, dice: &mut Dice) -> System 
     }
     entries.extend((0..).zip(diagonal).map(|(row, entry)| (row, row, entry)));
     System::from_triplets(&entries, (0..rows).map(|_| dice.between(-1.0, 2.0)).collect()).expect("it is well formed")
+}
+
+/// Each state has a few actions, which lead at random to the states in its row.
+fn decision_process(graph: System, dice: &mut Dice) -> System {
+    let discount = dice.between(0.3, 0.85);
+    let terms = Terms::tabulate(&Decision, graph.unknowns() as usize, |state, terms| {
+        let (last, actions) = (graph.row(state as u64).count() - 1, dice.count(1..=3));
+        terms.push(discount);
+        for _ in 0..actions {
+            let chance = dice.between(0.0, 1.0);
+            let outcomes = [chance, 1.0 - chance].map(|chance| (dice.count(0..=last), chance));
+            write_action(dice.between(-1.0, 1.0), outcomes.into_iter(), terms);
+        }
+    });
+    graph.with_terms(terms).expect("it is well formed")
 }

@@ -13,12 +13,14 @@ use crate::{Breach, Client, Dice, Fleet, Order, Promise, Setback, Simulation, So
 
 /// How long repair and collection may take once all else is over.
 const TIME_TO_TIDY: Duration = Duration::from_secs(90);
+/// The rarer kinds of work are kept to every tenth seed. So adding one leaves alone the seeds that once found bugs.
+pub const VARIED_EVERY: u64 = 10;
 const RETRIALS: usize = 12;
 
 pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
     let run = || {
         let mut dice = Dice::new(seed);
-        let fleet = Fleet::draw(&mut dice);
+        let fleet = Fleet { is_varied: seed.is_multiple_of(VARIED_EVERY), ..Fleet::draw(&mut dice) };
         tracing::info!("{fleet:?}");
         let (world_dice, story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async |simulation| tell(&simulation, story_dice).await)?;
@@ -36,11 +38,11 @@ pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
 
 async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
     let client = Client::new(simulation, dice.fork());
+    let is_varied = simulation.world().fleet.is_varied;
     match dice.count(0..=19) {
         0 => trials::pause_one_worker(simulation, &client, dice).await?,
         1 => trials::lose_every_copy(simulation, &client, dice).await?,
-        // Drawn apart, so that the other stories keep their seeds.
-        _ if dice.clone().fork().chance(0.03) => backup::restore_the_store(simulation, &client, dice).await?,
+        2 | 3 if is_varied => backup::restore_the_store(simulation, &client, dice).await?,
         _ => {
             let (last_fault, storm) = faults::storm(simulation, dice.fork());
             try_join(users::work(simulation, last_fault, dice), storm).await?;

@@ -102,8 +102,8 @@ pub(super) async fn start_job(
     dice: &mut Dice,
 ) -> Result<(Rc<Order>, JobRecord), Breach> {
     let fleet = simulation.world().fleet.clone();
-    let problem = Rc::new(Problem::draw("common", &fleet.shares(), fleet.blocks, dice));
-    let order = draw_order("trial".into(), &problem, None, dice);
+    let problem = Rc::new(Problem::draw("common", &fleet.shares(), &fleet, dice));
+    let order = draw_order("trial".into(), &problem, None, &fleet, dice);
     let order = Rc::new(Order { options: JobOptions { time_limit_s: None, ..order.options }, ..order });
     client.await_cluster().await?;
     let job = client.submit(client.load(&problem).await?, &order).await?;

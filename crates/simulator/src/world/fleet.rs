@@ -12,6 +12,8 @@ pub struct Fleet {
     pub sites: Vec<Vec<(usize, f64)>>,
     /// Its models have this many blocks a site, and a few more.
     pub blocks: usize,
+    /// Whether its users bring nonlinear systems and every kind of tolerance, and its operator a backup.
+    pub is_varied: bool,
     /// One way, between sites.
     pub far_delay: Duration,
     /// Shared by all that one site sends to another.
@@ -41,6 +43,7 @@ impl Fleet {
         Self {
             sites: (0..sites).map(|_| site()).collect(),
             blocks,
+            is_varied: false,
             far_delay: dice.seconds(0.002, 0.08),
             far_bytes_per_s: dice.scale(3e5, 25e6),
             mishaps: dice.pick(&[0.0, 0.0, 0.002, 0.03]),
