@@ -116,7 +116,9 @@ fn draw_tolerance(factor: f64, problem: &Problem, guess: &Source, dice: &mut Dic
         // An earlier result may be so good that float64 leaves nothing to gain.
         0 if !matches!(guess, Source::ResultOf(_)) => Tolerance { reduction: factor, ..none },
         1 if has_bound => {
-            Tolerance { relative: dice.pick(&[0.0, factor]), max_error: Some(dice.scale(1e-4, 1e-1)), ..none }
+            // On a basin, rounding alone makes the bound some millimetres.
+            let max_error = Some(dice.scale(1.0, 100.0) * if problem.is_easy { 1e-6 } else { 0.1 });
+            Tolerance { relative: dice.pick(&[0.0, factor]), max_error, ..none }
         }
         _ => Tolerance { relative: factor, ..none },
     }
