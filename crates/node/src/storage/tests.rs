@@ -2,6 +2,7 @@ use std::{
     fs,
     path::{Path, PathBuf},
     process::Command,
+    time::{Duration, Instant},
 };
 
 use freewheel_model::{BlockId, Hash};
@@ -156,5 +157,9 @@ async fn a_full_disk_says_so_and_loses_nothing() {
     assert_eq!(shelf.load(first.0).await.unwrap(), first.1);
 
     shelf.delete(first.0).await;
-    shelf.save(second.0, second.1).await.unwrap();
+    // The space is not free while a process that another test is starting still has a copy of the file's descriptor.
+    let deadline = Instant::now() + Duration::from_secs(10);
+    while let Err(refusal) = shelf.save(second.0, second.1.clone()).await {
+        assert!(Instant::now() < deadline, "{refusal}");
+    }
 }

@@ -192,6 +192,11 @@ impl JobRecord {
         (self.state, self.message, self.missing_blocks) = (state, message, Vec::new());
     }
 
+    /// Where a new run starts.
+    pub(crate) fn best_guess(&self) -> Option<DatasetId> {
+        self.checkpoint.map(|checkpoint| checkpoint.vector).or(self.guess).map(|guess| guess.id)
+    }
+
     /// The datasets that must be kept for this job's sake.
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
         let guess = self.guess.filter(|_| !self.state.has_ended());

@@ -4,6 +4,8 @@
 //! called and stored. If that is not certified, it is the next run's guess. So each step has a report of the true
 //! residual, and is a checkpoint.
 
+use freewheel_model::BlockId;
+
 use crate::notice::Progress;
 
 /// How far a step's live residual must fall. A step's set-up and snapshot cost as much as gaining some digits.
@@ -22,15 +24,22 @@ pub(super) struct Newton {
     futile_steps: u32,
     /// The largest live residual of this step.
     peak: f64,
+    /// The blocks of its origin that have no copy, and so start where their kind would have them.
+    gaps: Vec<BlockId>,
 }
 
 impl Newton {
     pub fn new() -> Self {
-        Self { least_norm: f64::INFINITY, futile_steps: 0, peak: 0.0 }
+        Self { least_norm: f64::INFINITY, futile_steps: 0, peak: 0.0, gaps: Vec::new() }
     }
 
     pub fn handle_run(&mut self) {
         self.peak = 0.0;
+    }
+
+    /// Returns whether they are other than when the step began.
+    pub fn handle_gaps(&mut self, gaps: Vec<BlockId>) -> bool {
+        std::mem::replace(&mut self.gaps, gaps) != self.gaps
     }
 
     /// Whether the step should end. To be called with progress from every block, and the residual of the origin if known.
@@ -43,6 +52,7 @@ impl Newton {
 
     /// Notes the true residual at the end of a step, and says whether another is worth taking.
     pub fn goes_on(&mut self, norm: f64) -> bool {
+        self.gaps.clear();
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
             (self.least_norm, self.futile_steps) = (norm, 0);

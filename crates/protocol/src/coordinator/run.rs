@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Activity, Event, JobId, JobRecord, JobState, Report, RunId, SetupId, Time,
-    notice::{Aim, Progress, RunOrder},
+    notice::{Aim, Progress, RunOrder, Subject},
 };
 
 /// How long a new coordinator waits to hear whether a run is under way, before it starts one.
@@ -103,7 +103,7 @@ impl Coordinator {
         let (Some(job), true) = (job, self.ledger.has_room()) else { return };
         if self.run.is_none() {
             self.start(now, job, sites);
-        } else if outranking.is_some() {
+        } else if outranking.is_some() || self.has_lost_its_origin(sites) {
             self.restart(now, None, true);
         }
         self.leave_finished_search(now);
@@ -112,6 +112,17 @@ impl Coordinator {
             self.tend_snapshot(now, sites);
             self.keep_record(now);
         }
+    }
+
+    /// Most runs can do without their guess. But a successor must take its slopes where its neighbours took theirs, and
+    /// a starting residual must be measured at the start.
+    fn has_lost_its_origin(&mut self, sites: &Sites) -> bool {
+        let is_measuring = self.subject() == Some(Subject::Guess);
+        let Some(run) = self.run.as_mut().filter(|run| run.is_linearised() || is_measuring) else { return false };
+        let (RunOrder { job, guess, .. }, is_linearised) = (run.order, run.is_linearised());
+        let has_gaps_moved = run.job.newton.handle_gaps(sites.missing(&run.layout, guess.as_slice()));
+        // An earlier coordinator may have gone on to a checkpoint that it never recorded, and that is gone.
+        is_linearised && has_gaps_moved || guess != self.job(job).and_then(JobRecord::best_guess)
     }
 
     /// Jobs run in order. One that is not yet acknowledged may start meanwhile, if nothing else is waiting.
@@ -178,7 +189,7 @@ impl Coordinator {
     fn new_order(&mut self, id: JobId, method: Method, aim: Aim, set_up_anew: bool, began_s: f64) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
-        let guess = job.checkpoint.map(|checkpoint| checkpoint.vector).or(job.guess).map(|guess| guess.id);
+        let guess = job.best_guess();
         let set_up_anew = set_up_anew || method.linearises(&self.ledger.wanted.layouts[&model]);
         let guess = guess.filter(|_| aim == Aim::Solution);
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);

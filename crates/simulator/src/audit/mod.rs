@@ -122,6 +122,12 @@ impl Auditor {
     pub fn judge(&mut self, sighting: Sighting, world: &World) -> Result<(), Breach> {
         match sighting {
             Sighting::Committed(writes) => self.judge_commit(writes, world),
+            // A worker that joins a restored store may be given a spare copy, and be told to delete that.
+            Sighting::Deleted(node, _)
+                if world.store.set_aside.is_some() && world[node].machine >= world.fleet.machines() =>
+            {
+                Ok(())
+            }
             Sighting::Deleted(node, name) => {
                 require!(Durable, !self.needed().contains(&name.dataset), "{node} deleted {name:?}, which is needed");
                 Ok(())

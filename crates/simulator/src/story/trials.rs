@@ -1,6 +1,11 @@
 //! Stories with a single fault, for the promises that say what happens while it lasts.
 
-use std::{collections::BTreeSet, rc::Rc, time::Duration};
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+    rc::Rc,
+    time::Duration,
+};
 
 use freewheel_protocol::{JobOptions, JobRecord, JobState, Reply, Request};
 use futures::future::try_join3;
@@ -28,17 +33,27 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
     tracing::info!("FAULT Pause of {victim}");
     hosts.iter().for_each(|&host| _ = simulation.world().take_longest_rest(host));
     let life = simulation.world().pause(victim);
+    let (paused_at, has_ended) = (simulation.now(), || simulation.auditor().catalog.jobs[&job.id].state.has_ended());
+    // A worker that never steps again has no rest that ends. So each is also looked at when the pause or the job does.
+    let open_rests = OnceCell::new();
+    let note_open_rests = || {
+        let rest = |host| simulation.now().saturating_sub(simulation.world().busy_until(host).max(paused_at));
+        open_rests.get_or_init(|| BTreeMap::from_iter(hosts.iter().map(|&host| (host, rest(host)))))
+    };
     let pause = async {
         simulation.sleep(dice.seconds(1.0, 5.0)).await;
+        note_open_rests();
         let kept = hosts_of_blocks(client, &order).await;
         simulation.world().resume(victim, life);
         kept
     };
     let rests = async {
-        while !simulation.auditor().catalog.jobs[&job.id].state.has_ended() {
+        while !has_ended() {
             simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
         }
-        Ok(Vec::from_iter(hosts.iter().map(|&host| (host, simulation.world().take_longest_rest(host)))))
+        let open_rests = note_open_rests();
+        let longest = |host| simulation.world().take_longest_rest(host).max(open_rests[&host]);
+        Ok(Vec::from_iter(hosts.iter().map(|&host| (host, longest(host)))))
     };
     let (kept, rests, _) = try_join3(pause, rests, client.see_through(job.clone(), &order)).await?;
     for (host, rest) in rests.into_iter().filter(|(host, _)| *host != victim && kept.contains(host)) {

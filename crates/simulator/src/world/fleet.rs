@@ -59,6 +59,11 @@ impl Fleet {
         ["north", "east", "west"][site].into()
     }
 
+    /// Those that join later have this number or more.
+    pub fn machines(&self) -> usize {
+        self.sites.iter().map(Vec::len).sum()
+    }
+
     pub fn shares(&self) -> Vec<SiteShare> {
         SiteShare::equal((0..self.sites.len()).map(Self::site_name))
     }

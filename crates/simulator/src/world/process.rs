@@ -138,12 +138,14 @@ impl World {
         reply
     }
 
-    /// The longest that it has gone without a task since this was last asked, counting a rest that has yet to end.
+    /// The longest that it has gone between two tasks since this was last asked.
     pub fn take_longest_rest(&mut self, node: Node) -> Duration {
-        let now = self.now;
-        let Some(process) = &mut self[node].process else { return Duration::ZERO };
-        let resting_for = now.saturating_sub(process.task_ends.unwrap_or(process.clock.started));
-        std::mem::take(&mut process.longest_rest).max(resting_for)
+        self[node].process.as_mut().map(|process| std::mem::take(&mut process.longest_rest)).unwrap_or_default()
+    }
+
+    /// When its latest task ended, or will.
+    pub fn busy_until(&self, node: Node) -> Duration {
+        self[node].process.as_ref().and_then(|process| process.task_ends).unwrap_or_default()
     }
 
     pub(super) fn life(&self, node: Node) -> Option<Life> {
