@@ -1,4 +1,5 @@
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -12,6 +13,12 @@ from local_cluster import LocalCluster
 def built_once():
     """Spares every script that a test starts from asking Cargo again."""
     os.environ["FREEWHEEL_PROGRAMS"] = str(program("freewheel-links").parent)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def interruptible():
+    """A shell starts a background job with Ctrl-C ignored, and every process that a test starts would inherit that."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
 @pytest.fixture(scope="session")
