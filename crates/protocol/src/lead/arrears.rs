@@ -3,8 +3,7 @@
 //! Nobody knows how long a slowness will last, so this is the problem of when to buy skis, and renting until the rent
 //! has reached the price is never more than twice as bad as foresight (Karlin, Manasse, Rudolph and Sleator, 1988). The
 //! arrears are a cumulative sum that is kept from going negative (Page, 1954), so noise and passing stalls do not add
-//! up. They go by the sweeps that workers are seen to make, and are counted in sweeps, so the rule has no time scale and
-//! is the same for a site of any size.
+//! up. They go by the sweeps that workers are seen to make, and are counted in sweeps, so the rule has no time scale.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +12,8 @@ use std::{
 
 use crate::{RunId, Time, WorkerId};
 
-/// In sweeps of the whole site: a successor sets up and settles, and the snapshot under way is lost.
+/// In sweeps of the whole site: a successor sets up and settles, and the snapshot under way is lost. This is the price
+/// at a site of eight. It grows with the logarithm of the site's size, as the worst of its workers' bad luck does.
 const PRICE_OF_A_MOVE: f64 = 5.0;
 /// Nobody waits for a worker, so one that is within this factor of an even sweep costs the job next to nothing.
 const SLACK: f64 = 1.5;
@@ -42,8 +42,11 @@ pub(super) struct Arrears {
     /// The speed, as workers claim it, of one that is seen to sweep a unit of weight a second.
     scale: f64,
     run: RunId,
-    /// A move that did not end the need for moves was dearer than it seemed, so each doubles the price for its run.
-    moves: i32,
+    /// The price that the latest moves have shown: the sweeps that they took, or twice the price before if that is more.
+    /// It is halved for each new run.
+    price_paid: f64,
+    /// Since the latest move, if it has yet to be completed.
+    sweeps_spent: Option<f64>,
     reckoned_at: Time,
 }
 
@@ -68,10 +71,20 @@ impl Arrears {
     }
 
     /// `even_sweep` is how long a sweep would take with the blocks dealt out afresh, as weight over [`Self::speed`].
-    pub fn reckon(&mut self, now: Time, run: RunId, sightings: &[Sighting], even_sweep: impl FnOnce(&Self) -> f64) {
+    /// Unless the site `is_steady`, with every block at home and sweeping, the job is held up anyway and nobody is behind.
+    pub fn reckon(
+        &mut self,
+        now: Time,
+        run: RunId,
+        sightings: &[Sighting],
+        is_steady: bool,
+        even_sweep: impl FnOnce(&Self) -> f64,
+    ) {
         let elapsed_s = (now - std::mem::replace(&mut self.reckoned_at, now)).as_secs_f64();
         let is_same_run = std::mem::replace(&mut self.run, run) == run;
-        self.moves *= i32::from(is_same_run);
+        if !is_same_run {
+            (self.price_paid, self.sweeps_spent) = (self.price_paid / 2.0, None);
+        }
         if sightings.is_empty() {
             return;
         }
@@ -86,6 +99,11 @@ impl Arrears {
         });
         let possible_rate = mean(&|sighting| f64::from(sighting.blocks) / sighting.sweep_s);
         self.note_paces(now, sightings, sweeps);
+        if !is_steady {
+            self.sweeps_spent.iter_mut().for_each(|spent| *spent += sweeps);
+            return;
+        }
+        self.price_paid = self.price_paid.max(self.sweeps_spent.take().unwrap_or(0.0));
 
         // Workers that also wait for news make fewer sweeps than they could, and would after a move too.
         let even_sweeps = sweeps / possible_rate / (even_sweep(self) * self.scale);
@@ -111,7 +129,8 @@ impl Arrears {
     }
 
     pub fn is_move_due(&self) -> bool {
-        self.accounts.values().any(|account| account.sweeps_behind >= self.price())
+        let price = self.price();
+        self.accounts.values().any(|account| account.sweeps_behind >= price)
     }
 
     /// Hands the workers that are behind to `relieve`, which says whether it moved anything, and writes their arrears off.
@@ -124,11 +143,13 @@ impl Arrears {
         self.accounts
             .values_mut()
             .for_each(|account| account.sweeps_behind *= f64::from(account.sweeps_behind < least));
-        self.moves += i32::from(relieve(&laggards));
+        if relieve(&laggards) {
+            (self.price_paid, self.sweeps_spent) = (2.0 * self.price(), Some(0.0));
+        }
     }
 
     fn price(&self) -> f64 {
-        PRICE_OF_A_MOVE * f64::from(self.moves).exp2()
+        self.price_paid.max(PRICE_OF_A_MOVE * (self.accounts.len() as f64).log(8.0).max(1.0))
     }
 }
 
@@ -157,7 +178,7 @@ mod tests {
             let sightings: Vec<_> = (0..WORKERS).map(sight).collect();
             let speeds = |seen: &Arrears| (0..WORKERS).filter_map(|number| seen.speed(worker(number))).sum::<f64>();
             let now = Duration::from_secs_f64(period_s * f64::from(sweep));
-            arrears.reckon(now, RunId(1), &sightings, |seen| 10.0 * f64::from(WORKERS) / speeds(seen));
+            arrears.reckon(now, RunId(1), &sightings, true, |seen| 10.0 * f64::from(WORKERS) / speeds(seen));
             arrears.is_move_due()
         })
     }

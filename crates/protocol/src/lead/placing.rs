@@ -5,9 +5,10 @@ use freewheel_iteration::{Method, UnitId};
 use super::{
     Lead,
     arrears::{Arrears, Sighting},
+    cast::Part,
     census::Census,
     members::Members,
-    placement::{Candidate, Placement},
+    placement::{Candidate, Place, Placement},
 };
 use crate::{
     DatasetId, ModelId, Time, WorkerId,
@@ -49,7 +50,10 @@ impl Lead {
             return;
         }
         if may_move(orders) && self.arrears.is_move_due() {
-            self.arrears.settle(|laggards| placement.relieve(laggards, &candidates, holders));
+            self.arrears.settle(|laggards| {
+                tracing::info!("these workers have fallen behind: {laggards:?}");
+                placement.relieve(laggards, &candidates, holders)
+            });
         } else if !orders.work.running && !self.newcomers.is_empty() {
             // Between jobs, a move costs no sweeps.
             let mut idle = std::mem::take(&mut self.newcomers);
@@ -83,7 +87,11 @@ impl Lead {
         };
         let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();
         let even_sweep = |seen: &Arrears| placement.even_sweep(&candidates(&self.members, seen, post.me()));
-        self.arrears.reckon(now, run.run, &sightings, even_sweep);
+        let sweeping: usize = sightings.iter().map(|sighting| sighting.blocks as usize).sum();
+        let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
+        let is_steady =
+            sweeping >= placement.blocks() && placement.units.values().zip(self.cast.parts.values()).all(is_at_home);
+        self.arrears.reckon(now, run.run, &sightings, is_steady, even_sweep);
         Some(may_move(orders) && self.arrears.is_move_due())
     }
 }

@@ -81,6 +81,10 @@ impl Placement {
         self.choose_mirrors(&loads, &holders);
     }
 
+    pub fn blocks(&self) -> usize {
+        self.line.len()
+    }
+
     /// How long the slowest worker would take over a sweep, if the blocks were dealt out afresh.
     pub fn even_sweep(&self, candidates: &[Candidate]) -> f64 {
         let upper_units = self.units.iter().rev().take_while(|(unit, _)| unit.block().is_none());
