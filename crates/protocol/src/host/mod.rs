@@ -5,6 +5,7 @@
 mod cut;
 mod effort;
 mod held;
+mod idling;
 mod resident;
 mod rest;
 mod schedule;
@@ -19,6 +20,7 @@ use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use held::Held;
+use idling::Idling;
 use resident::Resident;
 use rest::Rest;
 use scrub::Scrub;
@@ -54,6 +56,7 @@ pub(crate) struct Host {
     rest: Rest,
     /// How many steps it has made.
     turns: u64,
+    idling: Idling,
     /// The fields that belong to the worker and not to any block.
     effort: Progress,
     /// When it last added to the run's age.
@@ -95,6 +98,7 @@ impl Host {
             credit_s: 0.0,
             rest: Rest::default(),
             turns: 0,
+            idling: Idling::default(),
             effort: Progress::default(),
             aged_at: None,
             steps: 0,
@@ -177,6 +181,7 @@ impl Host {
     pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailbox: &mut Mailbox) {
         let computing = self.computing.take().expect("a task was outstanding");
         let took = now.saturating_sub(computing.since);
+        self.idling.handle_computed(now);
         self.account(&done, computing.unit, took.as_secs_f64());
         tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), "{}", done.describe(computing.unit));
         match (*done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
@@ -260,8 +265,8 @@ impl Host {
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
                 None => {
-                    let rested = self.rest.lasts_until().filter(|&end| now < end && end < now + schedule::STALE_PAUSE);
-                    self.wake = self.is_busy().then_some(rested.unwrap_or(now + schedule::STALE_PAUSE));
+                    let rested = self.rest.lasts_until().filter(|&end| now < end);
+                    self.wake = self.is_busy().then(|| rested.into_iter().fold(self.idling.next_wake(now), Time::min));
                 }
             }
         }

@@ -1,7 +1,5 @@
 //! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for.
 
-use std::time::Duration;
-
 use freewheel_iteration::{Readiness, UnitId, next_turn};
 
 use super::{
@@ -15,9 +13,6 @@ use crate::{
     post::Mailbox,
     worker::Outputs,
 };
-
-/// A unit with nothing new to work on still steps this often, so that nothing can make the iteration stand still.
-pub(super) const STALE_PAUSE: Duration = Duration::from_millis(25);
 
 impl Host {
     /// The work, and the unit that it is for.
@@ -134,13 +129,16 @@ impl Host {
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
                 Readiness::Fresh => Rank::Fresh,
                 Readiness::Urgent => Rank::OutOfCredit,
-                Readiness::Stale if now >= resident.stepped_at + STALE_PAUSE => Rank::Stale,
+                Readiness::Stale if self.idling.allows_step(now, resident.stepped_at) => Rank::Stale,
                 Readiness::Stale | Readiness::Blocked => continue,
             };
             claim.residual_squared.take_if(|_| rank != Rank::Fresh);
             ready.push((rank, (resident.id, claim)));
         }
         let first = ready.iter().map(|&(rank, _)| rank).min()?;
+        if first != Rank::Stale {
+            self.idling.handle_news(now);
+        }
         let claims = ready.into_iter().filter(|&(rank, _)| rank == first).map(|(_, claim)| claim);
         let resident = self.residents.get_mut(&next_turn(&Vec::from_iter(claims))?)?;
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);

@@ -14,9 +14,10 @@ use crate::{RunId, Time, WorkerId};
 
 /// In sweeps of the whole site: a successor sets up and settles, and the snapshot under way is lost. This is the price
 /// at a site of eight. It grows with the logarithm of the site's size, as the worst of its workers' bad luck does.
-const PRICE_OF_A_MOVE: f64 = 5.0;
-/// Nobody waits for a worker, so one that is within this factor of an even sweep costs the job next to nothing.
-const SLACK: f64 = 1.5;
+const PRICE_OF_A_MOVE: f64 = 4.0;
+/// Nobody waits for a worker, so one that is within this factor of an even sweep costs the job little.
+/// Only what is lost beyond it counts.
+pub(super) const SLACK: f64 = 1.75;
 /// A speed is averaged over about this many sweeps.
 const MEMORY_SWEEPS: f64 = 3.0;
 /// A worker that has not been seen to sweep for this long is taken at its own word again.
@@ -109,7 +110,7 @@ impl Arrears {
         let even_sweeps = sweeps / possible_rate / (even_sweep(self) * self.scale);
         for sighting in sightings {
             let account = self.accounts.get_mut(&sighting.worker).expect("its pace has just been noted");
-            let lost = even_sweeps / SLACK - elapsed_s / sighting.sweep_s;
+            let lost = even_sweeps - SLACK * elapsed_s / sighting.sweep_s;
             account.sweeps_behind = (account.sweeps_behind + lost).max(0.0);
         }
     }
@@ -185,14 +186,14 @@ mod tests {
 
     #[test]
     fn the_slower_a_worker_the_sooner_it_is_relieved() {
-        assert!((10..16).contains(&relieved_at(0.0, |_| 5.0).unwrap()));
+        assert!((6..10).contains(&relieved_at(0.0, |_| 5.0).unwrap()));
         assert!((30..60).contains(&relieved_at(0.0, |_| 2.0).unwrap()));
-        assert_eq!(relieved_at(0.0, |_| 1.4), None);
+        assert_eq!(relieved_at(0.0, |_| 1.7), None);
     }
 
     #[test]
     fn passing_stalls_never_add_up_to_a_move() {
-        assert_eq!(relieved_at(0.0, |sweep| if sweep % 20 < 5 { 100.0 } else { 1.0 }), None);
+        assert_eq!(relieved_at(0.0, |sweep| if sweep % 10 < 3 { 100.0 } else { 1.0 }), None);
     }
 
     #[test]

@@ -9,11 +9,9 @@ use crate::{
     plain::{GUESS, PlainBlock, Sweep},
 };
 
-/// The wait is usually short, and its work is then thrown away. So this many idle moments, about a second's worth, are
-/// left idle...
-const PATIENCE: u64 = 40;
-/// ...and later only one in so many is used: sweeps and rings compete with the very set-up that is awaited.
-const MOMENTS_A_SWEEP: u64 = 4;
+/// The wait is usually short, and its work is then thrown away. So this many idle moments, a second's worth or more, are
+/// left idle: sweeps and rings compete with the very set-up that is awaited.
+const PATIENCE: u64 = 12;
 
 pub(super) struct Interim {
     block: PlainBlock,
@@ -37,7 +35,7 @@ impl Interim {
 
     pub fn step(&mut self, publish: &mut Vec<Update>) {
         self.steps += 1;
-        if self.steps <= PATIENCE || !self.steps.is_multiple_of(MOMENTS_A_SWEEP) {
+        if self.steps <= PATIENCE {
             return;
         }
         let mut said = Vec::new();

@@ -8,13 +8,18 @@ use super::{
     Candidate, Placement,
     loads::{Loads, least},
 };
-use crate::WorkerId;
+use crate::{WorkerId, lead::arrears::SLACK};
 
-/// How much better a worker must be to be chosen over one that has the rows already.
-const COPY_PENALTY: f64 = 1.4;
 /// A block moves only to a worker that would then sweep in this share of the time that its old one took.
 const WORTH_MOVING: f64 = 0.9;
 const NEARLY_EVEN: f64 = 1.2;
+
+/// On the length of a giver's sweep.
+struct Limits {
+    good_enough: f64,
+    /// A block whose rows must be copied moves later than the rest, and so upsets a job a second time.
+    worth_copying: f64,
+}
 
 impl Placement {
     /// Takes units from these workers until they are nearly as quick as the rest. Returns whether any has moved.
@@ -25,12 +30,15 @@ impl Placement {
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
         let mut loads = Loads::new(candidates).bearing(self.units.iter());
-        let (givers, takers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| laggards.contains(&loads[at].id));
+        let (givers, mut takers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| laggards.contains(&loads[at].id));
+        // No snapshot can pass until the last successor has settled, and a sluggish one takes that much longer.
+        takers.retain(|&taker| loads[taker].is_brisk);
         let sluggish = givers.iter().map(|&giver| &loads[giver]).filter(|load| !load.is_brisk);
         let upper_units: Vec<_> = sluggish.flat_map(|load| &load.units).filter(|it| it.tier > 0).copied().collect();
         upper_units.iter().for_each(|&unit| self.house_upper_unit(unit, &mut loads));
-        let good_enough = NEARLY_EVEN * self.even_sweep(candidates);
-        self.shift(&mut loads, givers, &takers, good_enough, holders) || !upper_units.is_empty()
+        let even = self.even_sweep(candidates);
+        let limits = Limits { good_enough: NEARLY_EVEN * even, worth_copying: SLACK * even };
+        self.shift(&mut loads, givers, &takers, limits, holders) || !upper_units.is_empty()
     }
 
     /// Gives these workers their share, from those that have the most.
@@ -42,36 +50,37 @@ impl Placement {
     ) -> bool {
         let mut loads = Loads::new(candidates).bearing(self.units.iter());
         let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| newcomers.contains(&loads[at].id));
-        self.shift(&mut loads, givers, &takers, self.even_sweep(candidates), holders)
+        let even = self.even_sweep(candidates);
+        self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
     }
 
-    /// Moves one block after another from the slowest of the givers, until that is `good_enough` or nothing helps.
+    /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.
     fn shift(
         &mut self,
         loads: &mut Loads,
         mut givers: Vec<usize>,
         takers: &[usize],
-        good_enough: f64,
+        limits: Limits,
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
         let mut has_moved = false;
         while let Some(giver) = least(givers.iter().copied(), |giver| -loads[giver].sweep_with(0.0))
-            && loads[giver].sweep_with(0.0) > good_enough
+            && loads[giver].sweep_with(0.0) > limits.good_enough
         {
-            let mut options = Vec::new();
-            for &block in loads[giver].units.iter().filter(|unit| unit.block().is_some()) {
-                let weight = self.units[&block].weight;
-                let held = holders(block).into_iter().filter_map(|holder| loads.find(holder));
-                let held = held.filter(|holder| takers.contains(holder)).map(|taker| (taker, 1.0));
-                let soonest = loads.soonest(takers.iter().copied(), weight).map(|taker| (taker, COPY_PENALTY));
-                for (taker, penalty) in held.chain(soonest) {
-                    let sweep = loads[taker].sweep_with(weight);
-                    let is_worthwhile = sweep < WORTH_MOVING * loads[giver].sweep_with(0.0);
-                    options.extend(is_worthwhile.then_some((block, taker, penalty * sweep)));
-                }
-            }
-            match least(options.into_iter(), |(.., cost)| cost) {
-                Some((block, taker, _)) => {
+            let sweep = loads[giver].sweep_with(0.0);
+            let blocks = loads[giver].units.iter().copied().filter(|unit| unit.block().is_some());
+            let after = |(block, taker): (UnitId, usize)| loads[taker].sweep_with(self.units[&block].weight);
+            let best = |moves: &mut dyn Iterator<Item = _>| {
+                least(moves, after).filter(|&each| after(each) < WORTH_MOVING * sweep)
+            };
+            let mut to_holders = blocks.clone().flat_map(|block| {
+                let holders = holders(block).into_iter().filter_map(|holder| loads.find(holder));
+                holders.filter(|holder| takers.contains(holder)).map(move |holder| (block, holder))
+            });
+            let soonest = |block| Some((block, loads.soonest(takers.iter().copied(), self.units[&block].weight)?));
+            let mut to_anyone = blocks.clone().filter(|_| sweep > limits.worth_copying).filter_map(soonest);
+            match best(&mut to_holders).or_else(|| best(&mut to_anyone)) {
+                Some((block, taker)) => {
                     self.rehouse(block, loads, taker);
                     has_moved = true;
                 }

@@ -1,0 +1,45 @@
+//! How often a worker steps units that have nothing new to work on.
+//!
+//! It never stops, so that nothing can make the iteration stand still. But such steps do little good, and where workers
+//! share processors they take them from the very units that are awaited. So the longer the wait, the rarer they are.
+
+use std::{ops::Range, time::Duration};
+
+use crate::Time;
+
+const PAUSE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
+/// The pause is this part of the time since there was something new.
+const WAITED_PER_PAUSE: u32 = 4;
+/// A unit is stepped this often even if the others keep its worker from ever pausing for long.
+const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Idling {
+    had_news_at: Time,
+    worked_at: Time,
+}
+
+impl Idling {
+    /// A unit is stepped for a reason, and not only to pass the time.
+    pub fn handle_news(&mut self, now: Time) {
+        self.had_news_at = now;
+    }
+
+    pub fn handle_computed(&mut self, now: Time) {
+        self.worked_at = now;
+    }
+
+    pub fn pause_ends(&self) -> Time {
+        let waited = self.worked_at.saturating_sub(self.had_news_at);
+        self.worked_at + (waited / WAITED_PER_PAUSE).clamp(PAUSE.start, PAUSE.end)
+    }
+
+    pub fn allows_step(&self, now: Time, unit_stepped_at: Time) -> bool {
+        now >= self.pause_ends() || now >= unit_stepped_at + LONGEST_NEGLECT
+    }
+
+    /// When to look again, if nothing can be done now.
+    pub fn next_wake(&self, now: Time) -> Time {
+        Some(self.pause_ends()).filter(|&end| end > now).unwrap_or(now + PAUSE.start)
+    }
+}
