@@ -3,14 +3,14 @@
 //! Nobody knows how long a slowness will last, so this is the problem of when to buy skis, and renting until the rent
 //! has reached the price is never more than twice as bad as foresight (Karlin, Manasse, Rudolph and Sleator, 1988). The
 //! arrears are a cumulative sum that is kept from going negative (Page, 1954), so noise and passing stalls do not add
-//! up. They go by the sweeps that workers are seen to make, and are counted in sweeps, so the rule has no time scale.
+//! up. They go by the sweeps that workers are seen to make, and are counted in sweeps.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
 
-use crate::{RunId, Time, WorkerId};
+use crate::{JobId, RunId, Time, WorkerId};
 
 /// In sweeps of the whole site: a successor sets up and settles, and the snapshot under way is lost. This is the price
 /// at a site of eight. It grows with the logarithm of the site's size, as the worst of its workers' bad luck does.
@@ -42,9 +42,9 @@ pub(super) struct Arrears {
     accounts: BTreeMap<WorkerId, Account>,
     /// The speed, as workers claim it, of one that is seen to sweep a unit of weight a second.
     scale: f64,
-    run: RunId,
+    run: (JobId, RunId),
     /// The price that the latest moves have shown: the sweeps that they took, or twice the price before if that is more.
-    /// It is halved for each new run.
+    /// It is halved for each new job.
     price_paid: f64,
     /// Since the latest move, if it has yet to be completed.
     sweeps_spent: Option<f64>,
@@ -76,14 +76,14 @@ impl Arrears {
     pub fn reckon(
         &mut self,
         now: Time,
-        run: RunId,
+        run: (JobId, RunId),
         sightings: &[Sighting],
         is_steady: bool,
         even_sweep: impl FnOnce(&Self) -> f64,
     ) {
         let elapsed_s = (now - std::mem::replace(&mut self.reckoned_at, now)).as_secs_f64();
-        let is_same_run = std::mem::replace(&mut self.run, run) == run;
-        if !is_same_run {
+        let former = std::mem::replace(&mut self.run, run);
+        if former.0 != run.0 {
             (self.price_paid, self.sweeps_spent) = (self.price_paid / 2.0, None);
         }
         if sightings.is_empty() {
@@ -95,13 +95,13 @@ impl Arrears {
         };
         let sweeps = mean(&|new| {
             let old = self.accounts.get(&new.worker).map(|account| account.latest);
-            let old = old.filter(|old| is_same_run && old.blocks == new.blocks);
+            let old = old.filter(|old| former == run && old.blocks == new.blocks);
             old.map_or(0, |old| new.sweeps.saturating_sub(old.sweeps)) as f64
         });
         let possible_rate = mean(&|sighting| f64::from(sighting.blocks) / sighting.sweep_s);
         self.note_paces(now, sightings, sweeps);
         if !is_steady {
-            self.sweeps_spent.iter_mut().for_each(|spent| *spent += sweeps);
+            self.sweeps_spent.iter_mut().for_each(|spent| *spent += sweeps.min(1.0));
             return;
         }
         self.price_paid = self.price_paid.max(self.sweeps_spent.take().unwrap_or(0.0));
@@ -111,7 +111,8 @@ impl Arrears {
         for sighting in sightings {
             let account = self.accounts.get_mut(&sighting.worker).expect("its pace has just been noted");
             let lost = even_sweeps - SLACK * elapsed_s / sighting.sweep_s;
-            account.sweeps_behind = (account.sweeps_behind + lost).max(0.0);
+            // A pulse tells of one sweep, however many were made since the last.
+            account.sweeps_behind = (account.sweeps_behind + lost / sweeps.max(1.0)).max(0.0);
         }
     }
 
@@ -179,15 +180,16 @@ mod tests {
             let sightings: Vec<_> = (0..WORKERS).map(sight).collect();
             let speeds = |seen: &Arrears| (0..WORKERS).filter_map(|number| seen.speed(worker(number))).sum::<f64>();
             let now = Duration::from_secs_f64(period_s * f64::from(sweep));
-            arrears.reckon(now, RunId(1), &sightings, true, |seen| 10.0 * f64::from(WORKERS) / speeds(seen));
+            arrears
+                .reckon(now, (JobId(1), RunId(2)), &sightings, true, |seen| 10.0 * f64::from(WORKERS) / speeds(seen));
             arrears.is_move_due()
         })
     }
 
     #[test]
     fn the_slower_a_worker_the_sooner_it_is_relieved() {
-        assert!((6..10).contains(&relieved_at(0.0, |_| 5.0).unwrap()));
-        assert!((30..60).contains(&relieved_at(0.0, |_| 2.0).unwrap()));
+        assert!((5..12).contains(&relieved_at(0.0, |_| 5.0).unwrap()));
+        assert!((25..100).contains(&relieved_at(0.0, |_| 2.0).unwrap()));
         assert_eq!(relieved_at(0.0, |_| 1.7), None);
     }
 

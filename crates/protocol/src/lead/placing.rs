@@ -91,7 +91,7 @@ impl Lead {
         let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
         let is_steady =
             sweeping >= placement.blocks() && placement.units.values().zip(self.cast.parts.values()).all(is_at_home);
-        self.arrears.reckon(now, run.run, &sightings, is_steady, even_sweep);
+        self.arrears.reckon(now, (run.job, run.run), &sightings, is_steady, even_sweep);
         Some(may_move(orders) && self.arrears.is_move_due())
     }
 }
