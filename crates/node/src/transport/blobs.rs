@@ -33,6 +33,8 @@ const ARRIVING_BYTES: usize = 96 << 20;
 /// Blobs being read from the disk and sent.
 const MAX_DEPARTURES: usize = 8;
 /// Frames get their turn after each.
+/// Memory is taken on a peer's word for this much of a blob, and beyond that only for as much again as has come.
+const TRUSTED_BYTES: usize = 64 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The peer may be waiting for memory, or for its disk.
@@ -177,11 +179,20 @@ impl Transport {
     ) -> io::Result<(Packed, SemaphorePermit<'_>)> {
         let (length, plain_length) = (read_length(stream).await?, read_length(stream).await?);
         let room = self.transfers.arriving.acquire_many(length.min(ARRIVING_BYTES) as u32).await.map_err(invalid)?;
-        // Filled, so that its page faults, at times tens of milliseconds each, do not silence the protocol.
-        let mut bytes = off_thread(move || vec![u8::MAX; length]).await;
-        for chunk in bytes.chunks_mut(CHUNK_BYTES) {
-            timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
-            yield_now().await;
+        let mut bytes = Vec::with_capacity(length.min(TRUSTED_BYTES));
+        while bytes.len() < length {
+            let (done, more) = (bytes.len(), (length - bytes.len()).min(bytes.len().max(TRUSTED_BYTES)));
+            // Filled, so that its page faults, at times tens of milliseconds each, do not silence the protocol.
+            bytes = off_thread(move || {
+                bytes.reserve_exact(more);
+                bytes.resize(done + more, u8::MAX);
+                bytes
+            })
+            .await;
+            for chunk in bytes[done..].chunks_mut(CHUNK_BYTES) {
+                timeout(STALL_TIMEOUT, stream.read_exact(chunk)).await??;
+                yield_now().await;
+            }
         }
         Ok((verified(name, Packed { bytes: bytes.into(), plain_length }).await.map_err(invalid)?, room))
     }
