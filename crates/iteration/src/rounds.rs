@@ -42,6 +42,11 @@ impl Rounds {
         (number == f64::from(self.number)).then_some(values)
     }
 
+    /// Whether somebody is two ahead after all. Then this unit has taken the place of one that was lost.
+    pub fn is_left_behind(&self) -> bool {
+        self.heard.values().any(|values| values.last() >= Some(&(f64::from(self.number) + 2.0)))
+    }
+
     pub fn has_all(&self, peers: impl IntoIterator<Item = UnitId>, topic: Topic) -> bool {
         peers.into_iter().all(|peer| self.get(peer, topic).is_some())
     }

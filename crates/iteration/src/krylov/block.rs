@@ -51,6 +51,11 @@ impl KrylovBlock {
         Self { patch, parent, capacity, preconditioner: None, run: Run::default() }
     }
 
+    /// Nobody tells a successor that it is one if its whole site has started afresh.
+    fn is_lost(&self) -> bool {
+        self.run.start.late || self.run.rounds.is_left_behind()
+    }
+
     fn can_step(&self) -> bool {
         let (rounds, neighbours) = (&self.run.rounds, self.patch.neighbours.iter().map(|other| other.block.into()));
         match self.run.phase {
@@ -142,11 +147,11 @@ impl Unit for KrylovBlock {
     }
 
     fn readiness(&self) -> Readiness {
-        if self.can_step() { Readiness::Fresh } else { Readiness::Blocked }
+        if self.can_step() || self.is_lost() { Readiness::Fresh } else { Readiness::Blocked }
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
-        if self.run.start.late {
+        if self.is_lost() {
             return Step::Unsuited;
         }
         let mut step = Step::Preparing;

@@ -28,6 +28,7 @@ impl Unit for Summer {
 
     fn receive(&mut self, update: Update) {
         self.rounds.receive(update);
+        self.is_lost |= self.rounds.is_left_behind();
     }
 
     fn readiness(&self) -> Readiness {

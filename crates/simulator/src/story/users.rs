@@ -91,7 +91,8 @@ pub(super) fn draw_order(
     };
     let is_zero = matches!(&rhs, Source::File(b) if b.iter().all(|&b| b == 0.0));
     let relative = if problem.is_easy && !is_zero && dice.chance(0.03) { HOPELESS } else { dice.scale(1e-9, 1e-4) };
-    let ladder = Method::ladder(&problem.layout);
+    let mut ladder = Method::ladder(&problem.layout);
+    ladder.retain(|&method| fleet.is_varied || method != Method::Krylov);
     let method = dice.pick(&ladder[..(ladder.len() - usize::from(!problem.is_easy)).max(1)]);
     let mut options = JobOptions {
         tolerance: Tolerance { relative, absolute: if is_zero { 1e-6 } else { 0.0 }, ..Tolerance::default() },
