@@ -15,7 +15,8 @@ use crate::{
     plain::{guess_for, is_guess, neighbour_index, take_guess},
 };
 
-const ORIGIN: Channel = Channel::Start(16);
+/// Apart from the linear methods' own, and below those of [`rounds`](crate::rounds).
+const ORIGIN: Channel = Channel::Start(15);
 
 type MakeLinear = Box<dyn Fn(Arc<Patch>) -> Box<dyn Unit> + Send>;
 
