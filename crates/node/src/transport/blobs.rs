@@ -34,7 +34,7 @@ const ARRIVING_BYTES: usize = 96 << 20;
 const MAX_DEPARTURES: usize = 8;
 /// Frames get their turn after each.
 /// Memory is taken on a peer's word for this much of a blob, and beyond that only for as much again as has come.
-const TRUSTED_BYTES: usize = 64 << 20;
+pub(super) const TRUSTED_BYTES: usize = 64 << 20;
 const CHUNK_BYTES: usize = 256 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The peer may be waiting for memory, or for its disk.

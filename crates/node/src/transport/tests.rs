@@ -172,6 +172,13 @@ async fn a_blob_is_kept_only_if_it_matches_its_name() {
 }
 
 #[tokio::test]
+async fn a_blob_too_large_to_make_room_for_at_once_arrives_whole() {
+    let (sender, receiver, (name, bytes)) = (Peer::new(), Peer::new(), blob(0, blobs::TRUSTED_BYTES + 12_345));
+    sender.transport.offer(receiver.id, name, Some(bytes.into())).await;
+    assert!(receiver.transport.shelf.holds(&name));
+}
+
+#[tokio::test]
 async fn a_peer_that_has_stalled_holds_up_only_its_own_blobs() {
     let (sender, receiver) = (Peer::new(), Peer::new());
     let stalled = std::net::TcpListener::bind("127.0.0.1:0").unwrap();

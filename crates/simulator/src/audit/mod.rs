@@ -86,6 +86,7 @@ pub(crate) struct Auditor {
     pub counts: BTreeMap<String, u64>,
     pub longest_stall: Duration,
     committed_at: Duration,
+    has_seen_a_fault: bool,
     /// The jobs that stepped down or gave up, by key and the method that failed. That is right only if they would have without faults too.
     pub setbacks: BTreeMap<(String, Method), Setback>,
     /// Every record that has been committed, and when.
@@ -113,6 +114,11 @@ impl Auditor {
 
     pub fn expect_deletion(&mut self, number: u64) {
         self.deleted.insert(number);
+    }
+
+    pub fn note_fault(&mut self, what: fmt::Arguments) {
+        tracing::info!("FAULT {what}");
+        self.has_seen_a_fault = true;
     }
 
     pub fn count(&mut self, what: impl Into<String>) {

@@ -19,6 +19,8 @@ pub struct Setback {
     /// It can be tried again by itself.
     pub order: Rc<Order>,
     pub method: Method,
+    /// It came before the first fault.
+    pub was_in_peace: bool,
     /// `None` if the coordinator fell before it had said.
     cause: Option<String>,
 }
@@ -55,7 +57,13 @@ impl Auditor {
         }
         if order.options.tolerance.relative != HOPELESS {
             let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
-            self.setbacks.entry((job.key.clone(), method)).or_insert(Setback { order: order.into(), method, cause });
+            let was_in_peace = !self.has_seen_a_fault;
+            self.setbacks.entry((job.key.clone(), method)).or_insert(Setback {
+                order: order.into(),
+                method,
+                was_in_peace,
+                cause,
+            });
         }
     }
 }

@@ -32,7 +32,7 @@ pub(super) async fn restore_the_store(simulation: &Simulation, client: &Client, 
         backup.transact(Transaction { writes: vec![("other".into(), Some("".into()))], ..Transaction::default() });
     }
     let (veterans, restarts) = (Vec::from_iter(simulation.world().nodes()), dice.pick(&[0.0, 0.5, 1.0]));
-    tracing::info!("FAULT restoring the store, and restarting {restarts} of the workers");
+    simulation.auditor().note_fault(format_args!("restoring the store, and restarting {restarts} of the workers"));
     {
         let world = &mut *simulation.world();
         world.store.set_aside = Some(std::mem::replace(&mut world.store.contents, backup));

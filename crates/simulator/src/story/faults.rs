@@ -87,7 +87,7 @@ async fn strike(simulation: &Simulation, fault: Fault, begins: Duration, mut dic
     // A few outlast every timeout that the protocol has.
     let lasts = if dice.chance(0.004) { dice.seconds(10.0, 70.0) } else { dice.seconds(0.05, 4.0) };
     let victims = choose_victims(simulation, target, &mut dice);
-    tracing::info!("FAULT {fault:?} of {victims:?} for {lasts:.2?}");
+    simulation.auditor().note_fault(format_args!("{fault:?} of {victims:?} for {lasts:.2?}"));
     simulation.auditor().count(format!("faults: {fault:?}"));
     Strike { simulation, target, victims, lasts, dice }.inflict(fault).await;
     tracing::info!("HEALED {fault:?} at {target}");

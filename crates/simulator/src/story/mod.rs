@@ -25,8 +25,9 @@ pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
         let (world_dice, story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async |simulation| tell(&simulation, story_dice).await)?;
         for setback in &ending.setbacks {
-            require!(Progress, recurs_in_peace(&fleet, setback, &mut dice)?, "never in peace, but here, {setback}");
-            *ending.statistics.counts.entry("setbacks that recur in peace".into()).or_default() += 1;
+            let happens_in_peace = setback.was_in_peace || recurs_in_peace(&fleet, setback, &mut dice)?;
+            require!(Progress, happens_in_peace, "never in peace, but here, {setback}");
+            *ending.statistics.counts.entry("setbacks that happen in peace too".into()).or_default() += 1;
         }
         Ok(ending.statistics)
     };

@@ -31,7 +31,7 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
     let coordinator = simulation.world().seated("coordinator");
     let victim = dice.pick(&[nodes, coordinator]);
     let victim = dice.pick(&victim);
-    tracing::info!("FAULT Pause of {victim}");
+    simulation.auditor().note_fault(format_args!("Pause of {victim}"));
     hosts.iter().for_each(|&host| _ = simulation.world().take_longest_rest(host));
     let life = simulation.world().pause(victim);
     let (paused_at, has_ended) = (simulation.now(), || simulation.auditor().catalog.jobs[&job.id].state.has_ended());
@@ -76,7 +76,7 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
     let holders: Vec<_> = {
         let mut world = simulation.world();
         let holders = Vec::from_iter(world.nodes().filter(|&node| world[node].disk.synced.contains_key(&lost)));
-        tracing::info!("FAULT losing block {} with {holders:?}", lost.block);
+        simulation.auditor().note_fault(format_args!("losing block {} with {holders:?}", lost.block));
         for &node in &holders {
             let now = world.now;
             world.crash(node, Death::PowerLoss);
