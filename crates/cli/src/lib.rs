@@ -39,7 +39,8 @@ async fn termination() -> Option<()> {
     signal(SignalKind::terminate()).ok()?.recv().await
 }
 
-fn main() {
+/// The whole command. A program that has [registered](freewheel_model::kind::register) kinds of its own may call it.
+pub fn main() -> ! {
     abort_on_panic();
     freewheel_node::tune_allocator();
     let Cli { command, json } = Cli::parse();

@@ -1,0 +1,3 @@
+fn main() {
+    freewheel_cli::main();
+}
