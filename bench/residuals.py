@@ -63,7 +63,8 @@ def groundwater(system, h):
         return np.clip(head - bottom, least * thickness, thickness)
 
     cell, bottom, thickness, *_ = tagged(0)
-    own_wet = np.zeros_like(h)
+    own_wet, pumped_part = np.zeros_like(h), np.zeros_like(h)
+    pumped_part[cell] = np.minimum(wet(h[cell], bottom, thickness, 0) / (1e-3 * thickness), 1)
     own_wet[cell] = wet(h[cell], bottom, thickness)
 
     cell, conductance, stage, floor, *_ = tagged(1)
@@ -82,6 +83,9 @@ def groundwater(system, h):
     cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)
     t = wet(h[cell], bottom, thickness, 0)
     np.add.at(out, cell, elastic * t / thickness * (h[cell] - bottom - t / 2) + pores * t - past)
+
+    cell, rate, *_ = tagged(5)
+    np.add.at(out, cell, rate * pumped_part[cell])
 
     cell = system.rows[unnamed]
     np.add.at(out, cell, -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))

@@ -41,8 +41,6 @@ class Balance:
         self._exchanges: dict[str, list[Vector]] = defaultdict(list)
         self.residual = np.zeros(wet.size)
         """The net flow into each cell whose head is free."""
-        self.supply = np.zeros(wet.size)
-        """The part of that which comes from boundaries and storage."""
 
         self._cross_faces(*walls)
         for boundary in stresses.boundaries:
@@ -52,7 +50,7 @@ class Balance:
         if past:
             released = aquifer.stored(past.heads) - aquifer.stored(heads)
             self._exchange("storage", np.arange(wet.size), released / past.duration)
-        self.residual = np.where(self._free, self.residual + self.supply, 0.0)
+        self.residual[~self._free] = 0.0
 
     def budget(self) -> dict[str, Flow]:
         flows = {kind: np.concatenate(flows) for kind, flows in self._exchanges.items()}
@@ -83,7 +81,7 @@ class Balance:
     def _exchange(self, kind: str, cells: Cells, flow: Vector) -> None:
         acts = self._free[cells]
         self._exchanges[kind].append(flow[acts])
-        self.supply += self._sum(cells[acts], flow[acts])
+        self.residual += self._sum(cells[acts], flow[acts])
 
     def _sum(self, cells: Cells, values: Vector) -> Vector:
         return np.bincount(cells, values, self._free.size).astype(np.float64, copy=False)

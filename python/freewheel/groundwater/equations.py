@@ -15,8 +15,12 @@ from ..records import Vector
 from .aquifer import Cells, Mask
 from .balance import Balance, Setting
 
-CELL, BOUNDARY, FACE, FALL, STORE = range(5)
+CELL, BOUNDARY, FACE, FALL, STORE, WELL = range(6)
 WIDTH = 8
+LEAST_WET = 1e-6
+"""The solver takes a cell to be wet to this part of its thickness at least."""
+NEARLY_DRY = 1e-3
+"""Below this part of its cell's thickness, a well begins to fail."""
 
 
 class Equations:
@@ -29,12 +33,15 @@ class Equations:
         self._anchoring, self._rates = np.zeros(wet.size), np.zeros(wet.size)
         self._steady: list[tuple[Cells, Vector, Vector]] = []
         """Boundaries that never switch: cells, conductances and stages."""
+        self._bottom = np.where(self._aquifer.convertible, self._aquifer.bottom - self.datum, -np.inf)
 
         self._cross_faces()
         for boundary in setting.stresses.boundaries:
             cells = boundary.reached(self._aquifer, wet)
             self._rates += self._sum(cells, np.broadcast_to(boundary.rate, cells.shape))
             self._bound(cells, boundary.conductance, boundary.stage, boundary.floor)
+        self.pumped = self.free & self._aquifer.convertible & (self._rates < 0)
+        self._add(self.pumped, np.arange(wet.size), WELL, -self._rates)
         self._store()
         self._hold_what_is_adrift()
         self.diagonal = np.where(self.free, self._anchoring - np.ravel(self._couplings.sum(axis=1)), 0.0)
@@ -42,7 +49,11 @@ class Equations:
 
     def system(self) -> tuple[Any, Vector]:
         """What to give the solver as `A` and `b`."""
-        rhs, is_nonlinear, terms = self._rates.copy(), self._switches & self.free, list(self._terms)
+        rhs, is_nonlinear = self._rates * ~self.pumped, self._switches & self.free
+        terms = [
+            _terms(np.arange(rhs.size), CELL, self._bottom, self._aquifer.top - self._aquifer.bottom),
+            *self._terms,
+        ]
         for cells, conductance, stage in self._steady:
             rhs += self._sum(cells, conductance * stage * ~is_nonlinear[cells])
             terms.append(_terms(cells, BOUNDARY, conductance, stage, -np.inf))
@@ -92,10 +103,8 @@ class Equations:
         self._bound(here[held], conductance[held], self._heads[there[held]], -np.inf)
         self._anchoring += self._sum(here, conductance * (~inner & (thins | falls)))
 
-        bottom = np.where(aquifer.convertible, aquifer.bottom - self.datum, -np.inf)
         beyond = np.where(inner, there, -1), np.where(inner, 0.0, self._heads[there] - self.datum)
-        self._add(self._sum(here, thins) > 0, np.arange(thickness.size), CELL, bottom, thickness)
-        self._add(thins, here, FACE, *beyond, bottom[there], thickness[there], near, far, wall)
+        self._add(thins, here, FACE, *beyond, self._bottom[there], thickness[there], near, far, wall)
         top, lip = aquifer.top[lower] - self.datum, aquifer.bottom[upper] - self.datum
         self._add(falls, here, FALL, *beyond, conductance, here == upper, top, lip)
 

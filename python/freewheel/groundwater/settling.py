@@ -15,11 +15,11 @@ from ..errors import BadInput
 from ..records import Certificate, Vector
 from .aquifer import Aquifer, Mask
 from .balance import Balance, Flow, Past, Setting
-from .equations import Equations
+from .equations import LEAST_WET, NEARLY_DRY, Equations
 from .stresses import Stresses
 
 SCOUTING_RTOL = 1e-4
-"""Enough to see which cells fall dry. Their heads may fall so far that rounding would deny more."""
+"""Enough to see which cells fall dry. More would be wasted if any does."""
 ROUNDING = 64 * float(np.finfo(np.float64).eps)
 """A cell's residual can always be certified down to this much of its conductances times its heads."""
 
@@ -88,10 +88,10 @@ class Solver:
                 progress=self.progress,
             )
             heads, rtol, certificate = np.where(free, result.x + datum, heads), self.rtol, result.certificate
-            if (fallen := free & _has_fallen(aquifer, heads)).any():
-                # A well that has run dry drags its neighbours down too, and they may recover once it stops.
-                pumped = fallen & (Balance(setting, wet, start).supply < 0)
-                return wet & ~(pumped if pumped.any() else fallen), None
+            # Failing wells go first, since their neighbours may recover once they stop.
+            failing = equations.pumped & (heads < aquifer.bottom + NEARLY_DRY * thickness)
+            if (dry := failing if failing.any() else free & _has_fallen(aquifer, heads)).any():
+                return wet & ~dry, None
             balance, residual = Balance(setting, wet, heads), certificate.absolute_residual + certificate.rounding_bound
             scale = balance.exchange_norm()
             if residual <= limit(rtol):
@@ -100,7 +100,7 @@ class Solver:
 
 
 def _has_fallen(aquifer: Aquifer, heads: Vector) -> Mask:
-    return aquifer.convertible & (heads <= aquifer.bottom)
+    return aquifer.convertible & (heads <= aquifer.bottom + LEAST_WET * (aquifer.top - aquifer.bottom))
 
 
 def _warn_of_drying(aquifer: Aquifer, dried: Mask) -> None:

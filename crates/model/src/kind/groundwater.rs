@@ -11,10 +11,13 @@ pub struct Groundwater;
 
 /// A cell whose head is below its bottom keeps this part of its thickness, so that its head stays defined.
 pub const LEAST_WET: f64 = 1e-6;
-/// A step leaves at least this part of a cell's wet thickness, since slopes taken in a nearly dry cell are useless...
-const KEPT_WET: f64 = 0.1;
-/// ...unless only this part of the cell is still wet.
-const NEARLY_DRY: f64 = 1e-3;
+/// A well's rate falls from all to nothing over this lowest part of its cell.
+pub const NEARLY_DRY: f64 = 1e-3;
+/// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
+const STRIDE: f64 = 8.0;
+/// Picard's steps swing where the head drops by more across a face than the water is deep. So Newton's slope is added to
+/// the diagonal, where it exceeds this part of the conductance. Adding it everywhere would hold back the smooth errors.
+const STEEP: f64 = 0.25;
 /// The slope of a boundary that is switched off, as a part of its conductance. With none, the slopes could be singular.
 const SEEPAGE: f64 = 1e-10;
 
@@ -36,7 +39,7 @@ pub enum Beyond {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Term {
-    /// The cell's own extent. It comes first, if the cell has a `Face`.
+    /// The cell's own extent. It comes first, if the cell has a `Face` or a `Well`.
     Cell(Extent),
     /// Gives the cell `conductance · (stage − max(h, floor))`: a river, a drain if the floor is the stage, or a general
     /// head if the floor is −∞. The label is the author's own, to tell them apart.
@@ -49,6 +52,8 @@ pub enum Term {
     /// One implicit time step. The cell stores `elastic · t / thickness · (h − bottom − t / 2) + pores · t` less what
     /// that came to in the `past`, where `t` is `h − bottom` clipped to the cell. All three are per unit of time.
     Store { extent: Extent, elastic: f64, pores: f64, past: f64 },
+    /// Takes this much, until the cell is [nearly dry](NEARLY_DRY). A well in `b` would go on, and drag the head far down.
+    Well { rate: f64 },
 }
 
 impl Term {
@@ -75,6 +80,7 @@ impl Term {
             Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } => {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
             }
+            Self::Well { rate } => terms.extend([5.0, rate]),
         }
         terms.resize(end, 0.0);
     }
@@ -89,12 +95,13 @@ impl Term {
         let entry = || index_below(a, row.entries.len()).filter(|&entry| entry != row.own).map(Beyond::Entry);
         let beyond = || if a == -1.0 { Some(Beyond::Fixed(b)) } else { entry() };
         let extent = |bottom, thickness| Extent { bottom, thickness };
-        Some(match index_below(tag, 5)? {
+        Some(match index_below(tag, 6)? {
             0 => Self::Cell(extent(a, b)),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
             2 => Self::Face { beyond: beyond()?, extent: extent(c, d), near: e, far: f, wall: g },
             3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f },
-            _ => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
+            4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
+            _ => Self::Well { rate: a },
         })
     }
 
@@ -104,6 +111,7 @@ impl Term {
         let is_known = |beyond| !matches!(beyond, Beyond::Fixed(head) if head.is_infinite());
         match self {
             Self::Cell(extent) => is_solid(extent),
+            Self::Well { rate } => amount(rate),
             Self::Boundary { conductance, stage, floor, .. } => {
                 amount(conductance) && stage.is_finite() && floor <= stage
             }
@@ -141,7 +149,16 @@ impl Term {
                 let own = own_extent(row).expect("a cell with a face has an extent");
                 let (wet, wet_beyond) = (own.wet(head, LEAST_WET), extent.wet(other, LEAST_WET));
                 let resistance = exact(near) / wet + exact(far) / wet_beyond + exact(wall) * 2.0 / (wet + wet_beyond);
-                ((exact(head) - other) / resistance, 1.0 / resistance.value(), -1.0 / resistance.value())
+                let conductance = 1.0 / resistance.value();
+                let thinning = if own.holds(head, LEAST_WET..1.0) { near / wet.value().powi(2) } else { 0.0 };
+                let steepness = (head - other) * thinning * conductance;
+                ((exact(head) - other) / resistance, conductance * (1.0 + (steepness - STEEP).max(0.0)), -conductance)
+            }
+            Self::Well { rate } => {
+                let own = own_extent(row).expect("a cell with a well has an extent");
+                let part = (own.wet(head, 0.0) / (exact(own.thickness) * NEARLY_DRY)).min(1.0);
+                let fails = own.holds(head, 0.0..NEARLY_DRY);
+                (part * rate, if fails { rate / (own.thickness * NEARLY_DRY) } else { 0.0 }, 0.0)
             }
             Self::Fall { conductance, is_upper, top, lip, .. } => match (is_upper, other < top, head < top) {
                 (true, true, _) => ((exact(head) - lip) * conductance, conductance, 0.0),
@@ -152,7 +169,7 @@ impl Term {
                 let wet = extent.wet(head, 0.0);
                 let elastic = wet * elastic / extent.thickness;
                 let volume = elastic * (exact(head) - extent.bottom - wet / 2.0) + wet * pores;
-                let drains = (0.0..extent.thickness).contains(&(head - extent.bottom));
+                let drains = extent.holds(head, 0.0..1.0);
                 (volume - past, elastic.value() + pores * if drains { 1.0 } else { SEEPAGE }, 0.0)
             }
         };
@@ -169,6 +186,11 @@ pub struct Flow {
 }
 
 impl Extent {
+    /// Whether the head is between these parts of the cell's height.
+    fn holds(self, head: f64, parts: std::ops::Range<f64>) -> bool {
+        parts.contains(&((head - self.bottom) / self.thickness))
+    }
+
     fn wet(self, head: f64, least_part: f64) -> Rounded {
         let full = Rounded::exact(self.thickness);
         if self.bottom == f64::NEG_INFINITY {
@@ -205,8 +227,10 @@ impl Kind for Groundwater {
             Err(format!("each term must be {} numbers, with a known tag and another cell's entry", Term::WIDTH))
         } else if let Some(term) = Term::all(row).find(|term| !term.is_physical()) {
             Err(format!("{term:?} has a value that is negative or not finite, or a floor above its stage"))
-        } else if own_extent(row).is_none() && Term::all(row).any(|term| matches!(term, Term::Face { .. })) {
-            Err("a cell with a face must begin with its own extent".into())
+        } else if own_extent(row).is_none()
+            && Term::all(row).any(|term| matches!(term, Term::Face { .. } | Term::Well { .. }))
+        {
+            Err("a cell with a face or a well must begin with its own extent".into())
         } else {
             Ok(())
         }
@@ -235,15 +259,19 @@ impl Kind for Groundwater {
             Term::Cell(extent) | Term::Store { extent, .. } => extent.bottom + extent.thickness,
             Term::Boundary { stage, .. } => stage,
             Term::Fall { top, .. } => top,
-            Term::Face { .. } => f64::NEG_INFINITY,
+            Term::Face { .. } | Term::Well { .. } => f64::NEG_INFINITY,
         };
         Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
     }
 
     fn restrain(&self, row: Row, from: f64, to: f64) -> f64 {
         let Some(Extent { bottom, thickness }) = own_extent(row) else { return to };
-        let wet = (from - bottom).min(thickness);
-        let lowest = bottom + KEPT_WET * wet;
-        if wet > NEARLY_DRY * thickness && to < lowest { lowest } else { to }
+        let (wet, nearly_dry) = ((from - bottom).min(thickness), NEARLY_DRY * thickness);
+        let (least, most) = (wet / STRIDE, (wet * STRIDE).max(nearly_dry / 2.0));
+        match to - bottom {
+            next if next < least && wet > nearly_dry => bottom + least,
+            next if next > most && most < thickness => bottom + most,
+            _ => to,
+        }
     }
 }

@@ -22,6 +22,8 @@ const PATIENCE: u32 = 20;
 pub(super) struct Newton {
     least_norm: f64,
     futile_steps: u32,
+    /// Those of the steps before this one.
+    pub sweeps: f64,
     /// The largest live residual of this step.
     peak: f64,
     /// The blocks of its origin that have no copy, and so start where their kind would have them.
@@ -30,7 +32,7 @@ pub(super) struct Newton {
 
 impl Newton {
     pub fn new() -> Self {
-        Self { least_norm: f64::INFINITY, futile_steps: 0, peak: 0.0, gaps: Vec::new() }
+        Self { least_norm: f64::INFINITY, futile_steps: 0, sweeps: 0.0, peak: 0.0, gaps: Vec::new() }
     }
 
     pub fn handle_run(&mut self) {

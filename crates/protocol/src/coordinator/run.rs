@@ -71,7 +71,7 @@ impl Run {
     }
 
     pub fn sweeps(&self) -> f64 {
-        self.progress.sweeps as f64 / self.layout.blocks.len() as f64
+        self.job.newton.sweeps + self.progress.sweeps as f64 / self.layout.blocks.len() as f64
     }
 
     pub fn activity(&self, now: Time) -> Activity {
@@ -268,6 +268,7 @@ impl Coordinator {
         // Every other method would take the same steps.
         let last = self.methods_after(run.order, &run.layout).last().copied();
         let run = self.run.as_mut().expect("only a run takes steps");
+        run.job.newton.sweeps = run.sweeps();
         if run.job.newton.goes_on(norm) {
             self.restart(now, None, true);
         } else if let Some(last) = last {
