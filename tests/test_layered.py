@@ -6,6 +6,7 @@ import xarray as xr
 from flopy import mf6
 
 from freewheel import BadInput, layered, modflow
+from support import freewheel
 
 CELL = ("layer", "y", "x")
 SHAPE = (2, 6, 8)
@@ -94,14 +95,9 @@ def test_a_closed_basin_rises_by_its_recharge_over_its_yield(valley):
     assert result.outflow.sel(boundary="storage").values == pytest.approx([2400, 4800])
 
 
-def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, monkeypatch):
-    from freewheel.groundwater import settling
-
-    def solve_as_grid(*system, solve=settling.solve, **options):
-        return solve(*system, **options, method="grid-tiers")
-
-    monkeypatch.setattr(settling, "solve", solve_as_grid)
-    assert layered.solve(valley).relative_residual <= 1e-8
+def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, tmp_path):
+    valley.to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    assert freewheel("solve", tmp_path / "valley.zarr", "--method=grid-tiers", "--json").json()["certified"]
 
 
 @pytest.mark.parametrize(

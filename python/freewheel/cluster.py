@@ -161,7 +161,7 @@ class Cluster:
         """As `freewheel.solve`, but on the cluster, where it leaves nothing behind."""
         with contextlib.ExitStack() as afterwards:
             model = self.load(f"solve-{uuid.uuid4().hex[:12]}", A, b, blocks=blocks)
-            afterwards.callback(self._discard, model)
+            afterwards.callback(self._discard, lambda stored: stored.id == model.id)
             job = self.submit(
                 model,
                 rtol=rtol,
@@ -194,15 +194,16 @@ class Cluster:
     def models(self) -> list[Model]:
         return [read(Model, model) for model in self._run("models")]
 
-    def _discard(self, model: Model) -> None:
+    def _discard(self, is_spent: Callable[[Model], bool]) -> None:
         # A cluster that cannot tidy up just now must not cost the caller a result, or hide why there is none.
         with contextlib.suppress(Error):
-            for job in (job for job in self.jobs() if job.json["model"] == model.id):
-                if job.state in UNENDED:
-                    with contextlib.suppress(BadInput):
-                        self.cancel(job)
-                self.delete(job)
-            self.delete(model)
+            for model in filter(is_spent, self.models()):
+                for job in (job for job in self.jobs() if job.json["model"] == model.id):
+                    if job.state in UNENDED:
+                        with contextlib.suppress(BadInput):
+                            self.cancel(job)
+                    self.delete(job)
+                self.delete(model)
 
     def _run(self, name: str, /, *arguments: object, **options: Any) -> Any:
         options |= {"api": ",".join(self.urls) or None, "credentials": self.credentials, "patience": self.patience_s}

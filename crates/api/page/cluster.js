@@ -14,7 +14,7 @@ export function showCluster({ sites, workers, links, coordinator, coordinator_ma
   const widest = Math.max(8, ...sites.map((site) => workers.filter((worker) => worker.site === site.name).length));
   show(byId("sites"), sites.map((site) => siteRow(site, workers.filter((worker) => worker.site === site.name), fastest, widest)));
 
-  const heading = html("tr", {}, ["", "", "in use", "waiting", "round trip"].map((text) => html("th", {}, text)));
+  const heading = html("tr", {}, ["", "", "in use", "waiting", "round trip", "age of values"].map((text) => html("th", {}, text)));
   show(byId("links"), links.length ? html("table", {}, heading, links.map(linkRow)) : faint("No site is talking to another."));
 }
 
@@ -38,17 +38,26 @@ function siteRow(site, workers, fastest, widest) {
     svg("svg", { viewBox: `0 0 ${widest} 1`, preserveAspectRatio: "none" }, workers.toSorted((a, b) => b.alive - a.alive || b.speed - a.speed).map(bar)));
 }
 
-function linkRow({ from, to, sent_bytes, waiting_messages, round_trip_s }) {
+/** The median age, in seconds, of the live values that a link has delivered between two readings of its histogram. */
+function medianAge(ages, before) {
+  const fresh = ages.map((total, step) => Math.max(0, total - (before[step] ?? 0)));
+  let left = fresh.reduce((sum, count) => sum + count, 0) / 2;
+  return left ? 2 ** (fresh.findIndex((count) => (left -= count) < 0) / 8) / 1e3 : null;
+}
+
+function linkRow({ from, to, sent_bytes, waiting_messages, round_trip_s, update_ages }) {
   const [name, now] = [`${from} → ${to}`, performance.now()];
   const { rates = [], ...last } = meters.get(name) ?? {};
   // The count starts again with a new lead.
   if (sent_bytes >= last.sent_bytes) rates.push((8e-3 * (sent_bytes - last.sent_bytes)) / (now - last.now));
-  meters.set(name, { sent_bytes, now, rates: rates.slice(1 - RATES_KEPT) });
+  meters.set(name, { sent_bytes, update_ages, now, rates: rates.slice(1 - RATES_KEPT) });
 
   const [peak, start] = [Math.max(1, ...[...meters.values()].flatMap((meter) => meter.rates)), RATES_KEPT - rates.length];
   const points = [[start, 0], ...rates.map((rate, at) => [start + at, rate]), [RATES_KEPT - 1, 0]].map(([x, rate]) => `${x},${0.97 - (0.95 * rate) / peak}`);
   const outline = [`${start},1`, ...points, `${RATES_KEPT - 1},1`].join(" ");
   const spark = svg("svg", { class: "spark", viewBox: `0 0 ${RATES_KEPT - 1} 1`, preserveAspectRatio: "none" }, svg("polygon", { points: outline }));
   const rate = rates.length ? `${rates.at(-1).toFixed(1)} Mbit/s` : "–";
-  return html("tr", {}, [name, spark, rate, count(waiting_messages), duration(round_trip_s)].map((cell) => html("td", {}, cell)));
+  const age = medianAge(update_ages, last.update_ages ?? update_ages);
+  const figures = [rate, count(waiting_messages), duration(round_trip_s), age ? duration(age) : "–"];
+  return html("tr", {}, [name, spark, ...figures].map((cell) => html("td", {}, cell)));
 }

@@ -10,7 +10,7 @@ mod hedge;
 pub mod json;
 mod server;
 
-pub use client::{Access, Afterwards, Client, Cut, Member, Progress, Reader, Series, Source, Vectors};
+pub use client::{Access, Afterwards, Client, Cut, Layered, Member, Progress, ReadBy, Reader, Series, Source, Vectors};
 pub use error::{Error, ErrorKind, Result};
 pub use server::{Server, openapi};
 

@@ -21,7 +21,7 @@ pub struct Tile {
 }
 
 /// A cell's row of A, in order of row number: north, west, above, itself, below, east, south. Zero where uncoupled.
-pub(crate) type Stencil = [f64; 7];
+pub type Stencil = [f64; 7];
 
 impl Grid {
     /// Saturates, so that a hostile grid is merely too large.

@@ -41,6 +41,8 @@ pub struct Layout {
     pub nonlinear: Option<Nonlinear>,
     /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it.
     pub grid: Option<Grid>,
+    /// Present if the grid was read from Zarr, which has its coordinates and its kinds of boundary.
+    pub origin: Option<Origin>,
     /// How many layers of its neighbours' rows are stored with each block.
     pub overlap: u32,
     pub sites: Vec<String>,
@@ -57,6 +59,15 @@ pub struct BlockInfo {
     /// A range of row numbers that holds them all: the shortest, unless they are scattered over the whole system.
     pub span: Range<u64>,
     pub tile: Option<Tile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The path of the Zarr folder.
+    pub store: String,
+    /// Which of its time steps this is, and the job that found the heads before it, unless it is the first.
+    pub step: Option<u32>,
+    pub after: Option<u64>,
 }
 
 impl Layout {

@@ -14,46 +14,49 @@ use crate::{
 };
 
 impl Client {
-    /// Returns once the job is acknowledged. The submission has a key.
-    pub(crate) async fn submit_edited(&self, mut submission: Submission) -> Result<Job> {
+    /// Returns once the job is acknowledged. The submission has a key, and is on the `original` model.
+    pub(crate) async fn submit_edited(&self, original: &Model, mut submission: Submission) -> Result<Job> {
         if submission.rhs.is_some() || submission.x0.is_some() {
             return Err(Error::invalid("a job with edits takes no uploaded vectors; start it from another job"));
         }
-        let (edits, step) = (std::mem::take(&mut submission.edits), submission.step.take());
+        let (model, edits, step) = (original.id, std::mem::take(&mut submission.edits), submission.step.take());
         let pastless = || Error::invalid("a time step needs `from_job`, whose result is the state before it");
-        let step = step.map(|step| Ok::<_, Error>((step, submission.from_job.ok_or_else(pastless)?))).transpose()?;
-        let original = self.model(&submission.model).await?;
-        let layout = self.layout(original.id).await?;
-        let edited_layout = Editor::new(&layout, &edits, step.as_ref().map(|(step, _)| step))?.layout();
-        let gallery = submission.take_gallery(&original)?.map(|gallery| gallery.to_string());
+        let after =
+            step.clone().map(|step| submission.from_job.map(|job| (step, job)).ok_or_else(pastless)).transpose()?;
+        let layout = self.layout(model).await?;
+        let edited_layout = Editor::new(&layout, &edits, step.as_ref())?.layout();
+        let gallery = submission.take_gallery(original)?.map(|gallery| gallery.to_string());
 
         let (of_matrix, of_rhs): (Vec<_>, Vec<_>) = edits.into_iter().partition(Edit::changes_matrix);
-        let mut model = original.id;
-        if !of_matrix.is_empty() || step.is_some() {
-            let recipe = Recipe::Model { model, edits: of_matrix, step: step.clone().map(|(step, _)| step) };
-            model = self.edited_model(&original, edited_layout, &recipe).await?.id;
+        let has_own_rhs = !of_rhs.is_empty() || step.is_some() || gallery.is_some();
+        let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
+        let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
+        if of_matrix.is_empty() && step.is_none() {
+            return on(model.to_string()).await;
         }
-        submission.model = model.to_string();
-        if of_rhs.is_empty() && step.is_none() && gallery.is_none() {
-            return self.ask(Call::post("/v1/jobs", &submission)).await;
-        }
-        let (recipe, mut restarts) = (Recipe::Rhs { model: original.id, gallery, edits: of_rhs, step }, None);
-        loop {
-            match self.submit_made(submission.clone(), layout.clone(), &recipe).await {
-                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
-                outcome => return outcome,
+        let recipe = Recipe::Model { model, edits: of_matrix, step };
+        let hash = Hash::of(json!(recipe).to_string().as_bytes()).to_string();
+        let name = format!("{}+{}", &original.name[..original.name.floor_char_boundary(150)], &hash[..16]);
+        // Most time steps find their model stored, and asking first would cost each a trip between sites.
+        match on(name.clone()).await {
+            Err(error) if error.kind == ErrorKind::NotFound => {
+                if self.model(&name).await.is_err() {
+                    self.store_made(&name, edited_layout, &recipe, &Progress::default()).await?;
+                }
+                on(name).await
             }
+            outcome => outcome,
         }
     }
 
-    async fn edited_model(&self, original: &Model, layout: Layout, recipe: &Recipe) -> Result<Model> {
-        let hash = Hash::of(json!(recipe).to_string().as_bytes()).to_string();
-        let name = format!("{}+{}", &original.name[..original.name.floor_char_boundary(150)], &hash[..16]);
-        match self.model(&name).await {
-            Err(error) if error.kind == ErrorKind::NotFound => {
-                self.store_made(&name, layout, recipe, &Progress::default()).await
+    async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {
+        let Some(recipe) = rhs else { return self.ask(Call::post("/v1/jobs", &submission)).await };
+        let mut restarts = None;
+        loop {
+            match self.submit_made(submission.clone(), layout.clone(), recipe).await {
+                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
+                outcome => return outcome,
             }
-            stored => stored,
         }
     }
 

@@ -4,13 +4,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freewheel_certificate::Proof;
+use freewheel_layered::{Aquifer, Window};
 use freewheel_model::{
-    BlockId, Cutting, Layout, Patch,
+    BlockId, Cutting, Layout, Origin, Patch,
     inspection::{BlockFindings, Findings},
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Call, Client, Cut, Progress, Source, blocks_at_once, holders::Holders, load::gallery_layout};
+use super::{
+    Call, Client, Cut, Layered, Progress, Source, blocks_at_once,
+    holders::Holders,
+    load::{gallery_layout, layered_layout},
+};
 use crate::{
     Error, Result, blocking,
     json::{Hashed, Inspection, Pinned},
@@ -51,6 +56,16 @@ impl Source {
             Self::System(system) => {
                 let input = system.cut(&cutting)?;
                 Ok((input.layout().clone(), Arc::new(move |block| input.patch(block)) as Patches))
+            }
+            Self::Layered(Layered { origin, summary, .. }) => {
+                let aquifer = Aquifer::open(&origin.store)?;
+                let first = Origin { step: summary.times.first().map(|_| 0), ..origin };
+                let layout = layered_layout(&summary, first, &cutting)?;
+                let cut = layout.clone();
+                Ok((
+                    layout,
+                    Arc::new(move |block| Ok(Window::read(&aquifer, &cut, block, None)?.assemble()?.0)) as Patches,
+                ))
             }
         })
         .await?;

@@ -2,17 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_model::{Cutting, Gallery, Input, Layout, SiteShare, System, default_blocks};
+use bytes::Bytes;
+use freewheel_layered::Summary;
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, SiteShare, System, default_blocks};
 use freewheel_protocol::MAX_BLOCKS;
 use serde_json::json;
 
 use super::{
-    Call, Client, Patience, Progress, Transport,
+    Assembly, Call, Client, Layered, Patience, Progress, ReadBy, Transport,
     upload::{Contents, Reservation},
 };
 use crate::{
     Error, ErrorKind, Result, blocking,
-    json::{BeginLoad, Extent, FinishLoad, Loading, Model},
+    json::{BeginLoad, Extent, FinishLoad, Loading, Model, Recipe},
 };
 
 #[derive(Clone)]
@@ -21,6 +23,8 @@ pub enum Source {
     Gallery(Gallery),
     /// Cut and sent by the client.
     System(System),
+    /// Assembled from Zarr.
+    Layered(Layered),
 }
 
 /// What is `None` is chosen to suit the system and the cluster.
@@ -35,6 +39,30 @@ impl Source {
         match self {
             Self::Gallery(gallery) => gallery.unknowns(),
             Self::System(system) => system.unknowns(),
+            Self::Layered(model) => model.summary.grid.cells(),
+        }
+    }
+}
+
+/// Where the blocks come from, if the client sends them.
+#[derive(Clone)]
+enum Sent {
+    Matrix(Arc<Input>),
+    Layered(Arc<Assembly>),
+}
+
+impl Sent {
+    async fn rows(self, block: BlockId) -> Result<Bytes> {
+        match self {
+            Self::Matrix(input) => blocking(move || Ok(input.patch(block)?.encode())).await,
+            Self::Layered(assembly) => assembly.block(block).await.map(|[rows, _]| rows),
+        }
+    }
+
+    async fn rhs(self, block: BlockId) -> Result<Bytes> {
+        match self {
+            Self::Matrix(input) => blocking(move || Ok(input.rhs(block).bytes().clone())).await,
+            Self::Layered(assembly) => assembly.block(block).await.map(|[_, rhs]| rhs),
         }
     }
 }
@@ -56,18 +84,48 @@ impl Client {
     }
 
     async fn load_as_cut(&self, name: &str, source: Source, cutting: Cutting, progress: &Progress) -> Result<Model> {
-        let (layout, gallery, input) = blocking(move || match source {
-            Source::Gallery(gallery) => Ok((gallery_layout(&gallery, &cutting)?, Some(gallery.to_string()), None)),
-            Source::System(system) => {
-                let input = system.cut(&cutting)?;
-                Ok((input.layout().clone(), None, Some(Arc::new(input))))
+        match source {
+            Source::Gallery(gallery) => {
+                let named = Some(gallery.to_string());
+                let layout = blocking(move || gallery_layout(&gallery, &cutting)).await?;
+                self.store(BeginLoad { name: name.into(), layout, gallery: named }, None, progress).await
             }
-        })
-        .await?;
-        let begin = BeginLoad { name: name.into(), layout, gallery };
+            Source::System(system) => {
+                let input = blocking(move || Ok(Arc::new(system.cut(&cutting)?))).await?;
+                let begin = BeginLoad { name: name.into(), layout: input.layout().clone(), gallery: None };
+                self.store(begin, Some(Sent::Matrix(input)), progress).await
+            }
+            Source::Layered(Layered { origin, summary, read_by }) => {
+                if origin.step.is_none() && !summary.times.is_empty() {
+                    return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
+                }
+                self.store_layered(name, layered_layout(&summary, origin, &cutting)?, read_by, progress).await
+            }
+        }
+    }
+
+    pub(super) async fn store_layered(
+        &self,
+        name: &str,
+        layout: Layout,
+        read_by: ReadBy,
+        progress: &Progress,
+    ) -> Result<Model> {
+        layout.validate()?;
+        let shared = Arc::new(layout.clone());
+        match read_by {
+            ReadBy::Workers => self.store_made(name, layout, &Recipe::Layered(shared), progress).await,
+            ReadBy::Client => {
+                let sent = Sent::Layered(Assembly::open(self, shared).await?);
+                self.store(BeginLoad { name: name.into(), layout, gallery: None }, Some(sent), progress).await
+            }
+        }
+    }
+
+    async fn store(&self, begin: BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
         let mut restarts = None;
         loop {
-            match self.store(&begin, input.clone(), progress).await {
+            match self.store_once(&begin, sent.clone(), progress).await {
                 Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
                 outcome => return outcome,
             }
@@ -107,29 +165,23 @@ impl Client {
         }
     }
 
-    async fn store(&self, begin: &BeginLoad, input: Option<Arc<Input>>, progress: &Progress) -> Result<Model> {
+    async fn store_once(&self, begin: &BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
         let call = Call::post("/v1/loads", begin);
         let loading: Loading = self.ask(call.clone()).await?;
         let layout = Arc::new(begin.layout.clone());
         let finish = |sent: &FinishLoad| Call::post(format!("/v1/loads/{}/finish", loading.model), sent);
         // Nothing shows whether workers are still generating and copying, so a large model is given longer.
         let allowance = self.patience + Duration::from_micros(layout.unknowns);
-        let Some(input) = input else {
+        let Some(sent) = sent else {
             return self.clone().with_patience(allowance).ask(finish(&FinishLoad::default())).await;
         };
 
         let reservation = Reservation { client: self.clone(), layout, call, answer: json!(loading) };
-        let source = input.clone();
-        let mut rows = reservation.parcel(loading.rows, Contents::Rows, move |block| {
-            let input = source.clone();
-            blocking(move || Ok(input.patch(block)?.encode()))
-        });
+        let source = sent.clone();
+        let mut rows = reservation.parcel(loading.rows, Contents::Rows, move |block| source.clone().rows(block));
         let pinned = rows.deliver(progress).await?;
         let contents = Contents::Vector { rows: pinned.clone(), extent: Extent::Stored };
-        let mut rhs = reservation.parcel(loading.rhs, contents, move |block| {
-            let input = input.clone();
-            blocking(move || Ok(input.rhs(block).bytes().clone()))
-        });
+        let mut rhs = reservation.parcel(loading.rhs, contents, move |block| sent.clone().rhs(block));
         let finish = finish(&FinishLoad { rows: Some(pinned), rhs: Some(rhs.deliver(&Progress::default()).await?) });
 
         let mut patience = Patience::new(allowance);
@@ -155,6 +207,12 @@ fn as_before(layout: &Layout) -> Cutting {
 pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
     let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(gallery.unknowns(), cutting.workers));
     let layout = gallery.layout(&cutting.sites, Some(blocks))?;
+    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
+}
+
+pub(super) fn layered_layout(summary: &Summary, origin: Origin, cutting: &Cutting) -> Result<Layout> {
+    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(summary.grid.cells(), cutting.workers));
+    let layout = summary.layout(origin, &cutting.sites, blocks)?;
     Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
 }
 

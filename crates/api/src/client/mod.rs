@@ -4,6 +4,7 @@ mod commission;
 mod edited;
 mod holders;
 mod inspect;
+mod layered;
 mod load;
 mod map;
 mod points;
@@ -26,6 +27,8 @@ use std::{
 use axum::http::Method;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
+pub(crate) use layered::Assembly;
+pub use layered::{Layered, ReadBy};
 pub use load::{Cut, Source};
 pub(crate) use points::MOST_VALUES;
 pub use read::Reader;

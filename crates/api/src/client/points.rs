@@ -1,15 +1,31 @@
 //! Reading chosen values of a vector. Each is picked out where its block lies, so only those values travel.
 
-use freewheel_model::{BlockId, Outline, Slab, Zone};
+use freewheel_model::{BlockId, Layout, Outline, Slab, Zone};
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 
-use super::{Reader, blocks_at_once};
-use crate::{Error, Result, json::Extent};
+use super::{Client, Reader, blocks_at_once};
+use crate::{
+    Error, Result,
+    json::{Extent, Which},
+};
 
 /// The most values that are read in one go.
 pub const MOST_VALUES: usize = 8 << 20;
 /// Keeps a request well within what a worker accepts.
 const MOST_PICKS: usize = 1 << 19;
+
+impl Client {
+    /// The result of a job, if there is one, as the state before a time step on this layout.
+    pub(crate) async fn result_to_follow(&self, job: Option<u64>, layout: &Layout) -> Result<Option<Reader>> {
+        let Some(job) = job else { return Ok(None) };
+        let reader = self.reader(job, Which::default()).await?;
+        if reader.layout.is_cut_like(layout) { Ok(Some(reader)) } else { Err(foreign(job)) }
+    }
+}
+
+fn foreign(job: u64) -> Error {
+    Error::invalid(format!("job {job} is of another model, or of another cut"))
+}
 
 impl Reader {
     /// The values in each zone in turn, in order of unknown: on a grid by row, then column, then layer.
@@ -42,7 +58,7 @@ impl Reader {
 
     /// A value for each row that a block stores: its own, and the overlap from its neighbours.
     pub(crate) async fn on_patch(&self, block: BlockId, outline: &Outline) -> Result<Vec<f64>> {
-        let foreign = || Error::invalid(format!("job {} is of another model, or of another cut", self.job.id));
+        let foreign = || foreign(self.job.id);
         let overlap = outline.overlap.iter().map(|(owner, points)| async move {
             let ids: Vec<_> = points.iter().map(|&point| outline.ids[point as usize]).collect();
             let found = self.owned(*owner, &ids).await?;

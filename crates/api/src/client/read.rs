@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use super::{Call, Client, Progress, blocks_at_once, holders::Holders};
 use crate::{
     Error, Result, blocking,
-    json::{Extent, Job, Pinned, StoredVector, Which},
+    json::{Extent, Job, StoredVector, Which},
 };
 
 /// One of a job's vectors, wherever its blocks lie.
@@ -21,7 +21,7 @@ pub struct Reader {
     pub(super) layout: Arc<Layout>,
     pub(super) values: Holders,
     pub(super) rows: Holders,
-    pub(super) rhs: Pinned,
+    pub(super) rhs: Holders,
 }
 
 /// Takes positions within the range that is being read, and their values.
@@ -38,12 +38,9 @@ impl Client {
                 job.id
             )));
         }
-        if rhs.blocks.len() != rows.blocks.len() {
-            return Err(Error::conflict(format!("the right-hand side of job {} is not of its model", job.id)));
-        }
         let layout = self.layout(job.model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
-        Ok(Reader { job, certified, layout, values, rows, rhs })
+        Ok(Reader { job, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, layout })
     }
 }
 

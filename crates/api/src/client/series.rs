@@ -134,13 +134,14 @@ impl Client {
         Ok(origin.clone())
     }
 
-    async fn run_once(&self, name: &str, submission: Submission) -> Result<Job> {
+    /// Under a key that follows from the name and the submission.
+    pub(super) async fn run_once(&self, name: &str, submission: Submission) -> Result<Job> {
         let hash = Hash::of(json!([name, submission]).to_string().as_bytes()).to_string();
         let key = Some(format!("series-{}", &hash[..32]));
         self.run(Submission { key, ..submission }, &Vectors::default(), false, |_| {}).await
     }
 
-    async fn discard(&self, job: &Job, with_model: bool) -> Result<()> {
+    pub(super) async fn discard(&self, job: &Job, with_model: bool) -> Result<()> {
         self.delete(format!("/v1/jobs/{}", job.id)).await?;
         match if with_model { self.delete(format!("/v1/models/{}", job.model)).await } else { Ok(()) } {
             // Another job still uses it.

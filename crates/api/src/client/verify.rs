@@ -46,7 +46,8 @@ impl Reader {
             }
         }
 
-        let residual = tally.residual(&self.rows.pinned().blocks, &self.rhs.blocks).map_err(|why| void(&why))?;
+        let residual =
+            tally.residual(&self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(|why| void(&why))?;
         if !residual.is_finite() {
             return Err(void(&"the residual is not finite"));
         }
@@ -70,7 +71,7 @@ impl Reader {
 
     async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
-            (self.rows.pinned().blob(block), self.rhs.blob(block), self.values.pinned().blob(block));
+            (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
         let check = postcard::to_stdvec(&Check { rows, rhs, values, borders }).expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))

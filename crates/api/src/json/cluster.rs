@@ -93,6 +93,18 @@ pub struct Estimate {
     pub estimated_relative_residual: Option<f64>,
 }
 
+impl Link {
+    /// Of the live values that it has delivered.
+    pub fn median_age_s(&self) -> Option<f64> {
+        let (all, mut counted) = (self.update_ages.iter().sum::<u64>(), 0);
+        let step = self.update_ages.iter().position(|count| {
+            counted += count;
+            2 * counted > all
+        });
+        step.map(|step| (step as f64 / 8.0).exp2() / 1e3)
+    }
+}
+
 impl Cluster {
     pub(crate) fn new(view: ClusterView, workers: Vec<WorkerView>, links: Vec<Link>) -> Self {
         let coordinator = workers.iter().find(|worker| worker.id == view.coordinator);

@@ -4,13 +4,17 @@ mod checkup;
 mod cluster;
 mod inspection;
 mod job;
+mod layered;
 mod model;
 mod transfer;
 
 pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
+pub use freewheel_layered::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobState, Map, Milestone, News, Report, Residual, Submission, Verification};
+pub(crate) use layered::{BlockBudget, Store};
+pub use layered::{Heads, Selection, Well};
 pub use model::{Amplification, GalleryLoad, Model};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};

@@ -1,6 +1,6 @@
 //! What it takes to move blocks straight between a client and the workers that hold them.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::Tally;
@@ -102,6 +102,8 @@ pub enum Recipe {
     Model { model: u64, edits: Vec<Edit>, step: Option<TimeStep> },
     /// A stored model's right-hand side, or a gallery model's, edited. A step comes with the job that it follows.
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
+    /// The rows and the right-hand side of a layered model, from the store that its layout names.
+    Layered(Arc<Layout>),
 }
 
 /// Where one block of a dataset is, or should go.

@@ -16,7 +16,7 @@ use super::{Gateway, Routes, Worker, gateway::ask, watch};
 use crate::{
     Client, Error, ErrorKind, Result,
     client::fresh_key,
-    json::{BeginUpload, Job, Submission, Uploading},
+    json::{BeginUpload, Job, Model, Submission, Uploading},
 };
 
 pub(super) fn routes() -> Routes {
@@ -68,7 +68,10 @@ async fn submit(
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     submission.key.get_or_insert_with(fresh_key);
     if !submission.edits.is_empty() || submission.step.is_some() {
-        return client.submit_edited(submission).await;
+        // A number always means the same model, so only a name need be read afresh.
+        let remembered = gateway.models.get(&submission.model).filter(|model| model.id.to_string() == submission.model);
+        let model = if let Some(model) = remembered { model } else { gateway.model(&submission.model).await? };
+        return client.submit_edited(&Model::from(&*model), submission).await;
     }
     let submit = async |model: &ModelRecord| ask!(gateway, Request::Submit(spec(submission.clone(), model)?), Reply::Job(job) => Job::from(&*job));
     // Usually the name still means what it did, and the only trips between sites are the commit's own.

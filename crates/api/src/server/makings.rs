@@ -6,13 +6,14 @@ use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Slab, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Reader, Result, blocking,
-    json::{Making, Pinned, Recipe, Which},
+    client::Assembly,
+    json::{Making, Pinned, Recipe},
 };
 
 pub(super) fn routes() -> Routes {
@@ -35,16 +36,16 @@ async fn make(
         }
         Recipe::Rhs { model, gallery, edits, step } => {
             let (step, before) = step.unzip();
-            let past = async {
-                Ok(if let Some(job) = before { Some(client.reader(job, Which::default()).await?) } else { None })
-            };
-            let (edited, past) = tokio::try_join!(Edited::open(&gateway, model, edits, step), past)?;
+            let edited = Edited::open(&gateway, model, edits, step).await?;
+            let past = client.result_to_follow(before, &edited.layout).await?;
             let gallery = gallery.map(|name| name.parse::<Gallery>()).transpose()?;
             gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&edited.layout))?;
-            if let Some(past) = past.as_ref().filter(|past| !past.layout().is_cut_like(&edited.layout)) {
-                return Err(Error::invalid(format!("job {} is of another model", past.job().id)));
-            }
             making.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
+        }
+        Recipe::Layered(layout) => {
+            layout.validate()?;
+            let assembly = Assembly::open(&client, layout.clone()).await?;
+            making.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
         }
     }
 }

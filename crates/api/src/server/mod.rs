@@ -5,6 +5,7 @@ mod cluster;
 mod gateway;
 mod guard;
 mod jobs;
+mod layered;
 mod listener;
 mod makings;
 mod metrics;
@@ -52,6 +53,7 @@ fn routes() -> Routes {
         vectors::routes(),
         blocks::routes(),
         makings::routes(),
+        layered::routes(),
     ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }

@@ -5,6 +5,7 @@ mod doctor;
 mod etcd;
 mod inspect;
 mod jobs;
+mod layered;
 mod models;
 mod options;
 mod results;
@@ -29,6 +30,7 @@ pub enum Command {
     Models(models::Models),
     Submit(jobs::Submit),
     Series(series::Series),
+    Simulate(layered::Simulate),
     Status(jobs::Status),
     Watch(jobs::Watch),
     Jobs(jobs::Jobs),
@@ -36,6 +38,8 @@ pub enum Command {
     Delete(jobs::Delete),
     Page(cluster::Page),
     Fetch(results::Fetch),
+    Heads(layered::Heads),
+    Budget(layered::Budget),
     Verify(results::Verify),
     Gallery(models::Export),
     /// Start or stop a whole cluster on this machine
@@ -68,6 +72,9 @@ impl Command {
             Self::Models(command) => command.run(output).await,
             Self::Submit(command) => command.run(output).await,
             Self::Series(command) => command.run(output).await,
+            Self::Simulate(command) => command.run(output).await,
+            Self::Heads(command) => command.run(output).await,
+            Self::Budget(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watch(command) => command.run(output).await,
             Self::Jobs(command) => command.run(output).await,

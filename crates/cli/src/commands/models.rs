@@ -11,7 +11,7 @@ use serde::Serialize;
 
 use super::{
     blocking, cores,
-    options::{InputOptions, web_named},
+    options::{InputOptions, usual_name, web_named},
 };
 use crate::{
     connection::Connection,
@@ -26,6 +26,7 @@ Examples:
   freewheel load basin:side=1732,seed=1 --name basin     The workers generate it
   freewheel load my_system/                              Stored as my_system
   freewheel load A.mtx --rhs b.mtx --name valley
+  freewheel load /data/valley.zarr                       The workers read it, each its own windows
 
 Loading the same data under the same name restores blocks that were lost.")]
 pub struct Load {
@@ -48,15 +49,16 @@ struct Loaded {
 impl Load {
     pub async fn run(self, output: Output) -> Result {
         let (started, client, steps) = (Instant::now(), self.connection.client()?, Steps::new("reading"));
-        let (source, path) = (self.input.open().await?, &self.input.input);
-        let usual_name = match source {
+        let (source, path) = (self.input.open(Some(&client)).await?, &self.input.input);
+        let usual = match source {
             Source::Gallery(_) if self.input.rhs.is_some() => {
                 return Err(Failure::bad_input("a gallery model has its own right-hand side; give --rhs to `submit`"));
             }
+            Source::Layered(_) => usual_name(path),
             _ if !path.exists() => path.to_string_lossy().split(':').next().unwrap_or_default().to_owned(),
-            _ => path.canonicalize().as_ref().unwrap_or(path).file_stem().unwrap_or_default().to_string_lossy().into(),
+            _ => usual_name(path),
         };
-        let name = self.name.unwrap_or(usual_name);
+        let name = self.name.unwrap_or(usual);
         let model = client.load(&name, source, self.input.cut(), &steps.begin("storing")).await?;
         drop(steps);
         let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64() };

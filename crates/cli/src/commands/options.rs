@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freewheel_api::{Cut, Source, json::Submission};
+use freewheel_api::{Client, Cut, Layered, ReadBy, Source, json::Submission};
 use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
 use freewheel_model::{Gallery, Links, System, Vector, Web};
@@ -15,7 +15,7 @@ const USUAL_DAMPING: f64 = 0.85;
 
 #[derive(clap::Args)]
 pub struct InputOptions {
-    /// A folder with A.npz and b.npy; a Matrix Market, SciPy or PETSc file; or a gallery name like basin:side=500
+    /// A folder with A.npz and b.npy; a Matrix Market, SciPy or PETSc file; MODEL.zarr; or a name like basin:side=500
     pub input: PathBuf,
     /// The right-hand side (.npy or .mtx), if it does not come with the matrix
     #[arg(long, value_name = "FILE")]
@@ -38,7 +38,7 @@ pub struct InputOptions {
 }
 
 impl InputOptions {
-    pub async fn open(&self) -> Result<Source> {
+    pub async fn open(&self, cluster: Option<&Client>) -> Result<Source> {
         let (input, rhs, web) = (self.input.clone(), self.rhs.clone(), web_named(&self.input)?);
         if self.pagerank || web.is_some() {
             let damping = self.damping.unwrap_or(USUAL_DAMPING);
@@ -55,13 +55,13 @@ impl InputOptions {
             return blocking(move || Ok(Source::System(System::open_fixed_point(input, rhs.as_deref(), cores())?)))
                 .await;
         }
-        open_source(&input, rhs).await
+        open_source(&input, rhs, cluster).await
     }
 
     /// The same, but a matrix file needs no right-hand side.
     pub async fn open_matrix(&self) -> Result<Source> {
         if self.rhs.is_some() || !self.input.is_file() {
-            return self.open().await;
+            return self.open(None).await;
         }
         let input = self.input.clone();
         blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await
@@ -72,12 +72,35 @@ impl InputOptions {
     }
 }
 
-pub async fn open_source(input: &Path, rhs: Option<PathBuf>) -> Result<Source> {
+/// Without a cluster, it is for workers on this machine.
+pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Client>) -> Result<Source> {
+    if input.extension().is_some_and(|extension| extension == "zarr") {
+        let has_its_own = Failure::bad_input("a layered model has its own right-hand side");
+        return if rhs.is_some() { Err(has_its_own) } else { open_layered(input, cluster).await.map(Source::Layered) };
+    }
     if let Some(gallery) = gallery_named(input)? {
         return Ok(Source::Gallery(gallery));
     }
     let input = input.to_owned();
     blocking(move || Ok(Source::System(System::open(input, rhs.as_deref(), cores())?))).await
+}
+
+pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Layered> {
+    Ok(match cluster {
+        Some(cluster) => cluster.layered(store_path(store)?).await?,
+        None => Layered::here(store_path(store)?, ReadBy::Workers).await?,
+    })
+}
+
+/// As the workers will be told it. The folder need not exist on this machine.
+pub fn store_path(store: &Path) -> Result<String> {
+    let path = std::path::absolute(store).ok().and_then(|path| path.into_os_string().into_string().ok());
+    path.ok_or_else(|| Failure::bad_input(format!("the workers cannot be told the path {}", store.display())))
+}
+
+/// A model is called after its file or folder.
+pub fn usual_name(path: &Path) -> String {
+    path.canonicalize().as_deref().unwrap_or(path).file_stem().unwrap_or_default().to_string_lossy().into()
 }
 
 /// A word is taken for a gallery name if it has the look of one and no file has it.

@@ -127,7 +127,7 @@ impl Series {
     }
 
     async fn load_here(&self, usual: Submission) -> Result<(ManuallyDrop<Client>, Submission)> {
-        let (steps, source) = (Steps::new("reading"), open_source(self.model.as_ref(), self.rhs.clone()).await?);
+        let (steps, source) = (Steps::new("reading"), open_source(self.model.as_ref(), self.rhs.clone(), None).await?);
         if self.rhs.is_some() && !matches!(source, freewheel_api::Source::System(_)) {
             return Err(Failure::bad_input("this model has its own right-hand side; change it by edits"));
         }

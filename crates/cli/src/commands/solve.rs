@@ -47,7 +47,7 @@ impl Solve {
         const MODEL: &str = "system";
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
         let steps = Steps::new("reading");
-        let source = self.input.open().await?;
+        let source = self.input.open(None).await?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));
         let vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(self.job.x0, unknowns).await? };

@@ -1,7 +1,7 @@
 //! Tables of models, jobs and workers.
 
 use console::style;
-use freewheel_api::json::{Cluster, Job, Model, Site, Worker};
+use freewheel_api::json::{Cluster, Job, Link, Model, Site, Worker};
 
 use super::{count, many, reports::coloured, seconds, table::table};
 
@@ -67,4 +67,16 @@ pub fn cluster(cluster: &Cluster) -> String {
     table(["SITE", ">WORKERS", ">MACHINES", ">SPEED", ""], cluster.sites.iter().map(site))
         + "\n"
         + &table(["SITE", "MACHINE", "WORKER", "SPEED", ">BLOCKS", ">SWEEPS", ""], cluster.workers.iter().map(worker))
+        + &links(&cluster.links)
+}
+
+fn links(links: &[Link]) -> String {
+    let row = |link: &Link| {
+        let (sent, waiting) =
+            (indicatif::DecimalBytes(link.sent_bytes).to_string(), count(link.waiting_messages.into()));
+        let age = link.median_age_s().map_or("-".into(), seconds);
+        [format!("{} → {}", link.from, link.to), sent, waiting, seconds(link.round_trip_s), age]
+    };
+    let headings = ["LINK", ">SENT", ">WAITING", ">ROUND TRIP", ">AGE OF VALUES"];
+    if links.is_empty() { String::new() } else { format!("\n{}", table(headings, links.iter().map(row))) }
 }

@@ -5,6 +5,7 @@ mod lists;
 mod progress;
 mod reports;
 mod table;
+mod water;
 
 use std::{
     fmt::Display,
@@ -17,6 +18,7 @@ pub use lists::{cluster, jobs, models};
 pub use progress::{Descent, Steps};
 pub use reports::{estimate, member, status, verdict, verification};
 use serde::Serialize;
+pub use water::{budget, heads};
 
 use crate::exit::Failure;
 

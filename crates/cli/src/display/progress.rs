@@ -45,6 +45,11 @@ impl Steps {
         Progress::new(move |done, all| show(&bar, done, all))
     }
 
+    /// Clears the line while something else is printed.
+    pub fn aside(&self, print: impl FnOnce()) {
+        self.0.suspend(print);
+    }
+
     pub fn show(&self, done: usize, all: usize) {
         show(&self.0, done, all);
     }
@@ -69,6 +74,8 @@ pub struct Descent {
     bar: ProgressBar,
     job: Option<Box<Job>>,
     estimate: Option<Estimate>,
+    /// Each estimate's time and residual, over the later half of the job so far.
+    trend: Vec<(f64, f64)>,
 }
 
 impl Descent {
@@ -78,7 +85,7 @@ impl Descent {
     pub fn new() -> Self {
         let bar = bar(DIGITS, "submitting");
         bar.set_length(Self::STEPS as u64);
-        Self { bar, job: None, estimate: None }
+        Self { bar, job: None, estimate: None, trend: Vec::new() }
     }
 
     pub fn is_shown(&self) -> bool {
@@ -87,7 +94,11 @@ impl Descent {
 
     pub fn hear(&mut self, news: &News) {
         match news {
-            News::Estimate(estimate) => self.estimate = Some(*estimate),
+            News::Estimate(estimate) => {
+                self.estimate = Some(*estimate);
+                self.trend.extend(estimate.estimated_relative_residual.map(|it| (estimate.elapsed_s, it)));
+                self.trend.retain(|&(when, _)| 2.0 * when >= estimate.elapsed_s);
+            }
             News::Job(job) => {
                 let before = self.job.replace(job.clone()).and_then(|before| before.message);
                 if let Some(message) = job.message.as_ref().filter(|_| job.message != before && !job.state.has_ended())
@@ -102,6 +113,13 @@ impl Descent {
     /// Also where no bar is shown: a paused job must say what to do.
     fn say(&self, text: &str) {
         self.bar.suspend(|| writeln!(std::io::stderr(), "{} {text}", style("•").for_stderr().yellow()).ok());
+    }
+
+    /// How long the trend needs to meet the tolerance, if it is falling.
+    fn seconds_left(&self, tolerance: f64) -> Option<f64> {
+        let ((then, before), (now, latest)) = (self.trend.first()?, self.trend.last()?);
+        let rate = (before / latest).ln() / (now - then);
+        Some((latest / tolerance).ln() / rate).filter(|left| rate > 0.0 && (0.0..f64::INFINITY).contains(left))
     }
 
     fn draw(&self) {
@@ -125,6 +143,7 @@ impl Descent {
             Some(dim(format!("→ {tolerance:.0e}"))),
             sweeps.map(|sweeps| dim(format!("{sweeps:.0} sweeps"))),
             Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64()))),
+            self.seconds_left(tolerance).map(|left| dim(format!("≈ {} left", seconds(left.ceil())))),
         ];
         let events = job.events[job.events.len().saturating_sub(Self::EVENTS_SHOWN)..].iter();
         let events = events.map(|event| dim(format!("\n  at {}: {}", seconds(event.elapsed_s), event.text)));

@@ -1,9 +1,7 @@
 //! Steady groundwater flow on a layered grid, by finite volumes with harmonic means at the faces, as in MODFLOW.
 
 use super::Source;
-use crate::{
-    BlockId, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, partition::overlap, patch::TilePoints,
-};
+use crate::{BlockId, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, patch::TilePoints};
 
 pub(super) const CELL_AREA: f64 = 100.0 * 100.0;
 
@@ -41,8 +39,7 @@ impl<A: Aquifer> Source for A {
     }
 
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
-        let layout = Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)?;
-        Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
+        Layout::of_grid(self.grid(), sites, blocks)
     }
 
     fn fits(&self, layout: &Layout) -> Result<()> {

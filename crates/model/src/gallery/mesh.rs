@@ -202,6 +202,7 @@ impl Source for Mesh {
             has_dense_rows: false,
             nonlinear: None,
             grid: None,
+            origin: None,
             overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
             sites: names,
             blocks: tiles.into_iter().map(block).collect(),

@@ -31,11 +31,18 @@ impl Layout {
             has_dense_rows: false,
             nonlinear: None,
             grid: Some(grid),
+            origin: None,
             overlap,
             sites,
             blocks,
         };
         layout.validate().map(|()| layout)
+    }
+
+    /// The same, with the overlap that suits the tiles.
+    pub fn of_grid(grid: Grid, sites: &[SiteShare], blocks: u32) -> Result<Self> {
+        let layout = Self::tiled(grid, sites, blocks, super::DEFAULT_OVERLAP)?;
+        Ok(Self { overlap: super::overlap::for_tiles(&layout), ..layout })
     }
 }
 

@@ -17,6 +17,16 @@ pub(crate) struct TilePoints<'a> {
     tops: Vec<u32>,
 }
 
+impl Patch {
+    /// A block of a grid. `stencil` is called with each stored (row, column, layer), in order of points.
+    ///
+    /// # Panics
+    /// If the layout has no grid.
+    pub fn of_tile(layout: &Layout, block: BlockId, stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Self {
+        TilePoints::new(layout, block).patch(stencil)
+    }
+}
+
 impl<'a> TilePoints<'a> {
     /// # Panics
     /// If the layout has no grid.
@@ -86,7 +96,7 @@ impl<'a> TilePoints<'a> {
     }
 
     /// Builds the patch from the stencil of each (row, column, layer), which must be zero towards the grid's outside.
-    pub fn patch(&self, stencil: impl Fn(u32, u32, u32) -> Stencil) -> Patch {
+    pub fn patch(&self, mut stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Patch {
         let rows = self.stored_places().len() * self.grid.layers as usize;
         let mut starts = Vec::with_capacity(rows + 1);
         let (mut columns, mut values) = (Vec::with_capacity(7 * rows), Vec::with_capacity(7 * rows));

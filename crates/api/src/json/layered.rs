@@ -1,0 +1,70 @@
+//! Asking about layered models in their own terms.
+
+use std::ops::Range;
+
+use freewheel_layered::Aquifer;
+use freewheel_model::BlockId;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Error, Result};
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Store {
+    /// Of a Zarr folder, on the worker.
+    pub path: String,
+}
+
+/// A window, in the model's coordinates with both ends included, or else some wells.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields, default)]
+pub struct Selection {
+    pub y: Option<[f64; 2]>,
+    pub x: Option<[f64; 2]>,
+    pub layer: Option<[f64; 2]>,
+    pub wells: Vec<Well>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Well {
+    pub x: f64,
+    pub y: f64,
+    pub layer: f64,
+}
+
+/// The coordinates are those of cells' centres: along each side of a window, or one of each for each well.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Heads {
+    pub y: Vec<f64>,
+    pub x: Vec<f64>,
+    pub layer: Vec<f64>,
+    /// In a window, by y, then x, then layer. Null where a cell is inactive.
+    pub head: Vec<Option<f64>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BlockBudget {
+    pub job: u64,
+    pub block: BlockId,
+}
+
+impl Selection {
+    /// The rows, columns and layers of the window, or of each well.
+    pub(crate) fn windows(&self, aquifer: &Aquifer) -> Result<Vec<[Range<u32>; 3]>> {
+        let Self { y, x, layer, wells } = self;
+        if wells.is_empty() {
+            let window = aquifer.between([y, x, layer].map(|ends| ends.unwrap_or([f64::MIN, f64::MAX])));
+            let is_empty = window.iter().any(Range::is_empty);
+            return if is_empty {
+                Err(Error::invalid("no cell has its centre in that window"))
+            } else {
+                Ok(vec![window])
+            };
+        } else if y.or(*x).or(*layer).is_some() {
+            return Err(Error::invalid("give a window or wells, not both"));
+        }
+        wells.iter().map(|well| Ok(aquifer.locate(well.y, well.x, well.layer)?.map(|at| at..at + 1))).collect()
+    }
+}

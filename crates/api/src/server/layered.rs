@@ -1,0 +1,66 @@
+//! Routes for layered models, which read this worker's view of their Zarr stores.
+
+use axum::{
+    Extension, Json,
+    extract::{Path, Query, State},
+};
+use freewheel_layered::{Budget, Summary};
+use utoipa_axum::routes;
+
+use super::{Routes, Worker};
+use crate::{
+    Client, Error, Progress, ReadBy, Result, blocking,
+    client::Assembly,
+    json::{BlockBudget, Heads, Selection, Store, Which},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(store)).routes(routes!(heads)).routes(routes!(budget)).routes(routes!(block_budget))
+}
+
+/// The grid and the times of a layered model in Zarr.
+#[utoipa::path(get, path = "/v1/stores", tag = "models", params(Store), responses((status = 200, body = Object)))]
+async fn store(State(gateway): Worker, Query(Store { path }): Query<Store>) -> Result<Json<Summary>> {
+    let summary = blocking(move || Ok(freewheel_layered::Aquifer::open(&path)?.summary()?)).await;
+    let machine = &gateway.handle.config().machine;
+    summary.map(Json).map_err(|error| Error::new(error.kind, format!("on machine {machine}: {error}")))
+}
+
+/// A layered model's heads with their coordinates, in a window or at some wells.
+#[utoipa::path(post, path = "/v1/jobs/{job}/heads", tag = "results", params(("job" = u64, Path)),
+    responses((status = 200, body = Heads)))]
+async fn heads(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(job): Path<u64>,
+    Json(selection): Json<Selection>,
+) -> Result<Json<Heads>> {
+    let reader = client.reader(job, Which::default()).await?;
+    let _turn = gateway.windows.acquire().await;
+    Ok(Json(reader.heads(selection).await?))
+}
+
+/// A layered model's water budget: an `inflow` and an `outflow` for each kind of boundary.
+#[utoipa::path(post, path = "/v1/jobs/{job}/budget", tag = "results", params(("job" = u64, Path)),
+    responses((status = 200, body = Object)))]
+async fn budget(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Budget>> {
+    let reader = client.reader(job, Which::default()).await?;
+    Ok(Json(reader.budget(&client, ReadBy::Workers, &Progress::default()).await?))
+}
+
+/// One block's part in a water budget.
+#[utoipa::path(post, path = "/v1/budgets", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
+async fn block_budget(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Json(BlockBudget { job, block }): Json<BlockBudget>,
+) -> Result<Json<Budget>> {
+    let reader = client.reader(job, Which::default()).await?;
+    if block.index() >= reader.layout().blocks.len() {
+        return Err(Error::invalid(format!("the model has no block {block}")));
+    }
+    let _turn = gateway.makings.acquire().await;
+    let assembly = Assembly::open(&client, reader.layout().clone().into()).await?;
+    Ok(Json(reader.block_budget(assembly, block).await?))
+}

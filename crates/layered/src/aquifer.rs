@@ -1,0 +1,193 @@
+//! What is known of a model without reading its arrays: its grid, its times, and which variables it has.
+
+use std::ops::Range;
+
+use freewheel_model::{
+    Grid, Layout, Origin, Result, SiteShare, Tile,
+    kind::{Kind, Nonlinear, groundwater::Groundwater},
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Axis,
+    axis::{between, coordinate},
+    invalid,
+    store::{Field, Store},
+};
+
+const OF_COLUMNS: &[&str] = &["y", "x"];
+const OF_CELLS: &[&str] = &["y", "x", "layer"];
+const OF_COLUMNS_IN_TIME: &[&str] = &["y", "x", "time"];
+const OF_CELLS_IN_TIME: &[&str] = &["y", "x", "layer", "time"];
+const OF_WELLS_IN_TIME: &[&str] = &["well", "time"];
+const WELLS: [&str; 4] = ["well_y", "well_x", "well_layer", "well_rate"];
+
+/// Variables that come all together or not at all, and the dimensions along which they may vary.
+const VARIABLES: [(&[&str], &[&str]); 16] = [
+    (&["top"], OF_COLUMNS),
+    (&["bottom", "k"], OF_CELLS),
+    (&["k_vertical"], OF_CELLS),
+    (&["active"], OF_CELLS),
+    (&["convertible"], OF_CELLS),
+    (&["initial_head"], OF_CELLS),
+    (&["specific_storage"], OF_CELLS),
+    (&["specific_yield"], OF_CELLS),
+    (&["recharge"], OF_COLUMNS_IN_TIME),
+    (&["fixed_head"], OF_CELLS_IN_TIME),
+    (&["barrier_x"], OF_CELLS_IN_TIME),
+    (&["barrier_y"], OF_CELLS_IN_TIME),
+    (&["river_stage", "river_conductance", "river_bottom"], OF_CELLS_IN_TIME),
+    (&["drain_elevation", "drain_conductance"], OF_CELLS_IN_TIME),
+    (&["general_head", "general_head_conductance"], OF_CELLS_IN_TIME),
+    (&WELLS, OF_WELLS_IN_TIME),
+];
+
+pub struct Aquifer {
+    store: Store,
+    pub y: Axis,
+    pub x: Axis,
+    /// From the top down.
+    pub layers: Vec<f64>,
+    /// The end of each step. A steady model has none.
+    times: Vec<f64>,
+}
+
+/// All that it takes to cut a model.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub grid: Grid,
+    pub times: Vec<f64>,
+    /// Whether it has a water table, drains or rivers.
+    pub nonlinear: bool,
+}
+
+impl Aquifer {
+    pub fn open(path: &str) -> Result<Self> {
+        let store = Store::open(path)?;
+        check_variables(&store)?;
+        let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
+        let has = |name| store.get(name).is_some();
+        let times = if store.get("time").is_some_and(|time| !time.dimensions.is_empty()) {
+            if !has("specific_storage") || !has("initial_head") {
+                return Err(invalid!("a model with a time needs a specific_storage and an initial_head"));
+            }
+            times(&store)?
+        } else if let Some(name) =
+            store.data().find(|name| store.get(name).is_some_and(|it| it.length("time").is_some()))
+        {
+            return Err(invalid!("{name} varies along time, but the model has no coordinate time"));
+        } else if ["fixed_head", "river_stage", "drain_elevation", "general_head"].into_iter().any(has) {
+            Vec::new()
+        } else {
+            return Err(invalid!(
+                "nothing holds the level of the water: give a fixed or general head, a river or a drain"
+            ));
+        };
+        Ok(Self { store, y, x, layers, times })
+    }
+
+    pub fn grid(&self) -> Grid {
+        let count = |values: &[f64]| values.len() as u32;
+        Grid { rows: count(&self.y.centres), columns: count(&self.x.centres), layers: count(&self.layers) }
+    }
+
+    pub fn summary(&self) -> Result<Summary> {
+        let has_water_table = match self.store.get("convertible") {
+            Some(by_layer) if by_layer.check_axes(&["layer"]).is_ok() => {
+                by_layer.list("layer", self.layers.len() as u64)?.iter().any(|&flag| flag > 0.0)
+            }
+            by_cell => by_cell.is_some(),
+        };
+        let switches = ["river_stage", "drain_elevation"].into_iter().any(|name| self.has(name));
+        Ok(Summary { grid: self.grid(), times: self.times.clone(), nonlinear: has_water_table || switches })
+    }
+
+    /// The row, column and layer of the cell that holds a well.
+    pub fn locate(&self, y: f64, x: f64, layer: f64) -> Result<[u32; 3]> {
+        let layer_index = self.layers.iter().position(|&label| label == layer);
+        let found = || Some([self.y.holding(y)?, self.x.holding(x)?, layer_index? as u32]);
+        found().ok_or_else(|| invalid!("the well at layer {layer}, y {y:?}, x {x:?} is outside the grid"))
+    }
+
+    /// The rows, columns and layers whose coordinates lie between these ends, which may come in either order.
+    pub fn between(&self, [y, x, layer]: [[f64; 2]; 3]) -> [Range<u32>; 3] {
+        [between(&self.y.centres, y), between(&self.x.centres, x), between(&self.layers, layer)]
+    }
+
+    /// Whether each cell in these rows, columns and layers takes part, in order of unknown.
+    pub fn active(&self, [rows, columns, layers]: [Range<u32>; 3]) -> Result<Vec<bool>> {
+        let (width, tile) = (columns.len(), Tile { rows, columns });
+        let field = &self.field("active", &tile, 0)?.unwrap_or(Field::constant(1.0));
+        let under =
+            |at: usize| layers.clone().map(move |layer| field.at([at / width, at % width, layer as usize, 0]) > 0.0);
+        Ok((0..tile.area() as usize).flat_map(under).collect())
+    }
+
+    pub(crate) fn has(&self, name: &str) -> bool {
+        self.store.get(name).is_some()
+    }
+
+    /// How long a step lasts. Only a steady model has none.
+    pub(crate) fn duration(&self, step: Option<u32>) -> Result<Option<f64>> {
+        match step.map(|step| step as usize) {
+            None if self.times.is_empty() => Ok(None),
+            Some(step) if step < self.times.len() => {
+                Ok(Some(self.times[step] - step.checked_sub(1).map_or(0.0, |before| self.times[before])))
+            }
+            _ => Err(invalid!("the model's times have changed since it was loaded")),
+        }
+    }
+
+    /// Indexed from the tile's corner by row, column and layer, and then by 0.
+    pub(crate) fn field(&self, name: &str, tile: &Tile, step: u32) -> Result<Option<Field<4>>> {
+        let wide = |range: &Range<u32>| u64::from(range.start)..u64::from(range.end);
+        let (layers, time) = (0..self.layers.len() as u64, wide(&(step..step + 1)));
+        let axes = [("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("layer", layers), ("time", time)];
+        self.store.get(name).map(|variable| variable.read(axes)).transpose()
+    }
+
+    /// Each well's cell and rate.
+    pub(crate) fn wells(&self, step: u32) -> Result<Vec<([u32; 3], f64)>> {
+        let variables: Vec<_> = WELLS.iter().filter_map(|name| self.store.get(name)).collect();
+        let Some(count) = variables.iter().map(|variable| variable.length("well")).max() else { return Ok(Vec::new()) };
+        let axes = [("well", 0..count.unwrap_or(1)), ("time", u64::from(step)..u64::from(step) + 1)];
+        let fields = variables.iter().map(|variable| variable.read(axes.clone())).collect::<Result<Vec<_>>>()?;
+        let well = |well| {
+            let [y, x, layer, rate] = std::array::from_fn(|variable| fields[variable].at([well, 0]));
+            Ok((self.locate(y, x, layer)?, rate))
+        };
+        (0..count.unwrap_or(1) as usize).map(well).collect()
+    }
+}
+
+impl Summary {
+    pub fn layout(&self, origin: Origin, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
+        let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
+        Ok(Layout { nonlinear, origin: Some(origin), ..Layout::of_grid(self.grid, sites, blocks)? })
+    }
+}
+
+/// Nothing may be ignored, not even a misspelt name.
+fn check_variables(store: &Store) -> Result<()> {
+    let is_known = |name: &&str| ["dx", "dy"].contains(name) || VARIABLES.iter().any(|(names, _)| names.contains(name));
+    let unknown: Vec<_> = store.data().filter(|name| !is_known(name)).collect();
+    if !unknown.is_empty() {
+        let unknown = unknown.join(", ");
+        return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/python.md for names"));
+    }
+    ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
+    for (names, axes) in VARIABLES.iter().filter(|(names, _)| names.iter().any(|name| store.get(name).is_some())) {
+        names.iter().try_for_each(|name| store.require(name)?.check_axes(axes))?;
+    }
+    Ok(())
+}
+
+fn times(store: &Store) -> Result<Vec<f64>> {
+    let (times, time) = (coordinate(store, "time")?, store.require("time")?);
+    let text = |name| time.attribute(name).and_then(|value| value.as_str()).unwrap_or_default();
+    let is_of_a_calendar = text("units").contains("since") || text("dtype").starts_with("timedelta");
+    if is_of_a_calendar || times[0] <= 0.0 || !times.is_sorted_by(|a, b| a < b) {
+        return Err(invalid!("time must be rising numbers above 0: the end of each step, in the unit that k is in"));
+    }
+    Ok(times)
+}

@@ -1,0 +1,61 @@
+//! The cells' centres and widths along `x` or `y`, which may rise or fall.
+
+use std::ops::Range;
+
+use freewheel_model::Result;
+
+use crate::{invalid, store::Store};
+
+pub struct Axis {
+    pub centres: Vec<f64>,
+    pub(crate) widths: Vec<f64>,
+}
+
+impl Axis {
+    pub(crate) fn read(store: &Store, name: &str) -> Result<Self> {
+        let centres = coordinate(store, name)?;
+        if !centres.is_sorted_by(|a, b| a < b) && !centres.is_sorted_by(|a, b| a > b) {
+            return Err(invalid!("{name} must rise or fall all the way"));
+        }
+        let (count, steps) = (centres.len(), centres.windows(2).map(|pair| (pair[1] - pair[0]).abs()));
+        let mean = steps.clone().sum::<f64>() / (count - 1) as f64;
+        let widths = match store.get(&format!("d{name}")) {
+            Some(widths) => widths.list(name, count as u64)?.iter().map(|width| width.abs()).collect(),
+            None if count > 1 && steps.clone().all(|step| (step - mean).abs() <= 1e-6 * mean) => vec![mean; count],
+            None => {
+                return Err(invalid!("{name} is not evenly spaced, so give the cells' widths as a coordinate d{name}"));
+            }
+        };
+        if widths.iter().all(|width| width.is_normal()) {
+            Ok(Self { centres, widths })
+        } else {
+            Err(invalid!("every d{name} must be a width"))
+        }
+    }
+
+    /// The cell that holds a place. One on an edge belongs to the cell with the higher coordinate.
+    pub fn holding(&self, place: f64) -> Option<u32> {
+        let (count, rises) = (self.centres.len(), self.centres[0] <= self.centres[self.centres.len() - 1]);
+        let after = self.centres.partition_point(|&centre| (centre < place) == rises);
+        let holds = |&cell: &usize| (place - self.centres[cell]).abs() <= self.widths[cell] * (0.5 + 1e-9);
+        let near = (after.saturating_sub(1)..count.min(after + 1)).filter(holds);
+        near.max_by(|&a, &b| self.centres[a].total_cmp(&self.centres[b])).map(|cell| cell as u32)
+    }
+}
+
+pub(crate) fn between(coordinates: &[f64], [one, other]: [f64; 2]) -> Range<u32> {
+    let is_within = |coordinate: &f64| (one.min(other)..=one.max(other)).contains(coordinate);
+    let ends = coordinates.iter().position(is_within).zip(coordinates.iter().rposition(is_within));
+    ends.map_or(0..0, |(first, last)| first as u32..last as u32 + 1)
+}
+
+pub(crate) fn coordinate(store: &Store, name: &str) -> Result<Vec<f64>> {
+    const LONGEST: u64 = 1 << 24;
+    let variable = store.get(name).and_then(|variable| Some((variable, variable.length(name)?)));
+    let (variable, length) = variable.ok_or_else(|| invalid!("the model has no coordinate {name}"))?;
+    let values = if length <= LONGEST { variable.list(name, length)? } else { Vec::new() };
+    if values.is_empty() || !values.iter().all(|value| value.is_finite()) {
+        return Err(invalid!("the coordinate {name} must have from 1 to {LONGEST} finite numbers"));
+    }
+    Ok(values)
+}

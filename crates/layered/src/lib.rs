@@ -1,0 +1,22 @@
+//! A layered groundwater model that xarray wrote to Zarr, as equations: MODFLOW 6's standard formulation, by finite
+//! volumes (Langevin and others 2017). docs/python.md lists the variables.
+//!
+//! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
+//! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
+
+mod aquifer;
+mod axis;
+mod balance;
+mod budget;
+mod store;
+mod window;
+
+pub use aquifer::{Aquifer, Summary};
+pub use axis::Axis;
+pub use budget::{Budget, Exchange, Flow};
+pub use window::Window;
+
+macro_rules! invalid {
+    ($($message:tt)+) => { freewheel_model::Error::Invalid(format!($($message)+)) };
+}
+use invalid;

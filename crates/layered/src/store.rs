@@ -1,0 +1,178 @@
+//! A Zarr folder, of version 2 or 3, under xarray's conventions for dimensions, missing values and packing.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    ops::Range,
+    sync::Arc,
+};
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use freewheel_model::Result;
+use serde_json::{Map, Value};
+use zarrs::{
+    array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, CodecOptions, data_type},
+    filesystem::FilesystemStore,
+    group::Group,
+};
+
+use crate::invalid;
+
+pub(crate) struct Store {
+    variables: BTreeMap<String, Variable>,
+    /// Variables that only label the others, such as a map's projection.
+    labels: BTreeSet<String>,
+}
+
+pub(crate) struct Variable {
+    name: String,
+    pub dimensions: Vec<String>,
+    array: Array<FilesystemStore>,
+}
+
+/// Some of a variable's values. It is constant along any axis that it does not have.
+#[derive(Clone)]
+pub(crate) struct Field<const N: usize> {
+    values: Vec<f64>,
+    strides: [usize; N],
+}
+
+impl Store {
+    pub fn open(path: &str) -> Result<Self> {
+        let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {path} as Zarr: {why}");
+        let entries =
+            fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(|why| unreadable(&why))?;
+        let files = Arc::new(FilesystemStore::new(path).map_err(|why| unreadable(&why))?);
+        let group = Group::open(files.clone(), "/").map_err(|why| unreadable(&why))?;
+        let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
+        let mut unopened = Vec::new();
+        for entry in entries.iter().filter(|entry| entry.path().is_dir()) {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            let array = match Array::open(files.clone(), &format!("/{name}")) {
+                Ok(array) => array,
+                Err(why) => {
+                    unopened.push((name, why));
+                    continue;
+                }
+            };
+            let of_version_2 = || serde_json::from_value(array.attributes().get("_ARRAY_DIMENSIONS")?.clone()).ok();
+            let named = array.dimension_names().clone().and_then(|names| names.into_iter().collect());
+            let dimensions: Vec<String> = named.or_else(of_version_2).unwrap_or_default();
+            if dimensions.len() != array.shape().len() {
+                return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
+            }
+            labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
+            variables.insert(name.clone(), Variable { name, dimensions, array });
+        }
+        // Wells' names, say, may be of a type that only Python reads.
+        match unopened.iter().find(|(name, _)| !labels.contains(name) || ["dx", "dy", "time"].contains(&&**name)) {
+            Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
+            None => Ok(Self { variables, labels }),
+        }
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Variable> {
+        self.variables.get(name)
+    }
+
+    pub fn require(&self, name: &str) -> Result<&Variable> {
+        self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
+    }
+
+    /// The names of the variables that are not coordinates.
+    pub fn data(&self) -> impl Iterator<Item = &str> {
+        self.variables.keys().filter(|name| !self.labels.contains(*name)).map(String::as_str)
+    }
+}
+
+fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String> {
+    attributes.get("coordinates").and_then(Value::as_str).unwrap_or_default().split_whitespace().map(Into::into)
+}
+
+impl Variable {
+    pub fn length(&self, dimension: &str) -> Option<u64> {
+        Some(self.array.shape()[self.dimensions.iter().position(|name| name == dimension)?])
+    }
+
+    pub fn attribute(&self, name: &str) -> Option<&Value> {
+        self.array.attributes().get(name)
+    }
+
+    pub fn check_axes(&self, axes: &[&str]) -> Result<()> {
+        let Some(other) = self.dimensions.iter().find(|name| !axes.contains(&name.as_str())) else { return Ok(()) };
+        Err(invalid!("{} may vary along {}, but not along {other}", self.name, axes.join(", ")))
+    }
+
+    /// Reads only the chunks that these ranges meet.
+    pub fn read<const N: usize>(&self, axes: [(&str, Range<u64>); N]) -> Result<Field<N>> {
+        self.check_axes(&axes.each_ref().map(|(name, _)| *name))?;
+        let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1);
+        for (dimension, &length) in self.dimensions.iter().zip(self.array.shape()).rev() {
+            let axis = axes.iter().position(|(name, _)| name == dimension).expect("the axes were checked");
+            let range = axes[axis].1.clone();
+            if range.end > length {
+                return Err(invalid!("{} is shorter along {dimension} than the model", self.name));
+            }
+            (strides[axis], stride) = (stride, stride * (range.end - range.start) as usize);
+            ranges.insert(0, range);
+        }
+        let mut values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
+        let (missing, number) = (self.missing(), |name| self.attribute(name).and_then(Value::as_f64));
+        let (scale, offset) = (number("scale_factor").unwrap_or(1.0), number("add_offset").unwrap_or(0.0));
+        for value in &mut values {
+            // A marker for single precision may have been written in double.
+            let is_missing = missing.iter().any(|&marker| *value == marker || *value == f64::from(marker as f32));
+            *value = if is_missing { f64::NAN } else { *value * scale + offset };
+        }
+        Ok(Field { values, strides })
+    }
+
+    /// All of a variable that varies along one dimension at most.
+    pub fn list(&self, dimension: &str, length: u64) -> Result<Vec<f64>> {
+        let field = self.read([(dimension, 0..length)])?;
+        Ok((0..length as usize).map(|at| field.at([at])).collect())
+    }
+
+    fn numbers(&self, subset: &ArraySubset) -> Result<Vec<f64>> {
+        // A worker has one core.
+        let options = CodecOptions::default().with_concurrent_target(1);
+        let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {}: {why}", self.name);
+        let bytes =
+            self.array.retrieve_array_subset_opt::<ArrayBytes>(subset, &options).map_err(|why| unreadable(&why))?;
+        let bytes = bytes.into_fixed().map_err(|why| unreadable(&why))?;
+        macro_rules! read_as {
+            ($($kind:ident: $number:ty),+) => {$(
+                if *self.array.data_type() == data_type::$kind() {
+                    return Ok(bytes.as_chunks().0.iter().map(|&number| <$number>::from_ne_bytes(number) as f64).collect());
+                }
+            )+};
+        }
+        read_as!(float64: f64, float32: f32, int8: i8, int16: i16, int32: i32, int64: i64);
+        read_as!(bool: u8, uint8: u8, uint16: u16, uint32: u32, uint64: u64);
+        Err(invalid!("{} must hold plain numbers", self.name))
+    }
+
+    /// The values that stand for NaN.
+    fn missing(&self) -> Vec<f64> {
+        let fill = match self.array.metadata() {
+            ArrayMetadata::V2(metadata) => serde_json::to_value(&metadata.fill_value).ok(),
+            ArrayMetadata::V3(_) => self.attribute("_FillValue").cloned(),
+        };
+        let number = |marker: &Value| match marker.as_str() {
+            Some(text) => Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?)),
+            None => marker.as_f64(),
+        };
+        fill.iter().chain(self.attribute("missing_value")).filter_map(number).collect()
+    }
+}
+
+impl<const N: usize> Field<N> {
+    pub fn constant(value: f64) -> Self {
+        Self { values: vec![value], strides: [0; N] }
+    }
+
+    #[inline]
+    pub fn at(&self, index: [usize; N]) -> f64 {
+        self.values[index.iter().zip(&self.strides).map(|(index, stride)| index * stride).sum::<usize>()]
+    }
+}

@@ -1,0 +1,163 @@
+//! The arrays around one block, and the block that they make.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::{
+    BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile,
+    kind::{Terms, groundwater::Groundwater},
+};
+
+use crate::{Aquifer, balance::Balance, invalid, store::Field};
+
+/// A row, a column and a layer.
+pub(crate) type Cell = [u32; 3];
+
+pub struct Window<'a> {
+    pub(crate) aquifer: &'a Aquifer,
+    pub(crate) grid: Grid,
+    layout: &'a Layout,
+    block: BlockId,
+    /// The block's stored cells, and those that touch them.
+    tile: Tile,
+    pub(crate) fields: Fields,
+    pub(crate) wells: BTreeMap<Cell, Vec<f64>>,
+    pub(crate) duration: Option<f64>,
+    /// The head of each stored row before a time step, unless it is the first.
+    past: Option<Vec<f64>>,
+}
+
+/// Declares the variables of a window, each with the value that it has if the model lacks it.
+macro_rules! fields {
+    ($($name:ident = $absent:expr),+ $(,)?) => {
+        pub(crate) struct Fields {
+            $(pub $name: Field<4>),+
+        }
+
+        impl Fields {
+            fn read(read: impl Fn(&str) -> Result<Option<Field<4>>>) -> Result<Self> {
+                Ok(Self { $($name: read(stringify!($name))?.unwrap_or(Field::constant($absent))),+ })
+            }
+        }
+    };
+}
+
+const NONE: f64 = f64::NAN;
+
+fields! {
+    top = NONE, bottom = NONE, k = NONE, k_vertical = NONE, active = 1.0, convertible = 0.0,
+    initial_head = NONE, specific_storage = NONE, specific_yield = NONE,
+    fixed_head = NONE, recharge = NONE, barrier_x = NONE, barrier_y = NONE,
+    river_stage = NONE, river_conductance = NONE, river_bottom = NONE,
+    drain_elevation = NONE, drain_conductance = NONE,
+    general_head = NONE, general_head_conductance = NONE,
+}
+
+impl<'a> Window<'a> {
+    /// `past` has a head for each of the block's stored rows, if the layout is of a time step that follows another.
+    pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, block: BlockId, past: Option<Vec<f64>>) -> Result<Self> {
+        let (grid, step) = (aquifer.grid(), layout.origin.as_ref().and_then(|origin| origin.step));
+        let own = layout.block(block).tile.as_ref().filter(|_| layout.grid == Some(grid));
+        let tile = grid.around(
+            own.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))?,
+            layout.overlap + 1,
+        );
+        let (duration, step) = (aquifer.duration(step)?, step.unwrap_or(0));
+        let mut fields = Fields::read(|name| aquifer.field(name, &tile, step))?;
+        if !aquifer.has("k_vertical") {
+            fields.k_vertical = fields.k.clone();
+        }
+        let mut wells = BTreeMap::<_, Vec<_>>::new();
+        for (cell, rate) in aquifer.wells(step)?.into_iter().filter(|&([y, x, _], _)| tile.distance(y, x) == 0) {
+            wells.entry(cell).or_default().push(rate);
+        }
+        let window = Self { aquifer, grid, layout, block, tile, fields, wells, duration, past };
+        window.check()?;
+        Ok(window)
+    }
+
+    /// The block's rows and its right-hand side.
+    pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
+        let (mut balance, mut flaw) = (Balance::default(), Ok(()));
+        let (mut rhs, mut starts, mut numbers) = (Vec::new(), vec![0], Vec::new());
+        let patch = Patch::of_tile(self.layout, self.block, |row, column, layer| {
+            if flaw.is_ok() {
+                flaw = self.balance([row, column, layer], rhs.len(), &mut balance);
+            }
+            rhs.push(balance.store(&mut numbers));
+            starts.push(numbers.len() as u64);
+            balance.stencil
+        });
+        flaw?;
+        if self.layout.nonlinear.is_none() && !numbers.is_empty() {
+            return Err(invalid!("the model has changed since it was loaded"));
+        }
+        let terms = Terms { kind: &Groundwater, starts: starts.into(), numbers: numbers.into() };
+        Ok((Patch { terms: self.layout.nonlinear.is_some().then_some(terms), ..patch }, rhs.into()))
+    }
+
+    #[inline]
+    pub(crate) fn at(&self, field: &Field<4>, [row, column, layer]: Cell) -> f64 {
+        let (row, column) = (row - self.tile.rows.start, column - self.tile.columns.start);
+        field.at([row as usize, column as usize, layer as usize, 0])
+    }
+
+    pub(crate) fn is_active(&self, cell: Cell) -> bool {
+        self.at(&self.fields.active, cell) > 0.0
+    }
+
+    pub(crate) fn is_convertible(&self, cell: Cell) -> bool {
+        self.at(&self.fields.convertible, cell) > 0.0
+    }
+
+    pub(crate) fn thickness(&self, cell @ [row, column, layer]: Cell) -> f64 {
+        let Fields { top, bottom, .. } = &self.fields;
+        let top = if layer == 0 { self.at(top, cell) } else { self.at(bottom, [row, column, layer - 1]) };
+        top - self.at(bottom, cell)
+    }
+
+    /// `point` is the cell's place among the stored rows.
+    pub(crate) fn past_head(&self, cell: Cell, point: usize) -> f64 {
+        self.past.as_ref().map_or_else(|| self.at(&self.fields.initial_head, cell), |past| past[point])
+    }
+
+    /// The block's own cells, in order of unknown.
+    pub(crate) fn own_cells(&self) -> impl Iterator<Item = Cell> {
+        cells(self.layout.block(self.block).tile.as_ref().expect("it was checked"), self.grid)
+    }
+
+    pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
+        let Aquifer { y, x, layers, .. } = self.aquifer;
+        let (layer, y, x) = (layers[layer as usize], y.centres[row as usize], x.centres[column as usize]);
+        invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}")
+    }
+
+    /// What a cell's neighbours rely on. Its own boundaries are checked as they are met.
+    fn check(&self) -> Result<()> {
+        let (fields, is_positive) = (&self.fields, |number: f64| number > 0.0 && number.is_finite());
+        if let Some(&cell) = self.wells.keys().find(|&&cell| !self.is_active(cell)) {
+            return Err(self.refuse(cell, "has a well, but is inactive"));
+        }
+        for cell in cells(&self.tile, self.grid).filter(|&cell| self.is_active(cell)) {
+            let at = |field| self.at(field, cell);
+            let claim = if !is_positive(self.thickness(cell)) {
+                "must have its top above its bottom"
+            } else if !is_positive(at(&fields.k)) || !is_positive(at(&fields.k_vertical)) {
+                "must have a positive conductivity"
+            } else if at(&fields.fixed_head).is_infinite() {
+                "must have a finite fixed head"
+            } else if self.is_convertible(cell) && at(&fields.fixed_head) <= at(&fields.bottom) {
+                "has a fixed head that is not above its bottom"
+            } else if at(&fields.barrier_x) < 0.0 || at(&fields.barrier_y) < 0.0 {
+                "has a negative barrier"
+            } else {
+                continue;
+            };
+            return Err(self.refuse(cell, claim));
+        }
+        Ok(())
+    }
+}
+
+fn cells(tile: &Tile, grid: Grid) -> impl Iterator<Item = Cell> + use<> {
+    tile.places().flat_map(move |(row, column)| (0..grid.layers).map(move |layer| [row, column, layer]))
+}

@@ -1,0 +1,147 @@
+"""Layered models that the workers read from Zarr, judged by a water balance worked out here on the whole arrays."""
+
+import json
+import shutil
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from freewheel import BadInput, layered
+from lab import Cluster, CommandFailed, Fleet, Lab
+
+CELL = ("layer", "y", "x")
+CHUNK = 12
+
+
+def plain(side, seed=1):
+    """Confined, with uneven cells, an inactive corner, a lake along one edge and two wells."""
+    random, dx = np.random.default_rng(seed), np.linspace(50, 150, side)
+    coordinates = {"layer": [1, 2, 3], "y": 80.0 * np.arange(side)[::-1], "x": dx.cumsum() - dx / 2, "dx": ("x", dx)}
+    model = xr.Dataset({"top": 10.0, "bottom": ("layer", [0.0, -5.0, -40.0])}, coordinates)
+    model["k"] = CELL, random.lognormal(1, size=(3, side, side))
+    model["active"] = (model.x > 300) | (model.y > 300) | (model.layer > 1)
+    model["recharge"] = ("x", "y"), random.uniform(0, 1e-3, (side, side))
+    model["general_head"] = xr.where((model.y == model.y.max()) & (model.layer == 1), 25.0, np.nan)
+    wells = {"well_x": ("well", [400, 900]), "well_y": ("well", [160, 800]), "well_rate": ("well", [-300, 50])}
+    return model.assign(general_head_conductance=40.0, well_layer=3, **wells)
+
+
+def imbalance(model, heads):
+    """The water that the active cells fail to balance, as a part of what they would gain at heads of 0."""
+    k, active, h, lake = (
+        it.broadcast_like(heads).transpose(*CELL).values for it in (model.k, model.active, heads, model.general_head)
+    )
+    h, thickness, dx = np.where(active, h, 0), np.array([10.0, 5, 35])[:, None, None], model.dx.values
+    gain, recharge = np.zeros(h.shape), model.recharge.transpose("y", "x").values * 80 * dx
+    gain[0], gain[1] = recharge * active[0], recharge * ~active[0]
+    for x, y, rate in zip(model.well_x.values, model.well_y.values, model.well_rate.values):
+        gain[2, model.indexes["y"].get_loc(y), np.searchsorted(dx.cumsum(), x)] += rate
+    scale = np.linalg.norm(gain + np.nan_to_num(40 * lake))
+    gain += np.nan_to_num(40 * (lake - h))
+    halves = [thickness / (2 * k * 80 * dx), 80 / (2 * k * thickness * dx), dx / (2 * k * thickness * 80)]
+    for axis, half in enumerate(halves):
+        near, far = ((slice(None),) * axis + (part,) for part in (slice(None, -1), slice(1, None)))
+        flow = (h[far] - h[near]) / (half[near] + half[far]) * (active[near] & active[far])
+        gain[near] += flow
+        gain[far] -= flow
+    return np.linalg.norm(gain) / scale
+
+
+def write(model, path, **options):
+    encoding = {"k": {"chunks": (3, CHUNK, CHUNK)}} | options.pop("encoding", {})
+    model.to_zarr(path, encoding=encoding, consolidated=False, **options)
+    return path
+
+
+def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_path, monkeypatch):
+    """Every process is told of a store in its own working folder, and the client's folder is empty."""
+    model, store = plain(120), "/proc/self/cwd/plain.zarr"
+    for site in range(3):
+        write(model, tmp_path / f"site{site}/plain.zarr")
+    (tmp_path / "client").mkdir()
+    monkeypatch.chdir(tmp_path / "client")
+    with Lab(Fleet.ideal(6)) as lab:
+        cluster = Cluster(lab)
+        for worker in cluster.workers:
+            worker.kill()
+            worker.start(["env", "-C", tmp_path / f"site{worker.site}", *worker.command])
+        cluster.wait_for_workers()
+        loaded = cluster.client("load", store, "--blocks", 12, "--overlap", 4)
+
+        # Now each site loses the chunks that lie away from its blocks, and the same model is made again.
+        layout = json.loads(cluster.client.request("GET", f"/v1/models/{loaded['id']}/layout")[1])
+        for number, site in enumerate(layout["sites"]):
+            rows = [block["tile"]["rows"] for block in layout["blocks"] if block["site"] == number]
+            first, last = min(it["start"] for it in rows) - 5, max(it["end"] for it in rows) + 4
+            far = [chunk for chunk in range(120 // CHUNK) if not first // CHUNK <= chunk <= last // CHUNK]
+            assert len(far) >= 3
+            for chunk in far:
+                shutil.rmtree(tmp_path / site / f"plain.zarr/k/c/0/{chunk}")
+        assert cluster.client("load", store)["matrix_hash"] == loaded["matrix_hash"]
+
+        job = cluster.client("submit", "plain", "--wait")["id"]
+        found = cluster.client("heads", job)
+        heads = xr.DataArray(
+            np.array(found["head"], float).reshape(120, 120, 3), {it: found[it] for it in layered.AXES}
+        )
+        assert imbalance(model, heads) <= 1.001e-8
+        budget = cluster.client("budget", job)
+        assert budget["recharge"]["inflow"] == pytest.approx(float((model.recharge * model.dx * 80).sum()))
+        assert budget["wells"] == {"inflow": 50, "outflow": 300}
+        assert budget["general heads"]["outflow"] == pytest.approx(float(40 * (heads - model.general_head).sum()))
+
+        with pytest.raises(CommandFailed, match="No such file"):
+            cluster.client("simulate", store, "--send")
+        shutil.rmtree(tmp_path / "site1/plain.zarr/k/c")
+        with pytest.raises(CommandFailed, match="positive conductivity"):
+            cluster.client("load", store)
+
+
+def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_edits(connected, tmp_path):
+    model = plain(60)
+    (state,) = layered.simulate(write(model, tmp_path / "windows.zarr"), connected)
+    whole = state.window()
+    assert imbalance(model, whole) <= 1.001e-8 and (whole.isnull() == ~model.active).all()
+    xr.testing.assert_equal(
+        state.window(x=(900, 0), y=(100, 400), layer=1), whole.sel(x=slice(0, 900), y=slice(400, 100), layer=[1])
+    )
+    wells = {"x": [400, 30], "y": [170, 0], "layer": [3, 1], "names": ["pump", "inactive"]}
+    xr.testing.assert_equal(state.at_wells(**wells), layered.at_wells(whole.to_dataset(), **wells))
+    assert state.budget.inflow.values.sum() == pytest.approx(state.budget.outflow.values.sum(), rel=1e-6)
+
+    edited = connected.watch(connected.submit("windows", edits=[{"row": 9, "column": 9, "layer": 1, "add": -70}]))
+    assert connected._run("budget", edited.id)["edits"] == pytest.approx({"inflow": 0, "outflow": 70})
+    write(model.assign(k=2 * model.k), tmp_path / "windows.zarr", mode="w")
+    with pytest.raises(BadInput, match="it has changed"):
+        connected._run("budget", state.job.id)
+
+
+def test_time_steps_on_a_cluster_store_what_the_boundaries_bring_and_are_taken_up_again(connected, tmp_path):
+    model = plain(60).assign_coords(time=[5, 15]).assign(initial_head=25.0, specific_storage=1e-4)
+    model["well_rate"] = model.well_rate * model.time / 5
+    states = layered.simulate(write(model, tmp_path / "steps.zarr"), connected)
+    capacity, before = 1e-4 * xr.DataArray([10, 5, 35], dims="layer") * model.dx * 80, 25.0
+    for state, duration, pumped in zip(states, (5, 10), (300, 900), strict=True):
+        heads, net = state.window(), state.budget.inflow - state.budget.outflow
+        stored, before = float((capacity * (heads - before)).sum()) / duration, heads
+        assert stored == pytest.approx(float(net.drop_sel(boundary="storage").sum()), rel=1e-4)
+        assert state.budget.outflow.sel(boundary="wells") == pumped
+    assert [it.job.id for it in layered.simulate(tmp_path / "steps.zarr", connected)] == [it.job.id for it in states]
+
+
+@pytest.mark.filterwarnings("ignore:The data type")
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"zarr_format": 2},
+        {"encoding": {"k": {"chunks": (1, 6, 6), "shards": (3, 12, 12)}}},
+        {"encoding": {"general_head": {"dtype": "int16", "scale_factor": 0.5, "add_offset": 5, "_FillValue": -99}}},
+        {"encoding": {"general_head": {"dtype": "float32", "_FillValue": 1e30}}},
+        {"zarr_format": 2, "encoding": {"general_head": {"_FillValue": -9999.0}}},
+    ],
+    ids=["version 2", "sharded", "packed", "a marker for NaN", "a marker in version 2"],
+)
+def test_every_way_that_xarray_writes_a_model_gives_the_same_heads(tmp_path, options):
+    model = plain(24).assign_coords(well=["south", "north"], spatial_ref=0)
+    assert imbalance(model, layered.solve(write(model, tmp_path / "m.zarr", **options))["head"]) <= 1.001e-8
