@@ -79,7 +79,7 @@ impl Assembly {
 impl Client {
     /// For a store that the workers read, by this path.
     pub async fn layered(&self, store: String) -> Result<Layered> {
-        let summary = self.ask(Call::get("/v1/stores").query(Store { path: store.clone() })).await?;
+        let summary = self.ask(Call::post("/v1/stores", &Store { path: store.clone() })).await?;
         Ok(Layered { origin: Origin { store, step: None, after: None }, summary, read_by: ReadBy::Workers })
     }
 

@@ -5,12 +5,12 @@ use std::ops::Range;
 use freewheel_layered::Aquifer;
 use freewheel_model::BlockId;
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 use crate::{Error, Result};
 
-#[derive(Debug, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Store {
     /// Of a Zarr folder, on the worker.
     pub path: String,

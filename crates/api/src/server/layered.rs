@@ -2,7 +2,7 @@
 
 use axum::{
     Extension, Json,
-    extract::{Path, Query, State},
+    extract::{Path, State},
 };
 use freewheel_layered::{Budget, Summary};
 use utoipa_axum::routes;
@@ -18,9 +18,9 @@ pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(store)).routes(routes!(heads)).routes(routes!(budget)).routes(routes!(block_budget))
 }
 
-/// The grid and the times of a layered model in Zarr.
-#[utoipa::path(get, path = "/v1/stores", tag = "models", params(Store), responses((status = 200, body = Object)))]
-async fn store(State(gateway): Worker, Query(Store { path }): Query<Store>) -> Result<Json<Summary>> {
+/// The grid and the times of a layered model in Zarr. Nothing is stored.
+#[utoipa::path(post, path = "/v1/stores", tag = "models", responses((status = 200, body = Object)))]
+async fn store(State(gateway): Worker, Json(Store { path }): Json<Store>) -> Result<Json<Summary>> {
     let summary = blocking(move || Ok(freewheel_layered::Aquifer::open(&path)?.summary()?)).await;
     let machine = &gateway.handle.config().machine;
     summary.map(Json).map_err(|error| Error::new(error.kind, format!("on machine {machine}: {error}")))

@@ -127,6 +127,17 @@ impl Term {
         }
     }
 
+    /// The head at which a store holds what it did in the past, if there is just one.
+    fn past_head(self) -> Option<f64> {
+        let Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } = self else { return None };
+        let above_top = past - (elastic / 2.0 + pores) * thickness;
+        let height = match above_top > 0.0 {
+            true => thickness + above_top / elastic,
+            false => 2.0 * past / (pores + (pores * pores + 2.0 * elastic * past / thickness).sqrt()),
+        };
+        Some(bottom + height).filter(|head| head.is_finite())
+    }
+
     fn beyond(self) -> Option<Beyond> {
         if let Self::Face { beyond, .. } | Self::Fall { beyond, .. } = self { Some(beyond) } else { None }
     }
@@ -254,7 +265,11 @@ impl Kind for Groundwater {
     }
 
     /// Wet through, and with every boundary switched on. From there the heads mostly fall.
+    /// In a time step, where the head was before it.
     fn start(&self, row: Row) -> f64 {
+        if let Some(head) = Term::all(row).find_map(Term::past_head) {
+            return head;
+        }
         let level = |term| match term {
             Term::Cell(extent) | Term::Store { extent, .. } => extent.bottom + extent.thickness,
             Term::Boundary { stage, .. } => stage,
