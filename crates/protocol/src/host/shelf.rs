@@ -83,7 +83,9 @@ impl Shelf {
     }
 
     pub fn handle_loaded(&mut self, name: BlobName, bytes: Bytes) {
-        self.loading.remove(&name);
+        if self.loading.remove(&name) {
+            tracing::debug!(target: "timeline", "loaded dataset {}", name.dataset);
+        }
         self.in_memory.insert(name, bytes);
     }
 

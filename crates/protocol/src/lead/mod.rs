@@ -205,7 +205,11 @@ impl Lead {
         let was_mustering = !self.mustering.is_empty();
         let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
-        self.plan_is_stale |= changed || (was_mustering && self.mustering.is_empty());
+        if was_mustering && self.mustering.is_empty() {
+            tracing::debug!(target: "timeline", "mustered");
+            self.plan_is_stale = true;
+        }
+        self.plan_is_stale |= changed;
 
         let theirs = self.members.alive.values().filter_map(|member| member.profile.run);
         self.highest_run = self.highest_run.into_iter().chain(theirs).max_by_key(RunOrder::rank);

@@ -30,9 +30,10 @@ const IDLE_BEAT: Duration = Duration::from_millis(400);
 const BUSY_BEAT: Duration = Duration::from_millis(20);
 const BUSY_BEATS_PER_IDLE: u32 = 9;
 const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
-/// Silence is not suspicious before this many busy beats or sweeps: the larger a site, the more of its machines stall
-/// for a moment, and the larger its blocks, the more a takeover costs.
-const LEAST_SILENCE: u32 = 10;
+/// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall...
+const LEAST_SILENT_BEATS: u32 = 10;
+/// ...nor before this many sweeps, which is about what a needless takeover would cost.
+const LEAST_SILENT_SWEEPS: u32 = 4;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
@@ -243,7 +244,8 @@ impl Running {
         }
         self.dispatch_letters(now);
         self.beat = self.choose_beat();
-        self.post.suspect_no_sooner_than(self.busy_beat().max(self.host.sweep()) * LEAST_SILENCE);
+        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.sweep() * LEAST_SILENT_SWEEPS);
+        self.post.suspect_no_sooner_than(least_silence);
         self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
     }
