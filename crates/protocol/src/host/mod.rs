@@ -183,7 +183,8 @@ impl Host {
         let took = now.saturating_sub(computing.since);
         self.idling.handle_computed(now);
         self.account(&done, computing.unit, took.as_secs_f64());
-        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), "{}", done.describe(computing.unit));
+        let unit = computing.unit.map(|unit| unit.index);
+        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit, "{}", done.describe(computing.unit));
         match (*done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
             (Done::Made(make, made), _) => {
                 self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));

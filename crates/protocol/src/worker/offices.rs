@@ -15,6 +15,8 @@ const TURN: Duration = Duration::from_millis(500);
 /// How much longer a worker waits while an heir is there to claim the seat, and does not.
 const DEFERENCE: Duration = Duration::from_secs(5);
 const MEMBERS_PER_PATIENCE: u32 = 100;
+/// How often a site's first heir calls on the other sites' leads.
+const KEEP_IN_TOUCH: Duration = Duration::from_secs(10);
 /// How often a lead reads the seats, in case it has been deposed by someone who does not know of it.
 const SEAT_CHECK: Duration = Duration::from_secs(3);
 
@@ -73,6 +75,10 @@ impl Running {
             self.bulletin.as_ref().filter(|bulletin| Some(bulletin.term) == holder.map(|holder| holder.term));
         let rank = bulletin.and_then(|bulletin| bulletin.heirs.iter().position(|&heir| heir == me));
         in_office &= !(rank == Some(0) && bulletin.is_some_and(|bulletin| bulletin.abdicating));
+        // Opening a connection between sites takes four crossings, for which a new lead's site would be cut off.
+        for lead in self.directory.leads.values().filter(|&&lead| rank == Some(0) && Some(lead) != holder) {
+            self.post.watch(now, lead.worker, true, KEEP_IN_TOUCH);
+        }
         let heirs =
             bulletin.filter(|_| rank.is_none() && !in_office).map_or(Vec::new(), |bulletin| bulletin.heirs.clone());
         // Among hundreds of workers, some one always has a bad path to the lead. It leaves the judgement to any heir that
@@ -93,6 +99,9 @@ impl Running {
         for lead in self.directory.leads.values().filter(|lead| lead.worker != me) {
             self.post.watch(now, lead.worker, true, self.beat);
             self.post.tell(lead.worker, Notice::Greeting(self.directory.clone()));
+        }
+        if let Some(&heir) = self.bulletin.as_ref().and_then(|bulletin| bulletin.heirs.first()) {
+            self.post.tell(heir, Notice::Greeting(self.directory.clone()));
         }
         let in_office = holder.is_some_and(|Holder { term, worker }| {
             self.post.office_of(worker).coordinator == Some(term) && !self.post.is_silent(now, worker, self.patience())
