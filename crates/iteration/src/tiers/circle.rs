@@ -4,6 +4,9 @@
 //! first *settles*: it iterates against what the others last said, while they carry on with what its predecessor last
 //! said. Units that were lost together need each other to do that, as do units that have not started. Hence one rule: a
 //! unit tells its circle whether it is *waiting* or *under way*, and a settling unit talks only to those that wait.
+//!
+//! Meanwhile the others converge around the gap, to digits that mean nothing. A successor need only come as far as its
+//! predecessor had, so they tell it how much the last values that they had from that one were still changing.
 
 use std::collections::BTreeMap;
 
@@ -13,9 +16,11 @@ use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
 
 /// `[0]` while a unit waits, and `[1]` once it is under way.
 const STANDING: Channel = Channel::Start(3);
+/// To a successor: the mean square of the last change in its predecessor's values.
+const LAST_CHANGE: Channel = Channel::Start(4);
 
-/// A successor has settled when its rings change no more than those of its neighbours that are under way have done. If
-/// all is still around it, it has settled when this many sweeps in a row have failed to cut its squared residual to...
+/// A successor has settled when its values change less than its predecessor's did, or than its neighbours' rings do. If
+/// all was still, it has settled when this many sweeps in a row have failed to cut its squared residual to...
 const FLAT_SWEEPS: u32 = 3;
 /// ...this fraction of the least so far. It has then reached the level of its surroundings.
 const PROGRESS: f64 = 0.8;
@@ -40,6 +45,12 @@ pub(super) struct Contact {
 #[derive(Default)]
 pub(super) struct Heard {
     pub values: Option<Slab<f64>>,
+    /// What `values` replaced, if both came while it was under way.
+    former: Option<Slab<f64>>,
+    /// It has been succeeded, and has yet to be told this.
+    last_change: Option<f64>,
+    /// What it has told this unit of the same kind.
+    predecessors_change: f64,
     /// Whether `values` came after they were last [used](Contact::take).
     pub is_fresh: bool,
     /// Empty if it has no guess.
@@ -126,7 +137,13 @@ impl Circle {
         let Contact { inbound, length, run, .. } = &mut self.contacts[i];
         match update.channel {
             GUESS => run.guess = Some(values),
-            STANDING if *values == [0.0] => run.standing = Some(Standing::Waiting),
+            STANDING if *values == [0.0] => {
+                let last_two = run.former.take().zip(run.values.as_ref()).filter(|_| carries_values(*inbound));
+                let change = last_two.map_or(0.0, |(old, new)| mean_square_change(&old, new));
+                run.last_change = (run.standing == Some(Standing::UnderWay)).then_some(change).or(run.last_change);
+                run.standing = Some(Standing::Waiting);
+            }
+            LAST_CHANGE if values.len() == 1 => run.predecessors_change = values[0],
             STANDING if *values == [1.0] => run.standing = Some(Standing::UnderWay),
             channel if channel == *inbound && length.is_none_or(|length| length == values.len()) => {
                 if let (Some(settling), Some(old), Channel::Ring) = (&mut self.settling, &run.values, channel)
@@ -134,7 +151,8 @@ impl Circle {
                 {
                     settling.stir = settling.stir.max(mean_square_change(old, &values));
                 }
-                (run.values, run.is_fresh, run.has_answered) = (Some(values), true, true);
+                run.former = run.values.replace(values).filter(|_| run.standing == Some(Standing::UnderWay));
+                (run.is_fresh, run.has_answered) = (true, true);
             }
             _ => {}
         }
@@ -161,14 +179,16 @@ impl Circle {
     pub fn note_sweep(&mut self, residual_squared: f64, may_join: bool) {
         let counts = self.sweep_would_count();
         if let Some(settling) = self.settling.as_mut().filter(|_| counts) {
-            let rings = self.contacts.iter_mut().filter(|contact| contact.outbound == Channel::Ring);
-            let change = rings.map(Contact::change).reduce(f64::max);
+            let readers = self.contacts.iter_mut().filter(|contact| carries_values(contact.outbound));
+            let change = readers.map(Contact::change).reduce(f64::max);
             self.contacts.iter_mut().for_each(|contact| contact.run.has_answered = false);
             let progressed = residual_squared < PROGRESS * settling.least_residual_squared;
             settling.sweeps += 1;
             settling.flat_sweeps = if progressed { 0 } else { settling.flat_sweeps + 1 };
             settling.least_residual_squared = settling.least_residual_squared.min(residual_squared);
-            let is_level = change.is_some_and(|change| change < settling.stir) || settling.flat_sweeps >= FLAT_SWEEPS;
+            let level =
+                self.contacts.iter().map(|contact| contact.run.predecessors_change).fold(settling.stir, f64::max);
+            let is_level = change.is_some_and(|change| change < level) || settling.flat_sweeps >= FLAT_SWEEPS;
             if may_join && (is_level || settling.sweeps >= MOST_SWEEPS_TO_SETTLE) {
                 self.settling = None;
             }
@@ -181,7 +201,9 @@ impl Circle {
     /// Whether [`Circle::flush`] has anything to publish.
     pub fn has_news(&self) -> bool {
         let is_owed = |contact: &Contact| contact.run.unsent.is_some() && contact.is_waiting();
-        self.announced != Some(self.standing) || self.is_settling() && self.contacts.iter().any(is_owed)
+        self.announced != Some(self.standing)
+            || self.contacts.iter().any(|contact| contact.run.last_change.is_some())
+            || self.is_settling() && self.contacts.iter().any(is_owed)
     }
 
     /// Publishes what was said to those who may hear it, and this unit's standing if that is new.
@@ -191,12 +213,20 @@ impl Circle {
             let values = contact.run.unsent.take();
             publish.extend(values.map(|values| Update::values(contact.unit, contact.outbound, values)));
         }
+        for Contact { unit, run, .. } in &mut self.contacts {
+            publish.extend(run.last_change.take().map(|change| Update::values(*unit, LAST_CHANGE, vec![change])));
+        }
         if self.announced.replace(self.standing) != Some(self.standing) {
             let standing = Slab::from(vec![f64::from(self.is_under_way())]);
             publish
                 .extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
         }
     }
+}
+
+/// Rings and coarse values are parts of the unknowns, and their changes can be compared. A share is not.
+fn carries_values(channel: Channel) -> bool {
+    matches!(channel, Channel::Ring | Channel::Coarse)
 }
 
 fn mean_square_change(old: &[f64], new: &[f64]) -> f64 {

@@ -205,7 +205,9 @@ impl Host {
             (Done::Stepped(unit, step, updates), Some(resident)) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
-                if resident.id.block().is_some() {
+                if resident.is_catching_up() {
+                    self.rest.handle_successor_step(now, took);
+                } else if resident.id.block().is_some() {
                     self.rest.handle_sweep(now, took, self.residents.len());
                 }
             }

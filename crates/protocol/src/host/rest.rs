@@ -1,7 +1,8 @@
-//! Sweeping less while a snapshot is likely to end the job.
+//! Sweeping less while the whole job waits for something else: a snapshot that is likely to end it, or a successor.
 //!
-//! Sweeps made then are probably wasted, and they take the processor from tallying, sending and syncing, here and in
-//! whatever shares the machine. They never stop, and soon return to full speed, so a snapshot that hangs holds up nobody.
+//! Sweeps made then are probably wasted. They take the processor from tallying, sending and syncing, here and in whatever
+//! shares the machine, and each is in the way of an answer that a successor is about to get. Rests are short and few, so
+//! whatever hangs holds up nobody.
 
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use crate::{SnapshotNumber, Time, notice::SnapshotOrder};
 
 /// A rest is this many times as long as the sweep before it.
 const REST_PER_SWEEP: u32 = 5;
+const REST_PER_SUCCESSOR_STEP: u32 = 2;
 const LONGEST_REST: Duration = Duration::from_millis(120);
 /// For one snapshot, each unit rests at most so often.
 const MOST_RESTS: usize = 4;
@@ -33,6 +35,11 @@ impl Rest {
         if self.cause.is_some() && self.taken < MOST_RESTS * units {
             (self.taken, self.until) = (self.taken + 1, Some(now + LONGEST_REST.min(took * REST_PER_SWEEP)));
         }
+    }
+
+    /// Successors that were lost together take their steps together, and the others' are about as long as this one's.
+    pub fn handle_successor_step(&mut self, now: Time, took: Duration) {
+        self.until = self.until.max(Some(now + LONGEST_REST.min(took * REST_PER_SUCCESSOR_STEP)));
     }
 
     pub fn lasts_until(&self) -> Option<Time> {

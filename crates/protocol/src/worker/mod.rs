@@ -33,7 +33,7 @@ const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 /// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall...
 const LEAST_SILENT_BEATS: u32 = 10;
 /// ...nor before this many sweeps, which is about what a needless takeover would cost.
-const LEAST_SILENT_SWEEPS: u32 = 4;
+const LEAST_SILENT_SWEEPS: u32 = 6;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
