@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab, kind::Rounded};
+use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
 
-use crate::{Tally, checksum::Checksum, sums::Row};
+use crate::{Tally, checksum::Checksum, rows::Rows};
 
 /// A block's equations as they were stored, and the hashes that they were read under.
 #[derive(Clone, Debug)]
@@ -83,39 +83,7 @@ impl Frozen {
             tally.borders_sent += Checksum::of_border(patch.block, neighbour.block, &ids(exports), &sent);
         }
 
-        let (own, rhs, ids, starts) = (&*self.values, &**rhs, &*patch.ids, &*patch.starts);
-        let (columns, entries) = (&*patch.columns, &*patch.values);
-        let x = |point: usize| own.get(point).copied().unwrap_or_else(|| outside[point - own.len()]);
-        // Products of zeros are exact, which lets x = 0 be certified for b = 0.
-        let underflow = if own.iter().chain(&outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
-        let mut near = Vec::new();
-        for row in 0..own.len() {
-            let span = starts[row] as usize..starts[row + 1] as usize;
-            if let Some((kind, equation)) = patch.nonlinear_row(row) {
-                let of_zero = Rounded::exact(rhs[row]) - patch.value_at_zero(row, &mut near);
-                near.clear();
-                near.extend(columns[span].iter().map(|&column| x(column as usize)));
-                // A kind might overlook a NaN, as `max` does.
-                let is_finite = near.iter().all(|value| value.is_finite());
-                let residual =
-                    Rounded::exact(if is_finite { rhs[row] } else { f64::NAN }) - kind.value(equation, &near);
-                let (rhs, residual, rounding) = (of_zero.least_size(), residual.value(), residual.error());
-                let diagonal = equation.entries[equation.own];
-                tally.sums.include(Row { id: ids[row], rhs, value: own[row], diagonal, residual, rounding });
-                continue;
-            }
-            let (mut residual, mut magnitude, mut diagonal) = (rhs[row], rhs[row].abs(), 0.0);
-            for (&column, &entry) in columns[span.clone()].iter().zip(&entries[span.clone()]) {
-                let term = entry * x(column as usize);
-                residual -= term;
-                magnitude += term.abs();
-                diagonal = if column as usize == row { entry } else { diagonal };
-            }
-            // In any order, a sum of k terms is off by at most k·u times their magnitudes (Higham 2002, §3.1), with
-            // u = ε/2. That counts once for us and once for whoever checks. One more term covers the higher orders.
-            let rounding = (span.len() + 2) as f64 * (f64::EPSILON * magnitude + underflow);
-            tally.sums.include(Row { id: ids[row], rhs: rhs[row], value: own[row], diagonal, residual, rounding });
-        }
+        tally.sums = Rows::new(patch, rhs, &self.values, &outside).sums();
         Ok(tally)
     }
 

@@ -20,6 +20,7 @@ mod dominance;
 mod frozen;
 mod norm;
 mod residual;
+mod rows;
 mod sums;
 mod tally;
 mod tolerance;

@@ -64,7 +64,7 @@ impl Default for Sums {
 }
 
 impl Sums {
-    #[inline]
+    #[inline(always)]
     pub fn include(&mut self, Row { id, rhs, value, diagonal, residual, rounding }: Row) {
         self.rows += 1;
         self.rhs.include(rhs);

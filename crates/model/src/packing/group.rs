@@ -1,77 +1,56 @@
-//! One group of words, packed: a mask, and unless that is empty a base, a shift, a width and the offsets.
+//! One group of words, packed: a mask of those that are not zero, and unless that is empty a base, a shift, a width, and
+//! for each of them an offset of that many bits. A word is the base plus its offset moved up by the shift.
 
 pub(super) const GROUP: usize = u64::BITS as usize;
+/// An offset may begin at any bit of a byte, and must end within a word of that byte. Wider ones get a whole word.
+const WIDEST_UNALIGNED: u32 = 56;
+/// With a word to spare, so that each offset can be read or written as one.
+type Offsets = [u8; (GROUP + 1) * size_of::<u64>()];
 
-/// Each word that is `present` is `base` plus a number of `width` bits, moved up by `shift`. The others are zero.
-pub(super) struct Shape {
-    present: u64,
-    base: u64,
-    shift: u32,
-    width: u32,
-}
+pub(super) fn pack(group: &[[u8; 8]], packed: &mut Vec<u8>) {
+    let (mut words, mut count, mut present) = ([0; GROUP], 0, 0_u64);
+    for (place, word) in group.iter().map(|&word| u64::from_le_bytes(word)).enumerate() {
+        words[count % GROUP] = word;
+        count += usize::from(word != 0);
+        present |= u64::from(word != 0) << place;
+    }
+    packed.extend(present.to_le_bytes());
+    let words = &words[..count];
+    let Some(base) = words.iter().copied().reduce(u64::min) else { return };
+    let used = words.iter().fold(0, |used, word| used | (word - base));
+    let shift = used.trailing_zeros() % u64::BITS;
+    let width = u64::BITS - (used >> shift).leading_zeros();
+    let width = if width > WIDEST_UNALIGNED { u64::BITS } else { width };
 
-impl Shape {
-    pub fn of(words: &[u64; GROUP]) -> Self {
-        let present = words.iter().rev().fold(0, |mask, &word| mask << 1 | u64::from(word != 0));
-        // Less one, a zero is the largest of words, and so is never the least.
-        let base = words.iter().fold(u64::MAX, |least, word| least.min(word.wrapping_sub(1))).wrapping_add(1);
-        let used = words.iter().fold(0, |used, word| used | word.saturating_sub(base));
-        let shift = used.trailing_zeros() % u64::BITS;
-        Self { present, base, shift, width: u64::BITS - (used >> shift).leading_zeros() }
+    let (mut offsets, mut pending, mut bit): (Offsets, _, _) = ([0; _], 0_u64, 0);
+    for word in words {
+        pending |= (word - base) >> shift << (bit % 8);
+        offsets[bit as usize / 8..][..8].copy_from_slice(&pending.to_le_bytes());
+        pending = pending.unbounded_shr((bit % 8 + width) / 8 * 8);
+        bit += width;
     }
-
-    pub fn bytes(&self) -> usize {
-        if self.present == 0 { 8 } else { 18 + self.offset_bytes() }
-    }
-
-    fn offset_bytes(&self) -> usize {
-        (self.present.count_ones() * self.width).div_ceil(8) as usize
-    }
-
-    /// The place in the group of each word that is present, and the bit at which its offset begins.
-    fn places(&self) -> impl Iterator<Item = (usize, usize)> {
-        let mut left = self.present;
-        (0..self.present.count_ones()).map(move |count| {
-            let place = left.trailing_zeros() as usize % GROUP;
-            left &= left - 1;
-            (place, (count * self.width) as usize)
-        })
-    }
-}
-
-pub(super) fn pack(words: &[u64; GROUP], packed: &mut Vec<u8>) {
-    let shape = Shape::of(words);
-    packed.extend(shape.present.to_le_bytes());
-    if shape.present == 0 {
-        return;
-    }
-    let (mut offsets, mut pending) = ([0; GROUP + 1], 0_u128);
-    for (place, bit) in shape.places() {
-        pending |= u128::from((words[place] - shape.base) >> shape.shift) << (bit % 64);
-        (offsets[bit / 64], offsets[bit / 64 + 1]) = (pending as u64, (pending >> 64) as u64);
-        pending = if bit % 64 + shape.width as usize >= 64 { pending >> 64 } else { pending };
-    }
-    packed.extend(shape.base.to_le_bytes());
-    packed.extend([shape.shift as u8, shape.width as u8]);
-    packed.extend_from_slice(&bytemuck::cast_slice(&offsets)[..shape.offset_bytes()]);
+    packed.extend(base.to_le_bytes());
+    packed.extend([shift as u8, width as u8]);
+    packed.extend_from_slice(&offsets[..bit.div_ceil(8) as usize]);
 }
 
 /// Takes one group off the front of `packed`. `None` if that is malformed.
 pub(super) fn unpack(packed: &mut &[u8], words: &mut [u64; GROUP]) -> Option<()> {
     *words = [0; GROUP];
-    let present = u64::from_le_bytes(take(packed)?);
+    let mut present = u64::from_le_bytes(take(packed)?);
     if present == 0 {
         return Some(());
     }
     let (base, [shift, width]) = (u64::from_le_bytes(take(packed)?), take(packed)?.map(u32::from));
-    let shape = (shift < 64 && width <= 64).then_some(Shape { present, base, shift, width })?;
-    let mut offsets = [0_u64; GROUP + 1];
-    let bytes = packed.split_off(..shape.offset_bytes())?;
-    bytemuck::cast_slice_mut(&mut offsets)[..bytes.len()].copy_from_slice(bytes);
-    let mask = ((1_u128 << width) - 1) as u64;
-    for (place, bit) in shape.places() {
-        let pair = u128::from(offsets[bit / 64]) | u128::from(offsets[bit / 64 + 1]) << 64;
-        words[place] = base.wrapping_add(((pair >> (bit % 64)) as u64 & mask) << shift);
+    let mask = u64::MAX.unbounded_shr(u64::BITS.checked_sub(width).filter(|_| shift < u64::BITS)?);
+    let (mut offsets, bytes): (Offsets, _) =
+        ([0; _], packed.split_off(..(present.count_ones() * width).div_ceil(8) as usize)?);
+    offsets[..bytes.len()].copy_from_slice(bytes);
+    let mut bit = 0;
+    while present != 0 {
+        let offset = u64::from_le_bytes(*offsets[bit as usize / 8..].first_chunk()?) >> (bit % 8) & mask;
+        words[present.trailing_zeros() as usize] = base.wrapping_add(offset << shift);
+        (present, bit) = (present & (present - 1), bit + width);
     }
     Some(())
 }

@@ -10,7 +10,7 @@ mod group;
 mod trim;
 
 use bytes::Bytes;
-use group::{GROUP, Shape};
+use group::GROUP;
 pub use trim::Trimmer;
 
 use crate::Hash;
@@ -19,7 +19,7 @@ const GROUP_BYTES: usize = GROUP * size_of::<u64>();
 /// Unpacking costs a copy, so a blob stays plain unless a sample of its groups shrinks to this share.
 const WORTH_PACKING: f64 = 0.7;
 /// One group in so many is sampled.
-const SAMPLE_STRIDE: usize = 17;
+const SAMPLE_STRIDE: usize = 37;
 /// Enough at a time for the hash to use all its lanes, and little enough to stay in the cache.
 const HASHED_AT_ONCE: usize = 64 << 10;
 
@@ -40,15 +40,16 @@ impl From<Bytes> for Packed {
 impl Packed {
     pub fn new(plain: Bytes) -> Self {
         let (groups, tail) = plain.as_chunks::<GROUP_BYTES>();
-        let words = |group: &[u8; GROUP_BYTES]| bytemuck::pod_read_unaligned::<[u64; GROUP]>(group);
-        let sample = groups.iter().step_by(SAMPLE_STRIDE);
-        let whole_sample = sample.len() * GROUP_BYTES;
-        let share = sample.map(|group| Shape::of(&words(group)).bytes()).sum::<usize>() as f64 / whole_sample as f64;
+        let pack = |stride: usize, capacity: usize| {
+            let mut bytes = Vec::with_capacity(capacity);
+            groups.iter().step_by(stride).for_each(|group| group::pack(group.as_chunks().0, &mut bytes));
+            bytes
+        };
+        let share = pack(SAMPLE_STRIDE, 0).len() as f64 / (groups.len().div_ceil(SAMPLE_STRIDE) * GROUP_BYTES) as f64;
         if !(share <= WORTH_PACKING) {
             return plain.into();
         }
-        let mut bytes = Vec::with_capacity((1.2 * share * plain.len() as f64) as usize + GROUP_BYTES);
-        groups.iter().for_each(|group| group::pack(&words(group), &mut bytes));
+        let mut bytes = pack(1, (1.2 * share * plain.len() as f64) as usize + GROUP_BYTES);
         bytes.extend_from_slice(tail);
         if bytes.len() < plain.len() { Self { bytes: bytes.into(), plain_length: plain.len() } } else { plain.into() }
     }

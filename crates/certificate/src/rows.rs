@@ -1,0 +1,85 @@
+//! The residual of each of a block's rows, with a bound on its rounding.
+
+use freewheel_model::{Patch, kind::Rounded};
+
+use crate::sums::{Row, Sums};
+
+pub(crate) struct Rows<'a> {
+    patch: &'a Patch,
+    ids: &'a [u64],
+    starts: &'a [u32],
+    columns: &'a [u32],
+    entries: &'a [f64],
+    rhs: &'a [f64],
+    /// `x` at the block's own points, and at those next to them.
+    own: &'a [f64],
+    outside: &'a [f64],
+    /// What a product may lose by underflow.
+    underflow: f64,
+}
+
+impl<'a> Rows<'a> {
+    pub fn new(patch: &'a Patch, rhs: &'a [f64], own: &'a [f64], outside: &'a [f64]) -> Self {
+        // Products of zeros are exact, which lets x = 0 be certified for b = 0.
+        let underflow = if own.iter().chain(outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
+        let (ids, starts, columns, entries) = (&*patch.ids, &*patch.starts, &*patch.columns, &*patch.values);
+        Self { patch, ids, starts, columns, entries, rhs, own, outside, underflow }
+    }
+
+    pub fn sums(&self) -> Sums {
+        let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
+        // Apart, so that the loop which a linear job's end waits for calls nothing.
+        if self.patch.terms.is_none() {
+            for row in rows {
+                sums.include(self.linear(row));
+            }
+        } else {
+            for row in rows {
+                sums.include(self.nonlinear(row, &mut near).unwrap_or_else(|| self.linear(row)));
+            }
+        }
+        sums
+    }
+
+    #[inline(always)]
+    fn x(&self, point: u32) -> f64 {
+        self.own.get(point as usize).copied().unwrap_or_else(|| self.outside[point as usize - self.own.len()])
+    }
+
+    #[inline(always)]
+    fn linear(&self, row: usize) -> Row {
+        let span = self.starts[row] as usize..self.starts[row + 1] as usize;
+        let (id, rhs, columns, entries) =
+            (self.ids[row], self.rhs[row], &self.columns[span.clone()], &self.entries[span]);
+        let (mut residual, mut magnitude, mut diagonal_at) = (rhs, rhs.abs(), 0);
+        for (at, (&column, &entry)) in columns.iter().zip(entries).enumerate() {
+            let term = entry * self.x(column);
+            residual -= term;
+            magnitude += term.abs();
+            diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
+        }
+        // In any order, a sum of k terms is off by at most k·u times their magnitudes (Higham 2002, §3.1), with
+        // u = ε/2. That counts once for us and once for whoever checks. One more term covers the higher orders.
+        let rounding = (columns.len() + 2) as f64 * (f64::EPSILON * magnitude + self.underflow);
+        Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], residual, rounding }
+    }
+
+    /// It has `b − f(x)`, and the residual of zero in the place of `b`.
+    fn nonlinear(&self, row: usize, near: &mut Vec<f64>) -> Option<Row> {
+        let (kind, equation) = self.patch.nonlinear_row(row)?;
+        let of_zero = Rounded::exact(self.rhs[row]) - self.patch.value_at_zero(row, near);
+        near.clear();
+        near.extend(self.patch.row(row).0.iter().map(|&column| self.x(column)));
+        // A kind might overlook a NaN, as `max` does.
+        let is_finite = near.iter().all(|value| value.is_finite());
+        let residual = Rounded::exact(if is_finite { self.rhs[row] } else { f64::NAN }) - kind.value(equation, near);
+        Some(Row {
+            id: self.ids[row],
+            rhs: of_zero.least_size(),
+            value: self.own[row],
+            diagonal: equation.entries[equation.own],
+            residual: residual.value(),
+            rounding: residual.error(),
+        })
+    }
+}
