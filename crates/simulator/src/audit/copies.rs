@@ -51,7 +51,7 @@ impl Auditor {
     }
 
     /// A dataset's blobs, from the disks that were sent them.
-    pub(super) fn fetch(&self, dataset: DatasetId, world: &World) -> Option<Vec<Bytes>> {
+    pub fn fetch(&self, dataset: DatasetId, world: &World) -> Option<Vec<Bytes>> {
         let read = |name, node: Node| {
             let disk = &world[node].disk;
             disk.synced.get(&name).or_else(|| Some(&disk.destroyed.get(&name)?.1)).cloned()

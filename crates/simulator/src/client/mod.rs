@@ -10,10 +10,10 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_iteration::Method;
-use freewheel_model::Hash;
+use freewheel_model::{Hash, Slab};
 use freewheel_protocol::{
-    BlobName, ClusterView, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest, ModelId,
-    Refusal, Reply, Request, Rhs, Upload,
+    BlobName, ClusterView, Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest,
+    ModelId, Refusal, Reply, Request, Rhs, Upload,
 };
 use futures::future::{Either, select};
 pub use problem::Problem;
@@ -184,6 +184,13 @@ impl Client {
             job = self.watch(&job).await?.unwrap_or(job);
         }
         Ok(job)
+    }
+
+    /// A stored vector, straight from the disks that have it.
+    pub fn fetch(&self, problem: &Problem, vector: Dataset) -> Vec<f64> {
+        let blobs = self.simulation.auditor().fetch(vector.id, &self.simulation.world());
+        let values = |blob| Slab::<f64>::from_bytes(blob).expect("it is a vector");
+        problem.parts.assemble(&Vec::from_iter(blobs.expect("it is stored").into_iter().map(values)))
     }
 
     pub async fn cancel(&self, job: JobId) -> Result<(), Breach> {
