@@ -119,11 +119,16 @@ class Cluster:
         ended.certified()
         return ended
 
-    def fetch(self, job: Job | int, start: int = 0, end: int | None = None) -> Vector:
-        """`x[start:end]` of a certified result, checked against the certificate's hash."""
+    def fetch(self, job: Job | int, start: int = 0, end: int | None = None, *, uncertified: bool = False) -> Vector:
+        """`x[start:end]` of a certified result, checked against the certificate's hash.
+
+        With `uncertified`, a job that has no result gives the best vector that it kept. Nothing is promised of that.
+        """
         with temporary_files() as files:
             out = files.folder / "x.npy"
-            self._run("fetch", _number(job), range=f"{start}:{'' if end is None else end}", out=out)
+            self._run(
+                "fetch", _number(job), range=f"{start}:{'' if end is None else end}", out=out, uncertified=uncertified
+            )
             x: Vector = np.load(out)
         return x
 

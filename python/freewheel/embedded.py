@@ -3,6 +3,7 @@
 import numpy as np
 
 from . import command, forms
+from .errors import NotCertified
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
 from .records import Job, Norm, Result
@@ -22,6 +23,7 @@ def solve(
     workers: int | None = None,
     blocks: int | None = None,
     method: str | None = None,
+    keep_best: bool = False,
     progress: bool | None = None,
 ) -> Result:
     """Solves `A x = b` on this machine's cores, and certifies the answer.
@@ -40,6 +42,7 @@ def solve(
         workers: How many threads solve. The default is one a core, or fewer for a small system.
         blocks: How many blocks to cut the system into. The default suits its size.
         method: Use this method and no other. `freewheel solve --help` lists them.
+        keep_best: If the job is not certified, put its best vector in the exception, as `best_x`.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
 
     Raises:
@@ -63,10 +66,15 @@ def solve(
             blocks=blocks,
             method=method,
             out=out,
+            uncertified=keep_best,
             live=descent.shown,
             hear=descent.hear,
             **forms.flags(A),
         )
         job = Job.from_json(answer)
-        certificate = job.certified()
+        try:
+            certificate = job.certified()
+        except NotCertified as refusal:
+            refusal.best_x = np.load(out) if out.exists() else None
+            raise
         return Result(np.load(out), certificate, job)

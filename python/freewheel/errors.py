@@ -5,7 +5,7 @@ from __future__ import annotations
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from .records import Job
+    from .records import Job, Vector
 
 
 class Error(Exception):
@@ -22,6 +22,9 @@ class BadInput(Error, ValueError):
 
 class NotCertified(Error):
     """There is no answer that meets the tolerance. `job` is the job as it ended, if a job is to blame."""
+
+    best_x: Vector | None = None
+    """The best vector that was kept, if `keep_best` asked for it. Nothing is promised of it."""
 
     def __init__(self, message: str, job: Job | None = None) -> None:
         super().__init__(message)

@@ -115,7 +115,7 @@ async fn a_vector_that_is_not_certified_is_given_only_to_one_who_asks_for_it() {
     assert_eq!(client.reader(id, Which::default()).await.err().unwrap().kind, ErrorKind::Conflict);
 
     let report = job.report.unwrap();
-    let which = Which { snapshot: Some(report.snapshot), uncertified: None };
+    let which = Which { snapshot: Some(report.snapshot), ..Which::default() };
     assert!(!client.reader(id, which).await.unwrap().is_certified());
     let ours = relative_residual(&system, &own_rhs(&system), &all_values(&client, id, which).await);
     let residual = report.residual;

@@ -94,7 +94,9 @@ pub struct Job {
     /// The latest report. Its fields are absent until there is one.
     #[serde(flatten)]
     pub report: Option<Report>,
+    /// The least of any report, and the row in which that residual was largest.
     pub best_relative_residual: Option<f64>,
+    pub best_worst_row: Option<u64>,
     /// Earlier reports, thinned as they grow many.
     pub history: Vec<Milestone>,
     pub events: Vec<Event>,
@@ -309,6 +311,7 @@ impl From<&JobRecord> for Job {
             time_limit_s: record.options.time_limit_s,
             report: record.report.map(Report::from),
             best_relative_residual: record.best.map(|best| best.residual.relative()),
+            best_worst_row: record.best.map(|best| best.residual.worst_row),
             history: record.history.iter().map(milestone).collect(),
             events: record.events.iter().map(event).collect(),
             checkpoint: record.checkpoint.map(|checkpoint| checkpoint.vector.id.0),

@@ -27,6 +27,8 @@ pub struct Which {
     pub snapshot: Option<u64>,
     /// If the job has no result, take its best stored snapshot.
     pub uncertified: Option<bool>,
+    /// Take the witness that the error bounds of the job's model rest on, in place of the result.
+    pub witness: Option<bool>,
 }
 
 /// A stored vector, and the equations that it belongs to.

@@ -19,6 +19,8 @@ use crate::{
 };
 
 const MAP_SIDE: u32 = 320;
+const NO_WITNESS: &str =
+    "the model has no witness: no job has asked for max_error, or its matrix is dominant and needs none";
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(vector)).routes(routes!(values, zones)).routes(routes!(map)).routes(routes!(verify))
@@ -29,7 +31,10 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, body = StoredVector)))]
 async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query<Which>) -> Result<Json<StoredVector>> {
     let job = gateway.job(id).await?;
-    let chosen = choose(&job, which)?;
+    let chosen = match which.witness {
+        Some(true) => gateway.model(&job.model.to_string()).await?.witness.ok_or(Error::not_found(NO_WITNESS))?,
+        _ => choose(&job, which)?,
+    };
     let certificate = job.certificate.filter(|_| job.result == Some(chosen));
     let hash = certificate.map_or(chosen.hash, |certificate| certificate.residual.vector_hash);
     let rows = async { gateway.pinned(gateway.remembered_model(&job.model.to_string()).await?.rows).await };
@@ -126,5 +131,6 @@ async fn verify(
     Path(id): Path<u64>,
     Query(which): Query<Which>,
 ) -> Result<Json<Verification>> {
+    let which = Which { witness: None, ..which };
     Ok(Json(client.reader(id, which).await?.verify(&Progress::default()).await?))
 }

@@ -25,8 +25,8 @@ struct Choice {
 }
 
 impl Choice {
-    async fn reader(&self, connection: &Connection) -> Result<Reader> {
-        let which = Which { snapshot: self.snapshot, uncertified: Some(self.uncertified) };
+    async fn reader(&self, witness: bool, connection: &Connection) -> Result<Reader> {
+        let which = Which { snapshot: self.snapshot, uncertified: Some(self.uncertified), witness: Some(witness) };
         connection.client()?.reader(self.job, which).await.map_err(|error| match error.kind {
             ErrorKind::Conflict => Failure { exit: Exit::NotCertified, error },
             _ => error.into(),
@@ -47,6 +47,9 @@ Every block is checked against the certificate's hash. The file appears whole or
 pub struct Fetch {
     #[command(flatten)]
     choice: Choice,
+    /// Take the witness that the error bound rests on, to check it yourself
+    #[arg(long, conflicts_with_all = ["snapshot", "uncertified"])]
+    witness: bool,
     /// Only these rows, counting from 0 and without END. Either may be left out
     #[arg(long, value_name = "START:END", value_parser = rows)]
     range: Option<(u64, Option<u64>)>,
@@ -71,7 +74,7 @@ impl Fetch {
     const MOST_PRINTED: u64 = 1_000_000;
 
     pub async fn run(self, output: Output) -> Result {
-        let reader = self.choice.reader(&self.connection).await?;
+        let reader = self.choice.reader(self.witness, &self.connection).await?;
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);
         reader.check_range(&range)?;
@@ -82,7 +85,7 @@ impl Fetch {
         if chosen.is_none() {
             (fetched["start"], fetched["end"]) = (start.into(), range.end.into());
         }
-        if !certified {
+        if !certified && !self.witness {
             display::warn(format!("snapshot {snapshot} is not a certified result"));
         }
         match self.out {
@@ -130,7 +133,7 @@ pub struct Verify {
 
 impl Verify {
     pub async fn run(self, output: Output) -> Result {
-        let reader = self.choice.reader(&self.connection).await?;
+        let reader = self.choice.reader(false, &self.connection).await?;
         let verification = reader.verify(&Steps::new("verifying").progress()).await?;
         output.result(&verification, || display::verification(reader.job(), &verification, reader.is_certified()));
         Ok(if verification.verified { Exit::Done } else { Exit::NotCertified })

@@ -37,6 +37,9 @@ pub struct Solve {
     /// Where to write the result, if it is certified
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
+    /// If it is not certified, write the best vector that was kept all the same
+    #[arg(long, requires = "out")]
+    uncertified: bool,
     /// With --json, also print each report, and estimates from live values
     #[arg(long)]
     live: bool,
@@ -68,11 +71,17 @@ impl Solve {
         let (file, (job, loaded_s)) = tokio::try_join!(create, solve)?;
         let solved_s = started.elapsed().as_secs_f64();
 
-        if let Some(file) = file.filter(|_| job.certified) {
-            let reader = client.reader(job.id, Which::default()).await?;
+        let is_written = job.certified || (self.uncertified && job.checkpoint.is_some());
+        if let Some(file) = file.filter(|_| is_written) {
+            let reader =
+                client.reader(job.id, Which { uncertified: Some(self.uncertified), ..Which::default() }).await?;
             reader.save(0..unknowns, file, &Steps::new("writing").progress()).await?;
         }
-        let written = self.out.filter(|_| job.certified).map(|path| ("written to", path.display().to_string()));
+        if self.uncertified && !is_written {
+            display::warn("no vector was good enough to keep, so nothing was written");
+        }
+        let label = if job.certified { "written to" } else { "uncertified, in" };
+        let written = self.out.filter(|_| is_written).map(|path| (label, path.display().to_string()));
         let timed = TimedJob::since(started, job);
         let (cut_s, solve_s, write_s) = (loaded_s - read_s, solved_s - loaded_s, timed.wall_s - solved_s);
         let solved = Solved { timed, read_s, cut_s, solve_s, write_s };

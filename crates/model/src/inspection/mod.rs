@@ -4,11 +4,13 @@
 //! The findings are advice to people: no certificate reads them.
 
 mod block;
+mod islands;
 mod parts;
 
 use std::collections::HashMap;
 
 pub use block::BlockFindings;
+pub use islands::{Island, Islands, Pieces};
 pub use parts::LooseParts;
 use serde::{Deserialize, Serialize};
 

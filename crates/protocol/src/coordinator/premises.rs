@@ -9,8 +9,9 @@
 use std::sync::Arc;
 
 use freewheel_certificate::{Amplification, Criterion, Dominance, Residual};
+use freewheel_model::inspection::Island;
 
-use super::{Coordinator, sites::Sites, supervisor::Verdict};
+use super::{Coordinator, diagnosis::Diagnosis, sites::Sites, supervisor::Verdict};
 use crate::{
     Dataset, DatasetId, JobId, JobState, Time,
     notice::{Aim, Subject},
@@ -25,11 +26,12 @@ impl Coordinator {
 
     /// What the running job's next snapshot must be of.
     pub(super) fn subject(&self) -> Option<Subject> {
-        let order = self.run.as_ref()?.order;
+        let (order, diagnosis) = self.run.as_ref().map(|run| (run.order, &run.job.diagnosis))?;
         let Criterion { tolerance, start, amplification } = self.criterion(order.job);
         Some(match order.aim {
             Aim::Solution if tolerance.reduction > 0.0 && start.is_none() => Subject::Guess,
             Aim::Solution if tolerance.max_error.is_some() && amplification.is_none() => Subject::Matrix,
+            Aim::Solution if matches!(diagnosis, Diagnosis::Wanted) => Subject::Matrix,
             _ => Subject::Iterate,
         })
     }
@@ -53,7 +55,21 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn handle_dominance(&mut self, now: Time, dominance: Dominance) {
+    pub(super) fn handle_matrix(&mut self, now: Time, dominance: Dominance, islands: Vec<Island>) {
+        let run = self.run.as_mut().expect("only a run has snapshots");
+        run.job.diagnosis = Diagnosis::Known { dominance, islands };
+        let (job, singularity) = (run.order.job, run.job.diagnosis.singularity().filter(|_| !dominance.is_nonlinear));
+        let Criterion { tolerance, amplification, .. } = self.criterion(job);
+        match singularity {
+            _ if tolerance.max_error.is_none() || amplification.is_some() => {}
+            Some(why) => {
+                self.end(now, JobState::NotCertified, Some(format!("no bound on the error can be proved: {why}")))
+            }
+            None => self.seek_amplification(now, dominance),
+        }
+    }
+
+    fn seek_amplification(&mut self, now: Time, dominance: Dominance) {
         let run = self.run.as_mut().expect("only a run has snapshots");
         match Amplification::by_dominance(dominance, self.ledger.wanted.models[&run.order.model].rows.hash) {
             Some(amplification) => self.record(amplification, None),
@@ -83,6 +99,8 @@ impl Coordinator {
         }
         let demand = Amplification::demand_on_witness(&trial);
         let verdict = run.judge(now, &trial, &[demand], 10.0 * trial.rhs_norm)?.1;
+        // There is no report to write, but watchers should see that time passes.
+        self.edit_running_job(now);
         let disproved = || Verdict::Hopeless("the matrix is not an H-matrix, so it has none".into());
         self.follow(now, if trial.meets(demand) { disproved() } else { verdict });
         Some(())

@@ -7,6 +7,7 @@ use freewheel_model::Layout;
 
 use super::{
     Coordinator,
+    diagnosis::Diagnosis,
     newton::Newton,
     sites::{Sites, name_blocks},
     snapshot::Snapshot,
@@ -34,6 +35,7 @@ pub(super) struct Run {
     pub snapshot: Option<Snapshot>,
     pub timing: Timing,
     pub supervisor: Supervisor,
+    pub is_last_method: bool,
     pub vigil: Vigil,
     pub job: JobSoFar,
 }
@@ -50,6 +52,9 @@ pub(super) struct JobSoFar {
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: f64,
     pub shown_target: Option<Target>,
+    pub diagnosis: Diagnosis,
+    /// Some method has failed it.
+    pub has_failed: bool,
     pub newton: Newton,
 }
 
@@ -64,6 +69,11 @@ impl Run {
 
     pub fn is_linearised(&self) -> bool {
         self.order.method.linearises(&self.layout)
+    }
+
+    /// Whether it may soon give up, and so should keep each vector that is its best so far.
+    pub fn is_troubled(&self) -> bool {
+        self.job.has_failed || self.supervisor.is_worried(self.progress.rounds)
     }
 
     pub fn all_have_swept(&self) -> bool {
@@ -154,6 +164,8 @@ impl Coordinator {
             reprieved: false,
             refined_from: f64::INFINITY,
             shown_target: None,
+            diagnosis: Diagnosis::default(),
+            has_failed: false,
             newton: Newton::new(),
         };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
@@ -212,14 +224,16 @@ impl Coordinator {
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, mut job: JobSoFar) {
         job.newton.handle_run();
-        let patience = Patience::with_methods_left(self.methods_after(order, &layout).len());
+        let methods_left = self.methods_after(order, &layout).len();
+        let (patience, is_last_method) = (Patience::with_methods_left(methods_left), methods_left == 0);
         let supervisor = Supervisor::new(patience, layout.closed);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
             (Progress::of(order.run), Timing::new(now, bias, layout.sites.len()), Vigil::new(now));
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.latest_run = Some(order);
-        self.run = Some(Run { order, layout, progress, snapshot: None, timing, supervisor, vigil, job });
+        self.run =
+            Some(Run { order, layout, progress, snapshot: None, timing, supervisor, is_last_method, vigil, job });
     }
 
     fn methods_after(&self, order: RunOrder, layout: &Layout) -> Vec<Method> {
@@ -285,6 +299,7 @@ impl Coordinator {
         let stored_norm =
             self.job(run.order.job).and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.residual_norm);
         let run = self.run.as_mut().expect("only a run is judged");
+        run.job.has_failed |= matches!(verdict, Verdict::Failed("diverged" | "stalled"));
         match (verdict, next) {
             (Verdict::CarryOn, _) => {}
             (Verdict::Rewind, _) => {
@@ -313,7 +328,8 @@ impl Coordinator {
                 self.restart(now, None, false)
             }
             (Verdict::Failed(how), None) => {
-                let advice = "the system may be singular, inconsistent, or far from diagonally dominant";
+                let best = self.ledger.wanted.jobs.get(&run.order.job).and_then(|job| job.best);
+                let advice = run.job.diagnosis.likely_cause(best.map(|best| best.residual));
                 self.give_up(now, format!("the {method} method {how}, and none is left to try; {advice}"));
             }
             (Verdict::Hopeless(why), _) => self.give_up(now, why),

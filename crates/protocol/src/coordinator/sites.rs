@@ -2,12 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use freewheel_certificate::Tally;
 use freewheel_model::{BlockId, Layout};
 
 use crate::{
     DatasetId, Manifest, RunId, SiteView, SnapshotNumber, Time, WorkerId,
-    notice::{Progress, RunOrder, SiteState},
+    notice::{Progress, RunOrder, SiteState, Tallied},
     post::Post,
     worker::Directory,
 };
@@ -65,11 +64,12 @@ impl Sites {
     }
 
     /// The sum over sites, once each has a tally. If two of them counted the same block, it is left incomplete.
-    pub fn tally(&self, layout: &Layout, snapshot: SnapshotNumber) -> Option<Tally> {
+    pub fn tally(&self, layout: &Layout, snapshot: SnapshotNumber) -> Option<Tallied> {
         let of = |site: &String| self.state(site)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot);
         let tallies: Vec<_> = layout.sites.iter().map(of).collect::<Option<_>>()?;
-        let mut sum = Tally::default();
-        Some(tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally)).map_or(Tally::default(), |()| sum))
+        let mut sum = Tallied::new(snapshot);
+        let merged = tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally, &tallied.islands));
+        Some(merged.map_or(Tallied::new(snapshot), |()| sum))
     }
 
     /// The hashes under which every block is synced on enough machines, by receipts given after `since` was given out.

@@ -3,13 +3,18 @@
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use freewheel_certificate::{Demand, Equations, Norm, Residual, Tally, Tolerance, Void};
+use std::time::Duration;
 
-use super::{Coordinator, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose};
+use freewheel_certificate::{Demand, Equations, Norm, Residual, Tolerance, Void};
+
+use super::{Coordinator, hopeless, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose};
 use crate::{
     Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time,
-    notice::{Aim, SnapshotOrder, Subject},
+    notice::{self, Aim, SnapshotOrder, Subject},
 };
+
+/// Once a method has failed, a verdict on the next is worth more of the workers' time.
+const TROUBLED_STATUS_SHARE: f64 = 0.06;
 
 pub(super) struct Snapshot {
     pub order: SnapshotOrder,
@@ -50,8 +55,12 @@ impl Coordinator {
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let origin_norm = self.ledger.wanted.jobs[&run.order.job].checkpoint.map(|origin| origin.residual_norm);
         let target = run.target(criterion);
-        let due =
-            run.timing.purpose(now, &run.progress, target.norm, lead_s, options.status_share, self.checkpoint_interval);
+        let status_share = options.status_share.or(run.job.has_failed.then_some(TROUBLED_STATUS_SHARE));
+        // A job that runs out of time should have a recent vector to offer.
+        let share_of_limit = options.time_limit_s.and_then(|limit| Duration::try_from_secs_f64(limit / 4.0).ok());
+        let checkpoint_interval =
+            share_of_limit.map_or(self.checkpoint_interval, |it| it.min(self.checkpoint_interval));
+        let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
         let purpose = match (subject, due) {
             (Subject::Guess | Subject::Matrix, _) => Purpose::Status,
             _ if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) => Purpose::Finish,
@@ -100,7 +109,8 @@ impl Coordinator {
         run.snapshot.as_ref()?.tallied.as_ref().map(|_| run.order.aim)
     }
 
-    fn handle_tally(&mut self, now: Time, subject: Subject, tally: &Tally) -> Result<(), Void> {
+    fn handle_tally(&mut self, now: Time, subject: Subject, sum: &notice::Tallied) -> Result<(), Void> {
+        let notice::Tallied { tally, islands, .. } = sum;
         let (run, manifests) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted.manifests);
         let rows = &manifests[&run.order.rows];
         let residual = || match run.order.aim {
@@ -123,7 +133,7 @@ impl Coordinator {
             Subject::Matrix => {
                 let dominance = tally.dominance(rows)?;
                 run.snapshot = None;
-                self.handle_dominance(now, dominance);
+                self.handle_matrix(now, dominance, islands.whole());
             }
         }
         Ok(())
@@ -148,8 +158,9 @@ impl Coordinator {
         let certificate = criterion.certify(residual);
 
         let fallback_norm = job.checkpoint.map_or(10.0 * residual.rhs_norm, |checkpoint| checkpoint.residual_norm);
-        let is_wanted =
-            snapshot.purpose == Purpose::Checkpoint || options.audit || run.supervisor.is_worried(run.progress.rounds);
+        let demands = Vec::from_iter(criterion.demands(&residual));
+        let may_be_last = run.is_troubled() || hopeless::below_rounding(&residual, &demands).is_some();
+        let is_wanted = snapshot.purpose == Purpose::Checkpoint || options.audit || may_be_last;
         // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
         let ends_step = is_linearised && snapshot.purpose == Purpose::Finish && residual.is_finite();
         let is_checkpoint =
@@ -160,7 +171,7 @@ impl Coordinator {
             vector = Some(self.store_snapshot(sites)?);
         }
 
-        let (run, demands) = (self.run.as_mut()?, Vec::from_iter(criterion.demands(&residual)));
+        let run = self.run.as_mut()?;
         let (snapshot, verdict) = run.judge(now, &residual, &demands, fallback_norm)?;
         self.learnt_bias = Some((run.order.setup, run.timing.bias));
         let report = run.report(now, &snapshot, criterion.error_bound(&residual), vector)?;
@@ -205,7 +216,15 @@ impl Run {
         let snapshot = self.snapshot.take()?;
         self.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &self.progress);
         self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
-        Some((snapshot, self.supervisor.judge(residual, demands, fallback_norm)))
+        if self.job.diagnosis.is_unpromising(self.is_last_method) {
+            self.supervisor.hurry();
+        }
+        let verdict = self.supervisor.judge(residual, demands, fallback_norm);
+        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind);
+        if self.layout.nonlinear.is_none() && (!is_going_well || self.supervisor.is_worried(self.progress.rounds)) {
+            self.job.diagnosis.handle_trouble();
+        }
+        Some((snapshot, self.job.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)))
     }
 
     fn report(

@@ -18,6 +18,11 @@ const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
 const RUNAWAY_ROUNDING: f64 = 1e-2;
 
+/// A residual that stands still, with its worst in one place, is given this part of the usual patience.
+const STANDSTILL: f64 = 1.0 / 8.0;
+/// It stands still if this many snapshots show it to move at less than half the least rate that would do.
+const STILL_SNAPSHOTS: u32 = 3;
+
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Verdict {
     CarryOn,
@@ -55,6 +60,7 @@ pub(super) struct Supervisor {
     is_closed: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
+    standstill: Option<Standstill>,
     /// The round since which every snapshot has shown ruinous growth.
     grown_at: Option<u64>,
     /// Since the last snapshot that was judged was called.
@@ -75,13 +81,32 @@ struct Anchor {
     rounds: u64,
 }
 
+struct Standstill {
+    since: Anchor,
+    worst_row: u64,
+    snapshots: u32,
+}
+
 impl Supervisor {
     pub fn new(patience: Patience, is_closed: bool) -> Self {
-        Self { patience, is_closed, anchor: None, grown_at: None, upset: false, call: Call::default() }
+        Self {
+            patience,
+            is_closed,
+            anchor: None,
+            standstill: None,
+            grown_at: None,
+            upset: false,
+            call: Call::default(),
+        }
     }
 
     pub fn handle_upset(&mut self) {
         (self.upset, self.call.upset_since) = (true, true);
+    }
+
+    /// For a system that most likely has no solution, or none that this method will find: some 650 rounds a digit.
+    pub fn hurry(&mut self) {
+        self.patience = Patience { rounds: self.patience.rounds.min(100), factor: self.patience.factor.min(0.7) };
     }
 
     pub fn handle_call(&mut self, rounds: u64) {
@@ -90,7 +115,8 @@ impl Supervisor {
 
     /// Whether a verdict may be near, so that there had better be a vector to go on from.
     pub fn is_worried(&self, rounds: u64) -> bool {
-        self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
+        let is_nearly_still = self.standstill.as_ref().is_some_and(|still| still.snapshots + 1 >= STILL_SNAPSHOTS);
+        is_nearly_still || self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
     }
 
     /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
@@ -101,7 +127,7 @@ impl Supervisor {
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
         if std::mem::replace(&mut self.upset, upset_since) {
-            self.grown_at = None;
+            (self.grown_at, self.standstill) = (None, None);
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
         }
@@ -115,6 +141,9 @@ impl Supervisor {
             let has_run_away =
                 residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm;
             return if has_run_away { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
+        }
+        if self.stands_still(here, residual.worst_row) {
+            return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
         }
         let anchor = *self.anchor.get_or_insert(here);
         let passed = rounds.saturating_sub(anchor.rounds);
@@ -130,5 +159,17 @@ impl Supervisor {
             return if norm > JITTER * anchor.norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
         }
         Verdict::CarryOn
+    }
+
+    /// A front that is being swept downstream keeps its norm too, but not its place. A short patience needs no cutting.
+    fn stands_still(&mut self, here: Anchor, worst_row: u64) -> bool {
+        let Patience { rounds, factor } = self.patience;
+        let band = (1.0 - factor) * STANDSTILL / 2.0;
+        self.standstill
+            .take_if(|still| still.worst_row != worst_row || !((here.norm / still.since.norm - 1.0).abs() <= band));
+        let still = self.standstill.get_or_insert(Standstill { since: here, worst_row, snapshots: 0 });
+        still.snapshots += 1;
+        let lasted = here.rounds.saturating_sub(still.since.rounds) as f64;
+        factor > 0.8 && still.snapshots >= STILL_SNAPSHOTS && lasted >= STANDSTILL * rounds as f64
     }
 }

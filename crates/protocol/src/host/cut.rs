@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::Tally;
 use freewheel_iteration::{Payload, UnitId};
-use freewheel_model::{BlockId, Slab};
+use freewheel_model::{BlockId, Slab, inspection::Islands};
 
 use super::{
     held::Held,
@@ -20,7 +20,7 @@ use crate::{
 pub(super) struct Cut {
     pub snapshot: SnapshotNumber,
     pub frozen: Held,
-    pub tally: Option<Tally>,
+    pub tally: Option<(Tally, Islands)>,
     /// A tally has been tried. It fails only on a malformed border, and then the snapshot is never completed.
     pub attempted: bool,
     saved: Option<(Time, Option<WorkerId>)>,

@@ -16,7 +16,6 @@ mod task;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use effort::Effort;
-use freewheel_certificate::Tally;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use held::Held;
@@ -336,11 +335,13 @@ impl Host {
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.
     fn tallied(&self) -> Option<Tallied> {
-        let (snapshot, mut tally) = (self.briefing.work.snapshot?.number, Tally::default());
+        let snapshot = self.briefing.work.snapshot?.number;
+        let mut sum = Tallied::new(snapshot);
         for resident in self.residents.values().filter(|resident| resident.id.block().is_some()) {
             let cut = resident.cut.as_ref().filter(|cut| cut.snapshot == snapshot)?;
-            tally.merge(cut.tally.as_ref()?).expect("a worker hosts each block once");
+            let (tally, islands) = cut.tally.as_ref()?;
+            sum.merge(tally, islands).expect("a worker hosts each block once");
         }
-        (!tally.frozen().is_empty()).then_some(Tallied { snapshot, tally })
+        (!sum.tally.frozen().is_empty()).then_some(sum)
     }
 }

@@ -6,9 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Weighed};
+use freewheel_certificate::{BadBorder, Equations, Frozen, Tally};
 use freewheel_iteration::{Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab, Trimmer};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab, Trimmer, inspection::Islands};
 
 use super::held::Held;
 use crate::{
@@ -40,7 +40,7 @@ pub(super) enum Done {
     Stepped(Box<dyn Unit>, Step, Vec<Update>),
     Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
-    Tallied(Box<Result<Tally, BadBorder>>, SnapshotNumber),
+    Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
 }
 
 pub(super) struct Beginning {
@@ -94,7 +94,7 @@ impl Task {
             }
             Work::Freeze(freezing) => freezing.freeze(),
             Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
-            Work::Weigh(equations, snapshot) => Done::Held(Held::Matrix(Weighed::new(equations)), snapshot),
+            Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
             Work::Tally(frozen, borders, snapshot) => Done::Tallied(Box::new(frozen.tally(&borders)), snapshot),
         }))
     }

@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use freewheel_certificate::Tally;
 use freewheel_model::{BlockId, Hash};
 
 use super::Lead;
@@ -21,22 +20,22 @@ impl Lead {
 
         let tally_of = |&worker: &WorkerId| {
             let tallied = post.heard(worker)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot)?;
-            Some((worker, &tallied.tally))
+            Some((worker, tallied))
         };
         let tallies: Vec<_> = self.members.alive.keys().filter_map(tally_of).collect();
         let blocks = self.cast.parts.keys().filter(|unit| unit.block().is_some()).count();
-        if tallies.iter().map(|(_, tally)| tally.frozen().len()).sum::<usize>() < blocks.max(1) {
+        if tallies.iter().map(|(_, tallied)| tallied.tally.frozen().len()).sum::<usize>() < blocks.max(1) {
             return false;
         }
-        let mut sum = Tally::default();
-        for (worker, tally) in tallies {
+        let mut sum = Tallied::new(snapshot);
+        for (worker, Tallied { tally, islands, .. }) in tallies {
             let hosts =
                 |&block: &BlockId| self.cast.parts.get(&block.into()).is_some_and(|part| part.host == Some(worker));
             if tally.frozen().keys().all(hosts) {
-                sum.merge(tally).expect("a block has one host");
+                sum.merge(tally, islands).expect("a block has one host");
             }
         }
-        self.tallied = (sum.frozen().len() == blocks).then_some(Tallied { snapshot, tally: sum });
+        self.tallied = (sum.tally.frozen().len() == blocks).then_some(sum);
         self.tallied.is_some()
     }
 

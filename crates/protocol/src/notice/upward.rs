@@ -5,8 +5,9 @@ use std::{
     sync::Arc,
 };
 
-use freewheel_certificate::Tally;
+use freewheel_certificate::{CountedTwice, Tally};
 use freewheel_iteration::UnitId;
+use freewheel_model::inspection::Islands;
 use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -101,6 +102,18 @@ impl Progress {
 pub(crate) struct Tallied {
     pub snapshot: SnapshotNumber,
     pub tally: Tally,
+    /// Empty unless the snapshot is of the matrix.
+    pub islands: Islands,
+}
+
+impl Tallied {
+    pub fn new(snapshot: SnapshotNumber) -> Self {
+        Self { snapshot, tally: Tally::default(), islands: Islands::default() }
+    }
+
+    pub fn merge(&mut self, tally: &Tally, islands: &Islands) -> Result<(), CountedTwice> {
+        self.tally.merge(tally).map(|()| self.islands.merge(islands))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

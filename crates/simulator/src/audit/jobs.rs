@@ -68,6 +68,9 @@ impl Auditor {
     }
 
     fn judge_error(&mut self, equations: &Equations, x: &[f64], bound: f64) -> Result<(), Breach> {
+        if equations.problem.is_wild {
+            return Ok(());
+        }
         self.count("error bounds checked");
         let error = equations.error(x);
         // The solution that it is measured from is rounded too.

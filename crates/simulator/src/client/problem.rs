@@ -25,6 +25,8 @@ pub struct Problem {
     pub rhs: Vec<f64>,
     /// Whether even Gauss-Seidel sweeps solve it soon.
     pub is_easy: bool,
+    /// It may be beyond the auditor's float64, and whoever made it judges its error bounds instead.
+    pub is_wild: bool,
     pub(crate) parts: Parts,
 }
 
@@ -67,7 +69,7 @@ impl Problem {
         let matrix = (0..system.unknowns()).map(|row| system.row(row).collect()).collect();
         let layout = Arc::new(parts.layout.clone());
         let terms = system.terms().cloned();
-        Self { name: name.into(), layout, gallery, matrix, terms, rhs: rhs_of(system), is_easy, parts }
+        Self { name: name.into(), layout, gallery, matrix, terms, rhs: rhs_of(system), is_easy, is_wild: false, parts }
     }
 
     /// The right-hand side of another night, and its name in the gallery.

@@ -1,6 +1,6 @@
 //! No certificate is false and no error bound is exceeded: the real workers on tiny systems, judged with no rounding.
 //!
-//! A seed is one system on one fleet, and four jobs. Every job must end by itself, and a tame one with a certificate.
+//! A seed is one system on one fleet, and four jobs. A tame job must be certified; a wild one may well not be.
 //! Under audit, the bound of every report on the way is judged too.
 
 mod rational;
@@ -15,7 +15,7 @@ use rational::Exact;
 use specimens::Specimen;
 
 const JOBS: usize = 4;
-const LONGEST_JOB: Duration = Duration::from_secs(120);
+const LONGEST_JOB: Duration = Duration::from_secs(90);
 
 #[test]
 fn a_few_hundred_systems() {
@@ -62,10 +62,14 @@ fn examine_all(seeds: Range<u64>) {
 fn examine(seed: u64) -> Result<Statistics, Breach> {
     let mut dice = Dice::new(seed);
     let drawn = Fleet::draw(&mut dice);
-    let fleet = Fleet { sites: vec![vec![(1, 1.0); 2]; drawn.sites.len()], far_delay: drawn.far_delay / 8, ..drawn };
+    // A quick one, since a hopeless job takes some thousands of rounds to end.
+    let (far_delay, task) = (Duration::from_millis(1), Duration::from_micros(500));
+    let fleet = Fleet { sites: vec![vec![(1, 1.0); 2]; drawn.sites.len()], far_delay, task, ..drawn };
     let blocks = fleet.sites.len() + dice.count(0..=3);
-    let specimen = Specimen::draw(blocks + dice.count(0..=14), dice.chance(0.25), &mut dice);
-    let problem = Problem::in_strips("specimen", &specimen.system, blocks, dice.count(0..=2) as u32, &fleet.shares());
+    let specimen = Specimen::draw(blocks + dice.count(0..=14), dice.chance(0.35), &mut dice);
+    let mut problem =
+        Problem::in_strips("specimen", &specimen.system, blocks, dice.count(0..=2) as u32, &fleet.shares());
+    problem.is_wild = true;
     tracing::info!("{:?}: {:?} x = {:?}", specimen.kind, problem.matrix, problem.rhs);
 
     let counts = Rc::new(Mutex::new(Statistics::default()));
@@ -122,7 +126,7 @@ impl Examiner {
             } else if is_tame {
                 return Err(Promise::Progress.broken(format!("a tame job was not certified: {:?}", job.message)));
             } else {
-                let why = job.message.unwrap_or_default();
+                let why = job.message.unwrap_or("it was still creeping along".into());
                 self.count(&format!("not certified: {}", why.split([';', ':', '.', ',']).next().unwrap_or_default()));
             }
         }

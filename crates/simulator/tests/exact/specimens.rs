@@ -70,7 +70,7 @@ impl Specimen {
     pub fn tolerance(&self, is_tame: bool, dice: &mut Dice) -> Tolerance {
         let part = |dice: &mut Dice| match is_tame {
             true => dice.scale(1e-8, 0.5),
-            false if dice.chance(0.5) => dice.scale(1e-18, 1e-13),
+            false if dice.chance(0.3) => dice.scale(1e-18, 1e-13),
             false => dice.scale(1e-13, 0.5),
         };
         let of = |size: f64, dice: &mut Dice| (size * part(dice)).max(5e-324);
