@@ -95,6 +95,20 @@ def test_a_closed_basin_rises_by_its_recharge_over_its_yield(valley):
     assert result.outflow.sel(boundary="storage").values == pytest.approx([2400, 4800])
 
 
+def test_a_well_that_asks_too_much_of_a_water_table_takes_only_what_reaches_it(valley):
+    result = layered.solve(valley.assign(well_layer=1, well_rate=-1e5))
+    assert 0 < result.outflow.sel(boundary="wells") < 1e4
+    assert result.inflow.values.sum() == pytest.approx(result.outflow.values.sum(), rel=1e-6)
+    assert layered.at_wells(result, x=401, y=120, layer=1).item() == pytest.approx(5, abs=0.03)
+
+
+@pytest.mark.parametrize("convertible", [False, True])
+def test_a_drain_alone_holds_the_heads_and_takes_all_the_recharge(valley, convertible):
+    drained = valley[["top", "bottom", "k", "active", "recharge", "drain_elevation", "drain_conductance"]]
+    result = layered.solve(drained.assign(convertible=convertible))
+    assert result["head"][0, 5, 3].item() == pytest.approx(19 + 2e-3 * 5000 * 48 / 10)
+
+
 def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, tmp_path):
     valley.to_zarr(tmp_path / "valley.zarr", consolidated=False)
     assert freewheel("solve", tmp_path / "valley.zarr", "--method=grid-tiers", "--json").json()["certified"]

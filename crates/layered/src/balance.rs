@@ -121,7 +121,14 @@ impl Window<'_> {
         if !recharge.is_nan() && !(0..layer).any(|above| self.is_active([row, column, above])) {
             balance.sources.push((Exchange::Recharge, recharge));
         }
-        balance.sources.extend(self.wells.get(&cell).into_iter().flatten().map(|&rate| (Exchange::Wells, rate)));
+        for &rate in self.wells.get(&cell).into_iter().flatten() {
+            if rate < 0.0 && rate.is_finite() && self.is_convertible(cell) {
+                balance.terms.push((Some(Exchange::Wells), Term::Well { rate: -rate }));
+                balance.extent = Some(self.extent(cell));
+            } else {
+                balance.sources.push((Exchange::Wells, rate));
+            }
+        }
         let mut wrong = balance.sources.iter().find(|(_, rate)| !rate.is_finite()).map(|&(exchange, _)| exchange);
         for (exchange, stage, conductance, floor) in [
             (Exchange::Rivers, at(&fields.river_stage), at(&fields.river_conductance), at(&fields.river_bottom)),
