@@ -103,8 +103,7 @@ impl Tree {
 
 /// The most blocks under a unit of a tier.
 fn capacity(tier: usize) -> usize {
-    freewheel_numerics::knob!("BP", 64.0) as usize
-        * (freewheel_numerics::knob!("MP", 8.0) as usize).pow(tier as u32 - 1)
+    BLOCKS_A_PARENT * MIDDLES_A_PARENT.pow(tier as u32 - 1)
 }
 
 /// Cuts blocks into groups of even size with short borders: by recursive bisection of their tiles if they have any, and

@@ -194,9 +194,6 @@ impl Rehearsal {
         while self.now < limit_s {
             self.run_for(CHECK_S);
             let hint = self.hint();
-            if std::env::var("HINT").is_ok() {
-                if hint <= worth_a_look / 1000.0 { break } else { continue }
-            } //X
             if hint <= worth_a_look {
                 let excess = self.residual() / tolerance;
                 if excess <= 1.0 {

@@ -14,14 +14,5 @@ mod storage;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Anchors, Cell, CoarseMatrix, Frame, ReadCells, ReadValues, Shape, Span};
+pub use frame::{Cell, CoarseMatrix, Frame, ReadCells, ReadValues, Shape, Span};
 pub use storage::Extent;
-
-#[macro_export]
-macro_rules! knob {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f64> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *V
-    }};
-}

@@ -81,10 +81,7 @@ impl Aquifer {
         });
         let read_a = |row, column, line: &mut [Cell]| line.copy_from_slice(self.line(&self.cells, row, column));
         let read_b = |row, column, line: &mut [f64]| line.copy_from_slice(self.line(&b, row, column));
-        let shapes = Vec::from_iter(shapes);
-        let anchors = Vec::from_iter(shapes.iter().map(|shape| Anchors::new(shape, &shapes)));
-        let frame = |(shape, anchors): (&Shape, _)| Frame::new(shape.clone(), anchors, read_a);
-        let mut frames: Vec<Frame> = shapes.iter().zip(&anchors).map(frame).collect();
+        let mut frames: Vec<Frame> = shapes.map(|shape| Frame::new(shape, read_a)).collect();
         frames.iter_mut().for_each(|frame| frame.begin(read_b));
 
         let coarse = (0..spacing.ilog2()).fold(extent, |extent, _| extent.coarser());
@@ -109,14 +106,13 @@ impl Aquifer {
             for i in 0..frames.len() {
                 for (index, place) in frames[i].shape().ring().into_iter().enumerate() {
                     let owner = frames.iter().find(|frame| frame.shape().owns(place)).unwrap();
-                    let detail = Vec::from_iter(owner.detail(&shapes[i], place));
+                    let detail = Vec::from_iter(owner.detail(place));
                     frames[i].ring_detail(index).copy_from_slice(&detail);
                 }
             }
-            for (frame, anchors) in frames.iter_mut().zip(&anchors) {
+            for frame in &mut frames {
                 let Shape { rows, columns, .. } = frame.shape().clone();
-                let line = |&(row, column): &_| &u[coarse.index(row, column, 0)..][..coarse.layers];
-                let u = Vec::from_iter(anchors.places.iter().flat_map(line).copied());
+                let u = Vec::from_iter(window(coarse, rows.coarse(), columns.coarse()).into_iter().map(|cell| u[cell]));
                 frame.sweep(&u, read_a, read_b);
                 window(extent, rows.own, columns.own)
                     .into_iter()

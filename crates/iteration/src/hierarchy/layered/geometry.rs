@@ -1,7 +1,7 @@
 //! Where the coarse lines and each block's frame lie. All of it follows from the layout.
 
 use freewheel_model::{BlockId, Grid, Layout, Patch};
-use freewheel_numerics::grid::{Anchors, Extent, Shape};
+use freewheel_numerics::grid::{Extent, Shape};
 
 use crate::hierarchy::CoarsePoint;
 
@@ -42,25 +42,20 @@ impl<'a> Geometry<'a> {
         Shape::new(Extent { rows, columns, layers }, wide(&tile.rows), wide(&tile.columns), self.spacing as usize)
     }
 
-    pub fn neighbours(&self, patch: &Patch) -> Vec<Shape> {
-        patch.neighbours.iter().map(|neighbour| self.shape(neighbour.block)).collect()
-    }
-
-    pub fn anchors(&self, patch: &Patch) -> Anchors {
-        Anchors::new(&self.shape(patch.block), &self.neighbours(patch))
-    }
-
-    /// The cells under each of a frame's anchors.
-    pub fn coarse_points(&self, patch: &Patch, anchors: &Anchors) -> Vec<CoarsePoint> {
+    /// A frame's coarse cells in the natural order.
+    pub fn coarse_points(&self, patch: &Patch, shape: &Shape) -> Vec<CoarsePoint> {
         let near = std::iter::once(patch.block).chain(patch.neighbours.iter().map(|neighbour| neighbour.block));
         let shapes: Vec<_> = near.map(|block| (block, self.shape(block))).collect();
         let fine = |line: usize, length: u32| (line as u32 * self.spacing).min(length - 1);
-        let line = |&(row, column): &(usize, usize)| {
-            let (row, column) = (fine(row, self.grid.rows), fine(column, self.grid.columns));
-            let owner = shapes.iter().find(|(_, shape)| shape.owns((row as usize, column as usize)));
-            let owner = owner.expect("a frame lies within its patch").0;
-            (self.grid.top(row, column)..self.grid.top(row, column + 1)).map(move |id| CoarsePoint { id, owner })
-        };
-        anchors.places.iter().flat_map(line).collect()
+        let mut points = Vec::with_capacity(shape.coarse_extent().cells());
+        for row in shape.rows.coarse().map(|line| fine(line, self.grid.rows)) {
+            for column in shape.columns.coarse().map(|line| fine(line, self.grid.columns)) {
+                let owner = shapes.iter().find(|(_, shape)| shape.owns((row as usize, column as usize)));
+                let owner = owner.expect("a frame lies within its patch").0;
+                let ids = self.grid.top(row, column)..self.grid.top(row, column + 1);
+                points.extend(ids.map(|id| CoarsePoint { id, owner }));
+            }
+        }
+        points
     }
 }

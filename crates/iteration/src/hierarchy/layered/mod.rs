@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cells::Cells;
 use freewheel_model::{Layout, Patch, Slab};
-use freewheel_numerics::grid::{Anchors, Frame, Shape};
+use freewheel_numerics::grid::{Frame, Shape};
 use geometry::Geometry;
 pub(crate) use geometry::suits;
 
@@ -29,7 +29,7 @@ struct LayeredSetUp {
 impl SetUp for LayeredSetUp {
     fn foreseen_points(&self) -> Option<Vec<CoarsePoint>> {
         let geometry = Geometry::of(&self.layout)?;
-        Some(geometry.coarse_points(&self.patch, &geometry.anchors(&self.patch)))
+        Some(geometry.coarse_points(&self.patch, &geometry.shape(self.patch.block)))
     }
 
     fn advance(&mut self, _: &[Bytes]) -> Progress {
@@ -37,11 +37,14 @@ impl SetUp for LayeredSetUp {
             return Progress::Done(Box::new(built));
         }
         let Some(geometry) = Geometry::of(&self.layout) else { return Progress::Failed };
-        let anchors = geometry.anchors(&self.patch);
-        let Some(built) = Layered::new(&geometry, &anchors, Arc::clone(&self.patch)) else { return Progress::Failed };
-        let (points, entries) = (geometry.coarse_points(&self.patch, &anchors), built.frame.matrix().entries());
+        let Some(built) = Layered::new(&geometry, Arc::clone(&self.patch)) else { return Progress::Failed };
+        let shape = built.frame.shape();
+        let place: Vec<u32> = own_coarse_cells(shape).map(|cell| cell as u32).collect();
+        let mut entries = built.frame.matrix().entries();
+        entries.iter_mut().for_each(|(i, j, _)| (*i, *j) = (place[*i as usize], place[*j as usize]));
+        let part = CoarsePart { points: geometry.coarse_points(&self.patch, shape), entries };
         self.built = Some(built);
-        Progress::Coarse(CoarsePart { points, entries })
+        Progress::Coarse(part)
     }
 }
 
@@ -49,31 +52,24 @@ struct Layered {
     frame: Frame,
     cells: Cells,
     rhs: Slab<f64>,
-    neighbours: Vec<Neighbour>,
-}
-
-struct Neighbour {
-    shape: Shape,
-    /// Which of the ring's places it owns, and the own places on its ring.
-    imports: Vec<usize>,
-    exports: Vec<(usize, usize)>,
+    /// For each neighbour, which of the ring's places it owns, and the own places on its ring.
+    imports: Vec<Vec<usize>>,
+    exports: Vec<Vec<(usize, usize)>>,
 }
 
 impl Layered {
     /// `None` if the rows' signs show that the matrix is not definite, or the frame fails its trial.
-    fn new(geometry: &Geometry, anchors: &Anchors, patch: Arc<Patch>) -> Option<Self> {
+    fn new(geometry: &Geometry, patch: Arc<Patch>) -> Option<Self> {
         let shape = geometry.shape(patch.block);
-        let ring = shape.ring();
-        let neighbour = |theirs: Shape| Neighbour {
-            imports: (0..ring.len()).filter(|&index| theirs.owns(ring[index])).collect(),
-            exports: theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect(),
-            shape: theirs,
-        };
-        let neighbours = geometry.neighbours(&patch).into_iter().map(neighbour).collect();
+        let (ring, mut imports, mut exports) = (shape.ring(), Vec::new(), Vec::new());
+        for theirs in patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)) {
+            imports.push((0..ring.len()).filter(|&index| theirs.owns(ring[index])).collect());
+            exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
+        }
         let mut cells = Cells::new(geometry.layout, patch);
-        let mut frame = Frame::new(shape, anchors, cells.survey());
+        let mut frame = Frame::new(shape, cells.survey());
         let suits = cells.have_one_sign() && (cells.are_plain() || trial::converges(&mut frame, &cells));
-        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), neighbours })
+        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
     }
 }
 
@@ -89,7 +85,7 @@ impl Hierarchy for Layered {
     }
 
     fn import(&mut self, neighbour: usize, detail: &[f64]) {
-        let (places, layers) = (&self.neighbours[neighbour].imports, self.frame.shape().layers);
+        let (places, layers) = (&self.imports[neighbour], self.frame.shape().layers);
         if detail.len() == places.len() * layers {
             for (&place, line) in places.iter().zip(detail.chunks_exact(layers)) {
                 self.frame.ring_detail(place).copy_from_slice(line);
@@ -102,14 +98,16 @@ impl Hierarchy for Layered {
     }
 
     fn export(&self, neighbour: usize) -> Vec<f64> {
-        let Neighbour { shape, exports, .. } = &self.neighbours[neighbour];
-        let mut detail = Vec::with_capacity(exports.len() * shape.layers);
-        exports.iter().for_each(|&place| detail.extend(self.frame.detail(shape, place)));
+        let mut detail = Vec::with_capacity(self.exports[neighbour].len() * self.frame.shape().layers);
+        self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(place)));
         detail
     }
 
     fn share(&mut self) -> Vec<f64> {
-        self.frame.share()
+        let (own, shape) = (self.frame.share(), self.frame.shape());
+        let mut share = vec![0.0; shape.coarse_extent().cells()];
+        own_coarse_cells(shape).zip(own).for_each(|(cell, value)| share[cell] = value);
+        share
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
@@ -117,4 +115,11 @@ impl Hierarchy for Layered {
         self.cells.solve_inactive(&self.rhs, &mut values);
         values
     }
+}
+
+/// Where the coarse cells that the tile touches lie among all of its frame's.
+fn own_coarse_cells(shape: &Shape) -> impl Iterator<Item = usize> + use<> {
+    let (all, (top, left)) = (shape.coarse_extent(), shape.own_coarse_start());
+    let line = move |(row, column)| all.index(top + row, left + column, 0)..all.index(top + row, left + column + 1, 0);
+    shape.own_coarse_extent().places().flat_map(line)
 }

@@ -22,7 +22,7 @@ pub(super) fn converges(frame: &mut Frame, cells: &Cells) -> bool {
             *x = ((hash ^ hash >> 32).wrapping_mul(0xD6E8_FEB8_6659_FD93) >> 40) as f64 / f64::from(1 << 23) - 1.0;
         }
     };
-    let u = vec![0.0; frame.coarse_len()];
+    let u = vec![0.0; frame.shape().coarse_extent().cells()];
     frame.begin(zero);
     frame.start_from(noise, &u, cells.matrix(), zero);
     let mut error_after = |sweeps| {

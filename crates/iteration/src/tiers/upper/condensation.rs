@@ -39,8 +39,7 @@ impl Condensation {
             let matrix: &Csr = coarse.as_ref().unwrap_or(&a);
             let is_pinned = |i: usize| is_pinned[kept[i] as usize];
             let here: Vec<u32> = (0..kept.len() as u32).filter(|&i| is_pinned(i as usize)).collect();
-            let (free, enough) =
-                (kept.len() - here.len(), freewheel_numerics::knob!("FP", FREE_FOR_EACH_PINNED) * here.len() as f64);
+            let (free, enough) = (kept.len() - here.len(), FREE_FOR_EACH_PINNED * here.len() as f64);
             pinned.push(here);
             if free <= FEWEST_FREE.max(enough as usize) {
                 break;

@@ -8,7 +8,6 @@
 //! `Pᵀ(b − A d)` if `C` were exactly `PᵀA P`. Written this way, the iteration stops only at a residual of zero whatever
 //! `C` is, and whatever `P` is away from the tile's border. So all but `x` can be in single precision.
 
-mod anchors;
 mod border;
 mod coarse_matrix;
 mod drift;
@@ -18,12 +17,17 @@ mod set_up;
 mod shape;
 mod source;
 
-pub use anchors::Anchors;
 pub use coarse_matrix::CoarseMatrix;
 pub use shape::{Shape, Span};
 pub use source::{Cell, ReadCells, ReadValues};
 
-use self::{anchors::Between, border::Border, drift::Drift, finest::Finest, ring::Ring, source::Reader};
+use self::{
+    border::Border,
+    drift::Drift,
+    finest::Finest,
+    ring::{Between, Ring},
+    source::Reader,
+};
 use super::{
     coarsening::Interpolation,
     cycle::{Level, Multigrid},
@@ -41,10 +45,8 @@ pub struct Frame {
     p: Interpolation,
     /// Between sweeps, the first level's `b` is the restricted residual of `x`.
     coarser: Multigrid,
-    /// `û`, by [anchor](Anchors::places) and then by layer.
+    /// `û`, in the natural order.
     coarse: Vec<f64>,
-    /// For each place of the coarsest level, the anchor whose news it takes.
-    spread: Vec<u32>,
     ring: Ring,
     /// A row with 1 in the tile's columns.
     own_columns: Vec<f32>,
@@ -96,16 +98,11 @@ impl Frame {
         &mut self.ring.detail[index * self.shape.layers..][..self.shape.layers]
     }
 
-    /// How far `x` is from the straight line between the coarse values that it follows, under a place of a neighbour's
-    /// ring.
-    pub fn detail(&self, neighbour: &Shape, place: (usize, usize)) -> impl Iterator<Item = f64> {
-        let ((row, column), top) = (self.shape.local(place), Between::at_owner(neighbour, &self.shape, place));
-        self.finest.x.line(row, column).enumerate().map(move |(layer, x)| x - top.down(layer).straight(&self.coarse))
-    }
-
-    /// How many coarse values it takes, and how many numbers its share has.
-    pub fn coarse_len(&self) -> usize {
-        self.coarse.len()
+    /// How far `x` is from the straight line between the coarse values, under a place on a coarse line.
+    pub fn detail(&self, place: (usize, usize)) -> impl Iterator<Item = f64> {
+        let (row, column) = self.shape.local(place);
+        let between = Between::new(&self.shape, (row, column), 0);
+        self.finest.x.line(row, column).enumerate().map(move |(layer, x)| x - between.straight(&self.coarse, layer))
     }
 
     /// One cycle from the coarse values `u`. Returns the squared norm of the residual that it leaves on the tile.
@@ -126,34 +123,34 @@ impl Frame {
         residual_squared
     }
 
-    /// Sets `û` to `x` at the tile's coarse places, so that the detail is zero there. Were it not, two
+    /// Sets `û` to `x` at the coarse places within the ring, so that the detail is zero there. Were it not, two
     /// frames' details could drift apart by a smooth function, which no share would show.
     fn read_coarse_values(&mut self) {
         let Shape { spacing, layers, .. } = self.shape;
-        let (fine, (top, left)) = (self.shape.extent(), self.shape.own_coarse_start());
-        for ((row, column), line) in self.matrix.extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
-            let row = ((top + row) * spacing).min(fine.rows - 1);
-            let column = ((left + column) * spacing).min(fine.columns - 1);
+        let fine = self.shape.extent();
+        for ((row, column), line) in self.shape.coarse_extent().places().zip(self.coarse.chunks_exact_mut(layers)) {
+            let (row, column) = ((row * spacing).min(fine.rows - 1), (column * spacing).min(fine.columns - 1));
             for layer in (0..layers).filter(|&layer| self.finest.is_free(row, column, layer)) {
                 line[layer] = self.finest.x.get(0, row, column, layer);
             }
         }
     }
 
-    /// The tile's part of the coarse right-hand side. It is zero beyond [`Shape::own_coarse_extent`].
+    /// The tile's part of the coarse right-hand side, on [`Shape::own_coarse_extent`].
     pub fn share(&mut self) -> Vec<f64> {
         for (level, stage) in self.coarser.stages.iter().enumerate() {
             let [fine, coarse, ..] = &mut self.own_residuals[level..] else { unreachable!("each level has one") };
             stage.p.restrict_all(coarse, fine);
         }
         let restricted = self.own_residuals.last().expect("there is a coarser level");
-        let (mut share, (top, left)) = (Vec::with_capacity(self.coarse.len()), self.shape.own_coarse_start());
-        for (row, column) in self.matrix.extent().places() {
+        let (own, all, (top, left)) = (self.matrix.extent(), restricted.extent, self.shape.own_coarse_start());
+        let (mut share, mut coarse) = (Vec::with_capacity(own.cells()), Vec::with_capacity(own.cells()));
+        for (row, column) in own.places() {
             share.extend(restricted.line(top + row, left + column).map(f64::from));
+            coarse.extend_from_slice(&self.coarse[all.index(top + row, left + column, 0)..][..own.layers]);
         }
-        share.resize(self.coarse.len(), 0.0);
         self.border.add_outflow(&mut share, &self.finest.x);
-        self.matrix.add_product(&mut share, &self.coarse);
+        self.matrix.add_product(&mut share, &coarse);
         share
     }
 
@@ -176,9 +173,7 @@ impl Frame {
 
     /// Puts `u − û` on the coarsest level.
     fn load_news(&mut self, u: &[f64]) {
-        let (layers, old) = (self.shape.layers, &self.coarse);
-        let cells = self.spread.iter().flat_map(|&anchor| anchor as usize * layers..(anchor as usize + 1) * layers);
-        self.coarser.bottom.x.load(cells.map(|cell| (u[cell] - old[cell]) as f32));
+        self.coarser.bottom.x.load(u.iter().zip(&self.coarse).map(|(u, old)| (u - old) as f32));
     }
 
     /// Corrects the finest level, if asked to, and restricts its residual. Returns the squared norm of that on the

@@ -1,10 +1,39 @@
 //! The boundary values around a frame.
 //!
-//! The ring lies on coarse lines, and its cells follow their [anchors](super::anchors) linearly. What they differ by is their
+//! The ring lies on coarse lines, and its cells follow the coarse values linearly. What they differ by is their
 //! *detail*, which their owners send. So a frame can move its ring to newer coarse values than the owners had.
 
-use super::{Anchors, Shape, anchors::Between, finest::Finest};
+use super::{Shape, finest::Finest};
 use crate::grid::{coarsening::Interpolation, storage::Field};
+
+/// A cell on a coarse line, between two of a frame's coarse cells.
+#[derive(Clone, Copy)]
+pub(super) struct Between {
+    ends: [u32; 2],
+    along: f64,
+}
+
+impl Between {
+    pub fn new(shape: &Shape, (row, column): (usize, usize), layer: usize) -> Self {
+        let (extent, spacing) = (shape.coarse_extent(), shape.spacing);
+        let part = |at: usize, length: usize| match at % spacing {
+            0 => 0.0,
+            past => past as f64 / spacing.min(length - 1 - (at - past)) as f64,
+        };
+        let ends = [(row / spacing, column / spacing), (row.div_ceil(spacing), column.div_ceil(spacing))];
+        Self {
+            ends: ends.map(|(row, column)| extent.index(row, column, layer) as u32),
+            along: part(row, shape.rows.all.len()) + part(column, shape.columns.all.len()),
+        }
+    }
+
+    /// The coarse values interpolated linearly, so many layers further down.
+    #[inline]
+    pub fn straight(self, coarse: &[f64], down: usize) -> f64 {
+        let [first, second] = self.ends.map(|end| coarse[end as usize + down]);
+        first + self.along * (second - first)
+    }
+}
 
 /// All that moving one cell takes. Half the ring runs across the rows of memory, where each look-up is a cache miss.
 struct Tie {
@@ -24,10 +53,9 @@ pub(super) struct Ring {
 }
 
 impl Ring {
-    pub fn new(shape: &Shape, anchors: &Anchors, finest: &Finest, p: &Interpolation, next: &Field<f32>) -> Self {
+    pub fn new(shape: &Shape, finest: &Finest, p: &Interpolation, next: &Field<f32>) -> Self {
         let (lines, coarse_lines, mut ties) = (shape.ring_lines(0), shape.ring_lines(1), Vec::new());
-        for (place, between) in shape.ring().into_iter().zip(&anchors.ring) {
-            let place @ (row, column) = shape.local(place);
+        for place @ (row, column) in shape.ring().into_iter().map(|place| shape.local(place)) {
             let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
             let inside = if lines.rows.contains(&row) { (inwards(row), column) } else { (row, inwards(column)) };
             for layer in 0..shape.layers {
@@ -38,7 +66,7 @@ impl Ring {
                     }
                 });
                 ties.push(Tie {
-                    between: between.down(layer),
+                    between: Between::new(shape, place, layer),
                     outside: finest.x.position(row, column, layer) as u32,
                     inside: finest.x.position(inside.0, inside.1, layer) as u32,
                     conductance: finest.conductance(place, inside, layer),
@@ -53,7 +81,7 @@ impl Ring {
     pub fn set(&self, coarse: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
         let (x, r, restricted) = (finest.x.all_mut(), finest.r.all_mut(), restricted.all_mut());
         for (tie, detail) in self.ties.iter().zip(&self.detail) {
-            let new = tie.between.straight(coarse) + detail;
+            let new = tie.between.straight(coarse, 0) + detail;
             let inflow = tie.conductance * (new - std::mem::replace(&mut x[tie.outside as usize], new)) as f32;
             r[tie.inside as usize] += inflow;
             tie.parents.iter().for_each(|&(parent, weight)| restricted[parent as usize] += weight * inflow);

@@ -1,7 +1,7 @@
 //! From a frame's cells to its levels, and to its tile's part of the coarse matrix.
 
 use super::{
-    Anchors, CoarseMatrix, Frame, Shape,
+    CoarseMatrix, Frame, Shape,
     border::Border,
     drift::Drift,
     finest::Finest,
@@ -15,7 +15,7 @@ use crate::grid::{
 };
 
 impl Frame {
-    pub fn new(shape: Shape, anchors: &Anchors, read_a: impl ReadCells) -> Self {
+    pub fn new(shape: Shape, read_a: impl ReadCells) -> Self {
         let extent = shape.extent();
         let (mut matrices, mut interpolations) = (vec![Reader::new(&shape).matrix(read_a)], Vec::new());
         for depth in 0..shape.depth() {
@@ -31,11 +31,10 @@ impl Frame {
         let p = interpolations.remove(0);
         let mut coarser = coarser_levels(&shape, &matrices[1..], interpolations);
         Self {
-            ring: Ring::new(&shape, anchors, &finest, &p, &coarser.first().b),
+            ring: Ring::new(&shape, &finest, &p, &coarser.first().b),
             matrix: CoarseMatrix::cut_from(&matrices[shape.depth()], &shape),
             own_residuals: matrices[1..].iter().map(|a| Field::zeros(a.extent(), 1)).collect(),
-            coarse: vec![0.0; anchors.places.len() * shape.layers],
-            spread: anchors.spread(&shape),
+            coarse: vec![0.0; shape.coarse_extent().cells()],
             drift: Drift::default(),
             finest,
             p,

@@ -70,16 +70,14 @@ impl Shape {
         Extent { rows: self.rows.all.len(), columns: self.columns.all.len(), layers: self.layers }
     }
 
+    /// That of the coarse values.
+    pub fn coarse_extent(&self) -> Extent {
+        Extent { rows: self.rows.coarse().len(), columns: self.columns.coarse().len(), layers: self.layers }
+    }
+
     /// That of the share and of the tile's part of the coarse matrix.
     pub fn own_coarse_extent(&self) -> Extent {
         Extent { rows: self.rows.own_coarse().len(), columns: self.columns.own_coarse().len(), layers: self.layers }
-    }
-
-    /// Where a place of the whole coarse grid comes among the tile's own, if it is one.
-    pub(super) fn own_coarse_place(&self, (row, column): (usize, usize)) -> Option<usize> {
-        let (rows, columns) = (self.rows.own_coarse(), self.columns.own_coarse());
-        (rows.contains(&row) && columns.contains(&column))
-            .then(|| (row - rows.start) * columns.len() + column - columns.start)
     }
 
     pub fn owns(&self, (row, column): (usize, usize)) -> bool {
@@ -106,7 +104,7 @@ impl Shape {
     }
 
     /// Where the own coarse places start among all of the frame's.
-    pub(super) fn own_coarse_start(&self) -> (usize, usize) {
+    pub fn own_coarse_start(&self) -> (usize, usize) {
         (self.rows.inner().start / self.spacing, self.columns.inner().start / self.spacing)
     }
 
