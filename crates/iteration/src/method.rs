@@ -76,6 +76,11 @@ impl Method {
         grid.into_iter().chain(algebraic).chain([Method::Plain, Method::Krylov, Method::GaussSeidel]).collect()
     }
 
+    /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.
+    pub fn lets_blocks_rest(self) -> bool {
+        matches!(self, Self::GridTiers | Self::Tiers)
+    }
+
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
     pub fn linearises(self, layout: &Layout) -> bool {
         layout.nonlinear.is_some() && self != Method::GaussSeidel

@@ -20,6 +20,7 @@ impl Coordinator {
         // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
         let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
         let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
+        let ample_squared = self.run.as_ref().map_or(0.0, |run| run.timing.ample_squared);
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {
@@ -29,7 +30,12 @@ impl Coordinator {
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
-            work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order) },
+            work: Work {
+                run: self.latest_run,
+                running,
+                snapshot: snapshot.map(|snapshot| snapshot.order),
+                ample_squared,
+            },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
             checkpoint: job.and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.vector.id),
         });

@@ -55,6 +55,9 @@ impl Coordinator {
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let origin_norm = self.ledger.wanted.jobs[&run.order.job].checkpoint.map(|origin| origin.residual_norm);
         let target = run.target(criterion);
+        if target.is_known && run.order.method.lets_blocks_rest() {
+            run.timing.aim_at(target.norm, run.layout.unknowns);
+        }
         let status_share = options.status_share.or(run.job.has_failed.then_some(TROUBLED_STATUS_SHARE));
         // A job that runs out of time should have a recent vector to offer.
         let share_of_limit = options.time_limit_s.and_then(|limit| Duration::try_from_secs_f64(limit / 4.0).ok());

@@ -16,6 +16,8 @@ const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 2.5;
+/// Blocks that have done their part leave room for those that have not: they are this much better than they need be.
+const AMPLE: f64 = 1.5;
 /// Trimming may add this much of the residual that is expected. Norms add in squares, so that costs a tenth at most.
 const NOISE: f64 = 0.45;
 const MOST_TRIMMED_FAILURES: u32 = 3;
@@ -48,6 +50,8 @@ pub(super) struct Timing {
     least_estimate: f64,
     /// The true residual of the latest snapshot, over what was predicted for it.
     pub bias: f64,
+    /// See [`Work::ample_squared`](crate::notice::Work::ample_squared).
+    pub ample_squared: f64,
     wants_calibration: bool,
     predicted: f64,
     began: Time,
@@ -68,6 +72,7 @@ impl Timing {
             estimates,
             least_estimate,
             bias,
+            ample_squared: 0.0,
             wants_calibration: learnt_bias.is_none() && sites > 1,
             predicted,
             began,
@@ -137,6 +142,15 @@ impl Timing {
         let keep =
             (now - self.last_checkpoint).as_secs_f64() >= checkpoint_interval.as_secs_f64().max(3.0 * interval_s);
         (due || alarming).then_some(if keep && !alarming { Purpose::Checkpoint } else { Purpose::Status })
+    }
+
+    /// Works out when a block has done its part towards a norm of `limit`: were all as good, a snapshot would be due.
+    /// Estimates that have twice promised too much are not trusted with that.
+    pub fn aim_at(&mut self, limit: f64, unknowns: u64) {
+        let squared = (limit / (self.bias.max(1.0) * MARGIN * AMPLE)).powi(2) / unknowns as f64;
+        // Every change is told to every worker, so the last bits of a sum must not make one.
+        let rounded = f64::from_bits(squared.to_bits() >> 52 << 52);
+        self.ample_squared = if self.failed_finishes < 2 && squared.is_finite() { rounded } else { 0.0 };
     }
 
     /// The live residual some time from now, if it goes on falling as it has.

@@ -116,8 +116,14 @@ impl Resident {
         self.duty.late && self.id.block().is_some() && self.progress.sweeps == 0
     }
 
-    pub fn readiness(&self) -> Readiness {
-        self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
+    /// News does little for a block whose mean squared residual is already under `ample_squared`.
+    pub fn readiness(&self, ample_squared: f64) -> Readiness {
+        let rows = self.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
+        let has_done_its_part = self.has_just_swept && self.progress.residual_squared < ample_squared * rows as f64;
+        match self.unit.as_ref().filter(|_| !self.progress.unsuited).map(|unit| unit.readiness()) {
+            Some(Readiness::Fresh) if has_done_its_part => Readiness::Stale,
+            readiness => readiness.unwrap_or(Readiness::Blocked),
+        }
     }
 
     /// On its host's `turn`-th step, which it shares among so many `units`.

@@ -123,7 +123,7 @@ impl Host {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
-            let rank = match resident.readiness() {
+            let rank = match resident.readiness(self.briefing.work.ample_squared) {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,

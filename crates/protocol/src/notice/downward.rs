@@ -33,6 +33,9 @@ pub(crate) struct Work {
     pub run: Option<RunOrder>,
     pub running: bool,
     pub snapshot: Option<SnapshotOrder>,
+    /// A block whose mean squared residual is under this has done its part, and leaves the processor to those that have
+    /// not.
+    pub ample_squared: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
