@@ -17,6 +17,8 @@ const FIRST_PROBE_GAP: Duration = Duration::from_secs(1);
 const LAST_PROBE_GAP: Duration = Duration::from_secs(120);
 /// A probe waits until the worker has had nothing to do for about this long.
 const REST: Duration = Duration::from_secs(2);
+/// Chance can only lower a reading, as when two workers on one core probe together, so the best of this many counts.
+const READINGS: usize = 4;
 /// Smaller changes are noise, and are not reported.
 const NOTABLE_RATIO: f64 = 1.15;
 
@@ -24,7 +26,8 @@ pub struct Speedometer {
     /// Billions of multiplications a second, on a whole processor.
     rate: f64,
     share: f64,
-    last_reading: f64,
+    /// The latest first.
+    readings: [f64; READINGS],
     probe_gap: Duration,
     next_probe: Instant,
 }
@@ -43,7 +46,7 @@ impl Speedometer {
 
     fn new(rate: f64, share: f64) -> Self {
         let probe_gap = if share * NOTABLE_RATIO < 1.0 { FIRST_PROBE_GAP } else { LAST_PROBE_GAP };
-        Self { rate, share, last_reading: share, probe_gap, next_probe: in_about(probe_gap) }
+        Self { rate, share, readings: [share; READINGS], probe_gap, next_probe: in_about(probe_gap) }
     }
 
     pub fn speed(&self) -> f64 {
@@ -57,7 +60,7 @@ impl Speedometer {
             self.next_probe = in_about(REST);
         } else if now >= self.next_probe {
             compute.probe();
-            self.probe_gap = LAST_PROBE_GAP.min(self.probe_gap * 3);
+            self.probe_gap = LAST_PROBE_GAP.min(self.probe_gap * 2);
             self.next_probe = in_about(self.probe_gap);
         }
     }
@@ -67,12 +70,15 @@ impl Speedometer {
     }
 
     /// Takes a probe's reading, and returns the new speed if that has changed.
-    ///
-    /// Chance can only lower a reading, so the better of the last two counts.
     pub fn observe(&mut self, reading: f64) -> Option<f64> {
-        let share = reading.max(std::mem::replace(&mut self.last_reading, reading));
-        if reading * NOTABLE_RATIO < share {
-            (self.probe_gap, self.next_probe) = (FIRST_PROBE_GAP, in_about(FIRST_PROBE_GAP));
+        self.readings.rotate_right(1);
+        self.readings[0] = reading;
+        let share = self.readings.into_iter().fold(0.0, f64::max);
+        let is_first_fall =
+            reading * NOTABLE_RATIO < self.readings[1].min(self.share) && self.probe_gap == LAST_PROBE_GAP;
+        if is_first_fall || reading * NOTABLE_RATIO >= 1.0 {
+            self.probe_gap = if is_first_fall { FIRST_PROBE_GAP } else { LAST_PROBE_GAP };
+            self.next_probe = in_about(self.probe_gap);
         }
         ((share / self.share).max(self.share / share) > NOTABLE_RATIO).then(|| {
             self.share = share;
@@ -143,18 +149,18 @@ impl Stopwatch {
 mod tests {
     use super::*;
 
-    fn speeds(readings: [f64; 4]) -> [Option<f64>; 4] {
+    fn speeds(readings: [f64; 5]) -> [Option<f64>; 5] {
         let mut meter = Speedometer::new(1.0, 1.0);
         readings.map(|reading| meter.observe(reading))
     }
 
     #[test]
-    fn a_fall_is_believed_the_second_time_and_a_rise_at_once() {
-        assert_eq!(speeds([0.2, 0.2, 0.21, 1.0]), [None, Some(0.2), None, Some(1.0)]);
+    fn a_fall_is_believed_once_it_has_lasted_and_a_rise_at_once() {
+        assert_eq!(speeds([0.2, 0.2, 0.2, 0.2, 1.0]), [None, None, None, Some(0.2), Some(1.0)]);
     }
 
     #[test]
     fn neither_a_stop_nor_noise_changes_the_speed() {
-        assert_eq!(speeds([0.01, 0.92, 0.5, 1.0]), [None; 4]);
+        assert_eq!(speeds([0.01, 0.92, 0.5, 0.5, 1.0]), [None; 5]);
     }
 }

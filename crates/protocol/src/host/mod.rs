@@ -6,6 +6,7 @@ mod cut;
 mod effort;
 mod held;
 mod idling;
+mod pace;
 mod resident;
 mod rest;
 mod schedule;
@@ -20,6 +21,7 @@ use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use held::Held;
 use idling::Idling;
+use pace::Pace;
 use resident::Resident;
 use rest::Rest;
 use scrub::Scrub;
@@ -56,6 +58,7 @@ pub(crate) struct Host {
     /// How many steps it has made.
     turns: u64,
     idling: Idling,
+    pace: Pace,
     /// The fields that belong to the worker and not to any block.
     effort: Progress,
     /// When it last added to the run's age.
@@ -98,6 +101,7 @@ impl Host {
             rest: Rest::default(),
             turns: 0,
             idling: Idling::default(),
+            pace: Pace::default(),
             effort: Progress::default(),
             aged_at: None,
             steps: 0,
@@ -165,6 +169,7 @@ impl Host {
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);
                 self.aged_at = None;
+                self.pace = Pace::default();
             }
         }
         let snapshot = briefing.work.snapshot.map(|order| order.number);
@@ -204,6 +209,9 @@ impl Host {
             (Done::Stepped(unit, step, updates), Some(resident)) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
+                if resident.has_just_swept {
+                    self.pace.handle_sweep(took.as_secs_f64());
+                }
                 if resident.is_catching_up() {
                     self.rest.handle_successor_step(now, took);
                 } else if resident.id.block().is_some() {
@@ -328,8 +336,19 @@ impl Host {
             self.residents.values().for_each(|resident| progress.include(&resident.progress));
             progress.sweep_s = self.sweep().as_secs_f64();
             let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
+            let upper_units = running.clone().filter(|resident| resident.id.block().is_none());
+            let upper_units = upper_units.filter(|it| it.is_under_way(progress.run)).map(|it| it.id).collect();
             let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
-            post.tell(lead.worker, Notice::Pulse(Pulse { progress, steps: self.steps, blocks }));
+            post.tell(
+                lead.worker,
+                Notice::Pulse(Pulse {
+                    progress,
+                    steps: self.steps,
+                    block_sweep_s: self.pace.block_sweep_s(),
+                    upper_units,
+                    blocks,
+                }),
+            );
         }
     }
 

@@ -34,7 +34,7 @@ pub(super) struct Resident {
     pub stepped_at: Time,
     /// Which of its host's steps was its last.
     pub turn: u64,
-    has_just_swept: bool,
+    pub has_just_swept: bool,
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
@@ -153,8 +153,13 @@ impl Resident {
                 }
             }
             Step::Unsuited => self.progress.unsuited = true,
-            Step::Swept { .. } | Step::Preparing => {}
+            Step::Swept { .. } => self.progress.sweeps += 1,
+            Step::Preparing => {}
         }
+    }
+
+    pub fn is_under_way(&self, run: RunId) -> bool {
+        self.progress.run == run && self.progress.sweeps > 0
     }
 
     /// Of a block that has swept in this run.

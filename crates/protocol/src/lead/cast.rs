@@ -69,23 +69,26 @@ impl Lead {
         }
     }
 
-    /// A worker that was wrongly suspected still has its blocks. It gets back those whose successors have yet to sweep.
+    /// A worker that was wrongly suspected still has its units. It gets back those whose successors have yet to sweep.
     pub(super) fn reinstate(&mut self, worker: WorkerId, post: &Post) -> Option<()> {
         let (run, profile) = (self.planned.as_ref()?.work.run?, self.members.usable_profile(worker)?);
         let placement = self.placements.get_mut(&run.model).filter(|_| profile.run == Some(run))?;
-        let swept_by =
-            |host| post.heard(host).and_then(|heard| heard.pulse.as_ref()).map_or(&[][..], |pulse| &pulse.blocks);
+        let swept_by = |host| {
+            let pulse = post.heard(host).and_then(|heard| heard.pulse.as_ref());
+            let blocks = pulse.iter().flat_map(|pulse| &pulse.blocks).map(|view| UnitId::from(view.block));
+            blocks.chain(pulse.iter().flat_map(|pulse| pulse.upper_units.iter().copied())).collect::<Vec<_>>()
+        };
         let mut reinstated = 0;
-        for unit in swept_by(worker).iter().map(|view| UnitId::from(view.block)) {
+        for unit in swept_by(worker) {
             let successor = self.cast.parts.get(&unit).and_then(|part| part.host).filter(|&host| host != worker);
-            let is_behind = |host| !swept_by(host).iter().any(|view| unit.block() == Some(view.block));
+            let is_behind = |host| !swept_by(host).contains(&unit);
             if let Some(place) = placement.units.get_mut(&unit).filter(|_| successor.is_some_and(is_behind)) {
                 place.home = Some(worker);
                 self.cast.assign(self.term, unit, worker, run.run, true);
                 reinstated += 1;
             }
         }
-        (reinstated > 0).then(|| self.upset(format!("gave {reinstated} blocks back to worker {worker}")))
+        (reinstated > 0).then(|| self.upset(format!("gave {reinstated} units back to worker {worker}")))
     }
 
     /// Moves each unit to its home as soon as that has its blobs, and writes out every host's duties.

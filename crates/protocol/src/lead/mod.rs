@@ -71,8 +71,6 @@ pub(crate) struct Lead {
     plan_is_stale: bool,
     next_plan: Time,
     arrears: Arrears,
-    /// Members that have joined since the last time between jobs.
-    newcomers: BTreeSet<WorkerId>,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
@@ -110,7 +108,6 @@ impl Lead {
             plan_is_stale: true,
             next_plan: now,
             arrears: Arrears::default(),
-            newcomers: BTreeSet::new(),
             abdication: Abdication::new(former.is_none()),
             bulletin: None,
             routes: None,
@@ -199,9 +196,8 @@ impl Lead {
         }
         for worker in arrived {
             self.reinstate(worker, post);
-            self.newcomers.extend(self.stage.is_some().then_some(worker));
         }
-        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post) == Some(true);
+        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post);
         let was_mustering = !self.mustering.is_empty();
         let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));

@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     DatasetId, ModelId, Time, WorkerId,
-    notice::{Orders, Profile},
+    notice::{Orders, Profile, Pulse},
     post::Post,
 };
 
@@ -49,50 +49,55 @@ impl Lead {
         if orders.work.run.is_none_or(|run| run.model != model) {
             return;
         }
-        if may_move(orders) && self.arrears.is_move_due() {
+        let has_moved = if !orders.work.running {
+            // Between jobs a move costs no sweeps. Those that have had none lately, such as newcomers, get their share.
+            let (claimed, seen) = (self::candidates(&self.members, &Arrears::default(), me), &self.arrears);
+            placement.employ(|worker| seen.speed(worker).is_none(), &claimed, holders)
+        } else if may_move(orders) && self.arrears.is_move_due() {
             self.arrears.settle(|laggards| {
                 tracing::info!("these workers have fallen behind: {laggards:?}");
                 placement.relieve(laggards, &candidates, holders)
             });
-        } else if !orders.work.running && !self.newcomers.is_empty() {
-            // Between jobs, a move costs no sweeps.
-            let mut idle = std::mem::take(&mut self.newcomers);
-            placement.units.values().filter_map(|place| place.home).for_each(|home| _ = idle.remove(&home));
-            placement.employ(&idle, &candidates, holders);
+            true
         } else {
-            return;
+            false
+        };
+        if has_moved {
+            placement.settle(&candidates, holders);
         }
-        placement.settle(&candidates, holders);
     }
 
-    /// Takes note of the workers' latest sweeps. Returns whether a move is due.
-    pub(super) fn watch_pace(&mut self, now: Time, post: &Post) -> Option<bool> {
-        self.arrears.forget(now, |worker| Some(self.members.usable_profile(worker)?.speed));
-        let orders = self.planned.as_ref().filter(|orders| orders.work.running)?;
-        let run = orders.work.run?;
-        let placement = self.placements.get(&run.model)?;
+    /// Takes note of the workers' latest sweeps. Returns whether something may have to move.
+    pub(super) fn watch_pace(&mut self, now: Time, post: &Post) -> bool {
+        let has_forgotten = self.arrears.forget(now, |worker| Some(self.members.usable_profile(worker)?.speed));
+        let Some(orders) = self.planned.as_ref().filter(|orders| orders.work.running) else { return has_forgotten };
+        let Some((run, placement)) = orders.work.run.and_then(|run| Some((run, self.placements.get(&run.model)?)))
+        else {
+            return false;
+        };
+        let mut sweeping = 0;
         let sight = |(worker, profile): (WorkerId, &Profile)| {
-            let progress = post.heard(worker)?.pulse.as_ref()?.progress;
-            let blocks = profile.units.iter().map(|(unit, _)| unit).filter(|unit| unit.block().is_some());
-            let weights: Vec<_> = blocks.filter_map(|unit| Some(placement.units.get(unit)?.weight)).collect();
-            let has_swept = progress.run == run.run && progress.blocks as usize == weights.len();
-            (has_swept && progress.blocks > 0 && progress.sweep_s.is_normal()).then(|| Sighting {
-                worker,
-                claimed_speed: profile.speed,
-                blocks: progress.blocks,
-                weight: weights.iter().sum(),
-                sweeps: progress.sweeps,
-                sweep_s: progress.sweep_s.abs(),
-            })
+            let Pulse { progress, block_sweep_s, .. } = post.heard(worker)?.pulse.as_ref()?;
+            let units = profile.units.iter().filter_map(|(unit, _)| Some((unit, placement.units.get(unit)?.weight)));
+            let blocks: Vec<_> = units.clone().filter(|(unit, _)| unit.block().is_some()).collect();
+            if progress.run != run.run || progress.blocks as usize != blocks.len() || blocks.is_empty() {
+                return None;
+            }
+            sweeping += blocks.len();
+            let block_weight = blocks.iter().map(|(_, weight)| weight).sum::<f64>() / blocks.len() as f64;
+            let weight = units.map(|(_, weight)| weight).sum();
+            let sweep_s = block_sweep_s.filter(|seconds| (1e-9..1e9).contains(seconds))? * weight / block_weight;
+            let (busy_s, residual_squared) = (progress.busy_s, progress.residual_squared);
+            Some(Sighting { worker, claimed_speed: profile.speed, weight, sweep_s, busy_s, residual_squared })
         };
         let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();
-        let even_sweep = |seen: &Arrears| placement.even_sweep(&candidates(&self.members, seen, post.me()));
-        let sweeping: usize = sightings.iter().map(|sighting| sighting.blocks as usize).sum();
         let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
         let is_steady =
             sweeping >= placement.blocks() && placement.units.values().zip(self.cast.parts.values()).all(is_at_home);
-        self.arrears.reckon(now, (run.job, run.run), &sightings, is_steady, even_sweep);
-        Some(may_move(orders) && self.arrears.is_move_due())
+        let even_sweep =
+            |seen: &Arrears| is_steady.then(|| placement.even_sweep(&candidates(&self.members, seen, post.me())));
+        self.arrears.reckon(now, run.job, &sightings, even_sweep);
+        may_move(orders) && self.arrears.is_move_due()
     }
 }
 

@@ -42,6 +42,10 @@ pub(crate) struct Pulse {
     pub progress: Progress,
     /// Steps of its blocks since it started.
     pub steps: u64,
+    /// How long it takes over one block at present.
+    pub block_sweep_s: Option<f64>,
+    /// Those that have completed a cycle in this run.
+    pub upper_units: Vec<UnitId>,
     /// These go no further than the lead, unless a client asks.
     pub blocks: Vec<BlockView>,
 }
@@ -82,10 +86,10 @@ impl Progress {
             return;
         }
         if other.blocks > 0 {
+            self.sweeps = self.sweeps.saturating_add(other.sweeps);
             self.rounds = if self.blocks > 0 { self.rounds.min(other.rounds) } else { other.rounds };
         }
         self.blocks = self.blocks.saturating_add(other.blocks);
-        self.sweeps = self.sweeps.saturating_add(other.sweeps);
         self.residual_squared += other.residual_squared;
         self.rhs_squared += other.rhs_squared;
         self.sweep_s = self.sweep_s.max(other.sweep_s);

@@ -11,9 +11,10 @@ use freewheel_iteration::UnitId;
 use super::Place;
 use crate::{WorkerId, lead::members::SLUGGISH};
 
-/// A sluggish worker's messages and snapshots are slow too, so it counts as this much slower again. It then gets no
-/// block that the brisk ones could take without lengthening the sweep.
+/// A sluggish worker's messages and snapshots are slow too, so it counts as this much slower again.
 const WARINESS: f64 = 0.7;
+/// The share of a site's speed that it can do without.
+const DISPENSABLE: f64 = 0.1;
 
 /// A worker that may be given units.
 #[derive(Clone, Copy)]
@@ -90,6 +91,15 @@ impl Loads {
             }
         }
         self
+    }
+
+    /// The block that converges slowest sets the job's time, and may be any. So if the sluggish workers together would add
+    /// little, they become the very last resort.
+    pub fn spare_the_sluggish(&mut self) {
+        let speed = |brisk| self.iter().filter(|load| load.is_brisk == brisk).map(|load| load.speed).sum::<f64>();
+        if speed(false) / WARINESS < DISPENSABLE * speed(true) {
+            self.iter_mut().filter(|load| !load.is_brisk).for_each(|load| load.speed *= 1e-6);
+        }
     }
 
     pub fn find(&self, id: WorkerId) -> Option<usize> {

@@ -77,6 +77,7 @@ impl Placement {
         }
         self.house_upper_units(&mut loads);
         self.house_stored_blocks(&mut loads, &holders);
+        loads.spare_the_sluggish();
         self.house_new_blocks(&mut loads);
         self.choose_mirrors(&loads, &holders);
     }

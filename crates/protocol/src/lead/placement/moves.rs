@@ -6,7 +6,7 @@ use freewheel_iteration::UnitId;
 
 use super::{
     Candidate, Placement,
-    loads::{Loads, least},
+    loads::{Load, Loads, least},
 };
 use crate::{WorkerId, lead::arrears::SLACK};
 
@@ -41,17 +41,19 @@ impl Placement {
         self.shift(&mut loads, givers, &takers, limits, holders) || !upper_units.is_empty()
     }
 
-    /// Gives these workers their share, from those that have the most.
+    /// Gives the brisk among these workers their share, if they have under half of it. Returns whether any has moved.
     pub fn employ(
         &mut self,
-        newcomers: &BTreeSet<WorkerId>,
+        is_newcomer: impl Fn(WorkerId) -> bool,
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
         let mut loads = Loads::new(candidates).bearing(self.units.iter());
-        let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| newcomers.contains(&loads[at].id));
         let even = self.even_sweep(candidates);
-        self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
+        let wants_work = |load: &Load| load.is_brisk && load.sweep_with(0.0) < even / 2.0 && is_newcomer(load.id);
+        let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| wants_work(&loads[at]));
+        !takers.is_empty()
+            && self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.

@@ -104,9 +104,10 @@ fn upper_units_have_a_brisk_worker_each_and_middle_blocks_are_near_their_childre
 }
 
 #[test]
-fn a_slow_worker_gets_no_block_that_the_others_can_take_in_their_stride() {
-    let site = Site::new(1732, 96, 8, 1);
-    assert!(site.units_of(2).is_empty() && site.units_of(6).is_empty());
+fn slow_workers_that_would_add_little_get_nothing() {
+    for site in [Site::new(1732, 96, 8, 1), Site::full_size()] {
+        assert!((2..site.speeds.len()).step_by(4).all(|slow| site.units_of(slow).is_empty()));
+    }
 }
 
 #[test]
@@ -139,6 +140,6 @@ fn a_newcomer_is_given_its_share() {
     let holders = site.holders();
     site.machines.push("new".into());
     site.speeds.push(1.0);
-    site.placement.employ(&[worker(8)].into(), &candidates(&site.machines, &site.speeds), holders);
+    site.placement.employ(|_| true, &candidates(&site.machines, &site.speeds), holders);
     assert!((4..=5).contains(&site.units_of(8).len()));
 }
