@@ -1,6 +1,9 @@
 //! Riverbend's night: the basin is loaded, solved to 1e-8, and solved again with other nights' pumping.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use freewheel_certificate::Tolerance;
 use freewheel_model::{Gallery, Layout, SiteShare};
@@ -30,9 +33,11 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
     let miniature = Gallery::basin((f64::from(scenario.side) / scenario.shrink).round() as u32, scenario.seed);
     let layout = cut(&miniature)?;
     let tariff = Tariff::new(&scenario.costs, &cut(&Gallery::basin(scenario.side, scenario.seed))?, &layout);
-    let mut user = User(World::new(&scenario.fleet, tariff, scenario.seed));
+    let mut user = User { world: World::new(&scenario.fleet, tariff, scenario.seed), began: Instant::now() };
     user.await_fleet(scenario.fleet.workers.into())?;
+    user.say("the fleet is up");
     let model = user.load(&miniature, layout)?;
+    user.say("the basin is loaded");
     for night in 0..=scenario.re_solves {
         let rhs = if night == 0 { Rhs::Model } else { Rhs::Gallery(miniature.on_night(night)) };
         let options = JobOptions {
@@ -44,6 +49,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
         };
         let mut figures = user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options })?;
         figures["night"] = night.into();
+        user.say("a job has ended");
         report(figures);
     }
     Ok(())
@@ -56,12 +62,19 @@ fn with_one_coarse_cell(layout: Layout) -> Layout {
     Layout { overlap: 1 << (edges | layout.overlap).trailing_zeros(), ..layout }
 }
 
-struct User(World);
+struct User {
+    world: World,
+    began: Instant,
+}
 
 impl User {
+    fn say(&self, what: &str) {
+        eprintln!("{what}, after {:.1?} simulated in {:.0?}", self.world.now, self.began.elapsed());
+    }
+
     fn await_fleet(&mut self, workers: u32) -> Result<(), String> {
         while self.cluster()?.sites.iter().map(|site| site.workers).sum::<u32>() < workers {
-            if self.0.now > PATIENCE {
+            if self.world.now > PATIENCE {
                 return Err("the fleet never came together".into());
             }
             self.rest(GLANCES_EVERY);
@@ -79,14 +92,16 @@ impl User {
 
     fn solve(&mut self, spec: JobSpec) -> Result<Value, String> {
         self.rest(REST);
-        self.0.tariff.is_loading = false;
-        meter::reset(&mut self.0);
-        let (began, mut estimates) = (self.0.now, Vec::new());
-        let (mut question, mut glance, mut next_glance) = (self.0.ask(Request::Submit(spec), PATIENCE), None, began);
+        self.world.tariff.is_loading = false;
+        meter::reset(&mut self.world);
+        let (began, mut estimates) = (self.world.now, Vec::new());
+        let (mut question, mut glance, mut next_glance) =
+            (self.world.ask(Request::Submit(spec), PATIENCE), None, began);
         let job = loop {
-            self.0.run_round();
-            if self.0.now >= next_glance && glance.is_none() {
-                (glance, next_glance) = (Some(self.0.ask(Request::Cluster, PATIENCE)), self.0.now + GLANCES_EVERY);
+            self.world.run_round();
+            if self.world.now >= next_glance && glance.is_none() {
+                (glance, next_glance) =
+                    (Some(self.world.ask(Request::Cluster, PATIENCE)), self.world.now + GLANCES_EVERY);
             }
             if let Some(reply) = glance.and_then(|id| self.reply_to(id)) {
                 glance = None;
@@ -101,14 +116,24 @@ impl User {
             match self.reply_to(question).transpose()? {
                 Some(Reply::Job(job)) if job.state.has_ended() => break job,
                 Some(Reply::Job(job)) => {
-                    question = self.0.ask(Request::Watch { job: job.id, after_version: job.version }, PATIENCE);
+                    question = self.world.ask(Request::Watch { job: job.id, after_version: job.version }, PATIENCE);
                 }
                 _ => {}
             }
         };
-        let mut figures = figures_of(&job, self.0.now - began);
-        (figures["estimates"], figures["meters"]) = (estimates.into(), meter::read(&self.0, began));
+        let mut figures = figures_of(&job, self.world.now - began);
+        (figures["estimates"], figures["meters"]) = (estimates.into(), meter::read(&self.world, began));
+        figures["update_age_ms"] = self.ages_at(SITES / 2)?;
         Ok(figures)
+    }
+
+    /// Of all the updates that a site has sent to the first.
+    fn ages_at(&mut self, site: usize) -> Result<Value, String> {
+        let Reply::Workers(_, links) = self.call(Request::Workers { site: site_name(site) })? else {
+            unreachable!("a lead answers so")
+        };
+        let age_ms = |share| links.first().and_then(|link| link.updates.age_ms(share)).map(f64::round);
+        Ok(json!({ "median": age_ms(0.5), "p99": age_ms(0.99) }))
     }
 
     fn cluster(&mut self) -> Result<ClusterView, String> {
@@ -117,9 +142,9 @@ impl User {
     }
 
     fn call(&mut self, request: Request) -> Result<Reply, String> {
-        let id = self.0.ask(request, PATIENCE);
+        let id = self.world.ask(request, PATIENCE);
         loop {
-            self.0.run_round();
+            self.world.run_round();
             if let Some(reply) = self.reply_to(id) {
                 return reply;
             }
@@ -127,15 +152,15 @@ impl User {
     }
 
     fn reply_to(&mut self, id: RequestId) -> Option<Result<Reply, String>> {
-        self.0.replies.get(&id).filter(|(arrives, _)| *arrives <= self.0.now)?;
-        let refused = |refusal: Refusal| format!("after {:.1?} of simulated time: {refusal}", self.0.now);
-        self.0.replies.remove(&id).map(|(_, reply)| reply.map_err(refused))
+        self.world.replies.get(&id).filter(|(arrives, _)| *arrives <= self.world.now)?;
+        let refused = |refusal: Refusal| format!("after {:.1?} of simulated time: {refusal}", self.world.now);
+        self.world.replies.remove(&id).map(|(_, reply)| reply.map_err(refused))
     }
 
     fn rest(&mut self, duration: Duration) {
-        let ends = self.0.now + duration;
-        while self.0.now < ends {
-            self.0.run_round();
+        let ends = self.world.now + duration;
+        while self.world.now < ends {
+            self.world.run_round();
         }
     }
 }

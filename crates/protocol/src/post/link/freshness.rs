@@ -18,6 +18,16 @@ pub struct Freshness {
 }
 
 impl Freshness {
+    /// The age within which this share of the updates arrived.
+    pub fn age_ms(&self, share: f64) -> Option<f64> {
+        let mut wanted = share * self.ages.iter().sum::<u64>() as f64;
+        let step = self.ages.iter().position(|&count| {
+            wanted -= count as f64;
+            wanted <= 0.0
+        })?;
+        Some((step as f64 / STEPS_PER_DOUBLING).exp2())
+    }
+
     /// Only the last piece of an update has an `age`.
     pub(super) fn note_delivery(&mut self, bytes: usize, age: Option<Duration>) {
         self.delivered_bytes += bytes as u64;
