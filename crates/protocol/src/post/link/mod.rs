@@ -32,7 +32,7 @@ use crate::{Incarnation, LinkView, Time};
 
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
 const NEAR_FRAME_BYTES: usize = 96 << 10;
-const FAR_FRAME_BYTES: std::ops::Range<usize> = 1200..15 << 10;
+const FAR_FRAME_BYTES: std::ops::Range<usize> = 4000..15 << 10;
 const FAR_FRAMES_IN_WINDOW: usize = 16;
 /// Within a site the network is not the limit, and the window only bounds what a stalled peer is sent.
 const NEAR_WINDOW_BYTES: usize = 2 << 20;
