@@ -6,7 +6,7 @@
 //!
 //! | Part | Holds |
 //! | --- | --- |
-//! | `scenario` | the fleet, the model and the calibrated costs |
+//! | `scenario` | the fleet and the model |
 //! | `tariff` | what the miniature's work is charged |
 //! | `process` | one worker, with its two threads and its disk |
 //! | `world` | all of them, the links and the store, advanced together |

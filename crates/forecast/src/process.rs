@@ -12,11 +12,13 @@ use freewheel_protocol::{
 use crate::{
     meter::Meter,
     scenario::{Fleet, site_name},
-    tariff::{BytesByClass, Tariff},
+    tariff::{BytesByClass, Tariff, frame_s},
 };
 
 /// A task takes up to this much more or less than its price.
 const TASK_SPREAD: f64 = 0.3;
+/// How long a waking thread waits for a core that is its own.
+const MEAN_WAKE_S: f64 = 0.0003;
 /// A sync takes this long however little is written.
 const SYNC_S: f64 = 0.003;
 
@@ -25,6 +27,8 @@ pub struct Process {
     site: usize,
     /// Of a core.
     share: f64,
+    /// Of its machine, at tasks.
+    slowness: f64,
     dice: fastrand::Rng,
     arrivals: BTreeMap<(Duration, u64), Arrival>,
     arrivals_made: u64,
@@ -61,12 +65,12 @@ pub fn index_of(id: WorkerId) -> usize {
 }
 
 impl Process {
-    pub fn new(fleet: &Fleet, index: usize, mut dice: fastrand::Rng) -> Self {
+    pub fn new(fleet: &Fleet, index: usize, slowness: f64, mut dice: fastrand::Rng) -> Self {
         let (site, share) = (fleet.site_of(index), fleet.share_of(index));
         let config = Config {
             id: id_of(index),
             site: site_name(site),
-            machine: format!("machine{site}-{}", index / fleet.workers_a_machine),
+            machine: format!("machine{site}-{}", fleet.machine_of(index)),
             api: String::new(),
             speed: share,
             copies: 2,
@@ -81,6 +85,7 @@ impl Process {
             worker: Worker::new(config, Vec::new(), Default::default()),
             site,
             share,
+            slowness,
             dice,
             arrivals: BTreeMap::new(),
             arrivals_made: 0,
@@ -122,14 +127,14 @@ impl Process {
             self.worker.handle(now, Input::Computed(computed));
         }
         let outputs = self.worker.poll(now);
-        charged_s += began.elapsed().as_secs_f64() * tariff.costs.timed_factor;
+        charged_s += began.elapsed().as_secs_f64();
 
         let mut task = None;
         for output in outputs {
             match output {
                 Output::Send { to, frame } => {
                     let bytes = tariff.frame_bytes(&frame, fleet.site_of(index_of(to)) != self.site);
-                    charged_s += tariff.frame_s(bytes.iter().sum());
+                    charged_s += frame_s(&bytes);
                     self.departures
                         .push((now + self.elapsed(charged_s), Departure::Frame { to: index_of(to), frame, bytes }));
                 }
@@ -141,7 +146,7 @@ impl Process {
         self.meter.note_wake(took);
         self.task.iter_mut().for_each(|(ends, _)| *ends += took);
         (self.thread_free_at, self.timer) = (now + took, self.worker.next_wake());
-        let wait_s = -(1.0 - self.dice.f64()).ln() * tariff.costs.wake_ms / 1e3;
+        let wait_s = -(1.0 - self.dice.f64()).ln() * MEAN_WAKE_S;
         self.lateness = self.elapsed(wait_s);
         task.into_iter().for_each(|task| self.compute(task, tariff));
     }
@@ -151,7 +156,7 @@ impl Process {
         let (computed, effort) = task.run_metered();
         let price_s = tariff.task_s(unit, effort, began.elapsed().as_secs_f64());
         let spread = 1.0 + TASK_SPREAD * (2.0 * self.dice.f64() - 1.0);
-        let took = self.elapsed(price_s * spread);
+        let took = self.elapsed(price_s * spread * self.slowness);
         self.meter.note_task(unit, effort, self.thread_free_at, took);
         self.task = Some((self.thread_free_at + took, computed));
     }

@@ -2,6 +2,8 @@
 
 use clap::{Args, Parser};
 
+use crate::tariff::Prices;
+
 pub const SITES: usize = 3;
 const SLOW_DOWN: f64 = 5.0;
 
@@ -22,10 +24,11 @@ pub struct Scenario {
     pub re_solves: u32,
     #[arg(long, default_value_t = 120.0)]
     pub time_limit_s: f64,
+    /// What each kind of work costs. By default, as `bench/scale calibrate` last found.
+    #[arg(long, value_name = "JSON", value_parser = Prices::read, default_value = "", hide_default_value = true)]
+    pub prices: Prices,
     #[command(flatten, next_help_heading = "The fleet")]
     pub fleet: Fleet,
-    #[command(flatten, next_help_heading = "Costs, on a whole core and for a block of 250,000 unknowns")]
-    pub costs: Costs,
 }
 
 /// Three equal sites, in which every fourth worker is five times slower.
@@ -33,8 +36,8 @@ pub struct Scenario {
 pub struct Fleet {
     #[arg(long, default_value_t = 3000, value_parser = clap::value_parser!(u16).range(6..))]
     pub workers: u16,
-    #[arg(long, default_value_t = 1)]
-    pub workers_a_machine: usize,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    pub workers_a_machine: u16,
     #[arg(long, default_value_t = 1.0)]
     pub cores_a_machine: f64,
     /// For each pair of sites and direction.
@@ -48,46 +51,18 @@ pub struct Fleet {
     pub transaction_ms: f64,
 }
 
-#[derive(Clone, Debug, Args)]
-pub struct Costs {
-    #[arg(long, default_value_t = 7.0)]
-    pub sweep_ms: f64,
-    #[arg(long, default_value_t = 150.0)]
-    pub set_up_ms: f64,
-    /// Generating a night's right-hand side.
-    #[arg(long, default_value_t = 60.0)]
-    pub make_ms: f64,
-    #[arg(long, default_value_t = 4.0)]
-    pub freeze_ms: f64,
-    #[arg(long, default_value_t = 12.0)]
-    pub tally_ms: f64,
-    /// Writing and syncing one copy of its values.
-    #[arg(long, default_value_t = 130.0)]
-    pub store_ms: f64,
-    /// The protocol and the upper tiers are timed as they run here, and charged this many times that.
-    #[arg(long, default_value_t = 1.0)]
-    pub timed_factor: f64,
-    /// The upper tiers are charged this many times more again. For finding out how much they matter.
-    #[arg(long, default_value_t = 1.0)]
-    pub upper_factor: f64,
-    /// The kernel's and the cipher's work, at each end.
-    #[arg(long, default_value_t = 25.0)]
-    pub frame_us: f64,
-    #[arg(long, default_value_t = 2.0)]
-    pub byte_ns: f64,
-    /// The mean wait of a waking thread for its processor.
-    #[arg(long, default_value_t = 0.5)]
-    pub wake_ms: f64,
-}
-
 impl Fleet {
+    pub fn machine_of(&self, worker: usize) -> usize {
+        worker / usize::from(self.workers_a_machine)
+    }
+
     pub fn site_of(&self, worker: usize) -> usize {
         worker * SITES / usize::from(self.workers)
     }
 
     /// The part of a core that a worker has while all are busy.
     pub fn share_of(&self, worker: usize) -> f64 {
-        let demand = self.workers_a_machine as f64 * (0.75 + 0.25 / SLOW_DOWN);
+        let demand = f64::from(self.workers_a_machine) * (0.75 + 0.25 / SLOW_DOWN);
         (self.cores_a_machine / demand).min(1.0) / if worker % 4 == 3 { SLOW_DOWN } else { 1.0 }
     }
 }

@@ -1,14 +1,13 @@
 //! What the miniature's work would cost at full size.
 //!
-//! A block's work has a calibrated price, since a tiny tile's time is mostly overhead. The upper tiers' and the protocol's
-//! is timed, since it grows with the number of blocks in ways that are the very thing to be found out. So two forecasts
-//! from one seed differ a little.
+//! Most work has a price, read from the logs of a real run, since a tiny tile's time is mostly overhead. The protocol's
+//! work is timed as it runs here, since how it grows with the fleet is the very thing to be found out. So is the upper
+//! tiers' set-up. Two forecasts from one seed therefore differ, and more so on a busy machine.
 
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
 use freewheel_protocol::{Class, Effort, pieces_of};
-
-use crate::scenario::Costs;
+use serde::Deserialize;
 
 const PRICED_ROWS: f64 = 250e3;
 /// A letter's address and stamp, which do not grow with its values.
@@ -18,8 +17,40 @@ const OVERLAPPING_LINES: f64 = 3.0;
 
 pub type BytesByClass = [f64; Class::ALL.len()];
 
+/// The kernel's and the cipher's work in sending a frame, or in receiving it. Estimated, not calibrated.
+pub fn frame_s(bytes: &BytesByClass) -> f64 {
+    25e-6 + 2e-9 * bytes.iter().sum::<f64>()
+}
+
+/// On a whole core, for blocks of 250,000 unknowns.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Prices {
+    /// A block's sweep, and then a step of each tier above.
+    sweep_ms: Vec<f64>,
+    set_up_ms: f64,
+    /// Generating a night's right-hand side.
+    make_ms: f64,
+    freeze_ms: f64,
+    tally_ms: f64,
+    /// Writing and syncing one copy of a vector.
+    store_ms: f64,
+    /// The standard deviation of the logarithm of a machine's time for a task. Nobody knows of it when work is placed.
+    pub machine_spread: f64,
+}
+
+impl Prices {
+    pub fn read(path: &str) -> Result<Self, String> {
+        let calibrated = include_str!("../prices.json");
+        let text = if path.is_empty() { Ok(calibrated.into()) } else { std::fs::read_to_string(path) };
+        let prices: Self =
+            serde_json::from_str(&text.map_err(|error| error.to_string())?).map_err(|error| error.to_string())?;
+        if prices.sweep_ms.is_empty() { Err("sweep_ms needs a price for blocks at least".into()) } else { Ok(prices) }
+    }
+}
+
 pub struct Tariff {
-    pub costs: Costs,
+    pub prices: Prices,
     /// A block's size, as a multiple of the one that is priced.
     size: f64,
     /// The rest are ratios of the real thing to the miniature.
@@ -31,14 +62,14 @@ pub struct Tariff {
 }
 
 impl Tariff {
-    pub fn new(costs: &Costs, real: &Layout, miniature: &Layout) -> Self {
+    pub fn new(prices: &Prices, real: &Layout, miniature: &Layout) -> Self {
         let side = |layout: &Layout| {
             let grid = layout.grid.expect("the basin is a grid");
             (grid.whole().area() as f64 / layout.blocks.len() as f64).sqrt()
         };
         let coarse_lines = |layout: &Layout| side(layout) / f64::from(layout.overlap);
         Self {
-            costs: costs.clone(),
+            prices: prices.clone(),
             size: real.unknowns as f64 / real.blocks.len() as f64 / PRICED_ROWS,
             border: side(real) / side(miniature),
             coarse_border: coarse_lines(real) / coarse_lines(miniature),
@@ -50,16 +81,16 @@ impl Tariff {
 
     /// In seconds of a whole core, as are the others. `timed_s` is what the miniature's took here.
     pub fn task_s(&self, unit: Option<UnitId>, effort: Effort, timed_s: f64) -> f64 {
-        let Costs { sweep_ms, set_up_ms, make_ms, freeze_ms, tally_ms, timed_factor, upper_factor, .. } = self.costs;
-        let priced_ms = match (unit.map_or(0, |unit| unit.tier), effort) {
+        let Prices { sweep_ms, set_up_ms, make_ms, freeze_ms, tally_ms, .. } = &self.prices;
+        let priced_ms = match (unit.map_or(0, |unit| usize::from(unit.tier)), effort) {
             _ if self.is_loading => return timed_s,
+            (tier, Effort::Sweep) => &sweep_ms[tier.min(sweep_ms.len() - 1)],
             // The first tier holds whole tiles' coarse points. What it passes up lies mostly along borders.
-            (1, _) => return timed_s * timed_factor * upper_factor * self.coarse_border.powi(2),
-            (2.., _) => return timed_s * timed_factor * upper_factor * self.coarse_border,
-            (0, Effort::Other) => return timed_s * timed_factor,
+            (1, _) => return timed_s * self.coarse_border.powi(2),
+            (2.., _) => return timed_s * self.coarse_border,
+            (0, Effort::Other) => return timed_s,
             (0, Effort::Make) => make_ms,
             (0, Effort::SetUp) => set_up_ms,
-            (0, Effort::Sweep) => sweep_ms,
             (0, Effort::Freeze) => freeze_ms,
             (0, Effort::Tally) => tally_ms,
         };
@@ -67,12 +98,7 @@ impl Tariff {
     }
 
     pub fn store_s(&self) -> f64 {
-        if self.is_loading { 0.0 } else { self.costs.store_ms * self.size / 1e3 }
-    }
-
-    /// Of sending a frame, or of receiving it.
-    pub fn frame_s(&self, bytes: f64) -> f64 {
-        self.costs.frame_us / 1e6 + self.costs.byte_ns * bytes / 1e9
+        if self.is_loading { 0.0 } else { self.prices.store_ms * self.size / 1e3 }
     }
 
     /// What is not part of any message counts as control.

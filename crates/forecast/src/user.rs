@@ -32,7 +32,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
     };
     let miniature = Gallery::basin((f64::from(scenario.side) / scenario.shrink).round() as u32, scenario.seed);
     let layout = cut(&miniature)?;
-    let tariff = Tariff::new(&scenario.costs, &cut(&Gallery::basin(scenario.side, scenario.seed))?, &layout);
+    let tariff = Tariff::new(&scenario.prices, &cut(&Gallery::basin(scenario.side, scenario.seed))?, &layout);
     let mut user = User { world: World::new(&scenario.fleet, tariff, scenario.seed), began: Instant::now() };
     user.await_fleet(scenario.fleet.workers.into())?;
     user.say("the fleet is up");

@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::{
     process::{Arrival, Departure, Process, id_of},
     scenario::{Fleet, SITES},
-    tariff::{BytesByClass, Tariff},
+    tariff::{BytesByClass, Tariff, frame_s},
 };
 
 /// Between two machines of a site. It is also the length of a round.
@@ -41,8 +41,12 @@ pub struct Link {
 impl World {
     pub fn new(fleet: &Fleet, tariff: Tariff, seed: u64) -> Self {
         let mut dice = fastrand::Rng::with_seed(seed);
-        let processes: Vec<_> =
-            (0..fleet.workers.into()).map(|index| Process::new(fleet, index, dice.fork())).collect();
+        // An even spread of logarithms, scaled so that the mean is 1.
+        let reach = (3f64.sqrt() * tariff.prices.machine_spread).max(f64::EPSILON);
+        let mut draw_slowness = || (reach * (2.0 * dice.f64() - 1.0)).exp() * reach / reach.sinh();
+        let machines = Vec::from_iter((0..=fleet.machine_of(fleet.workers.into())).map(|_| draw_slowness()));
+        let process = |index| Process::new(fleet, index, machines[fleet.machine_of(index)], dice.fork());
+        let processes: Vec<_> = (0..fleet.workers.into()).map(process).collect();
         let (wakes, fleet) = (processes.iter().map(Process::next_wake).collect(), fleet.clone());
         let (now, links, store, requests_made, replies) = Default::default();
         Self { now, tariff, processes, links, fleet, wakes, store, requests_made, replies }
@@ -77,7 +81,7 @@ impl World {
     fn convey(&mut self, from: usize, when: Duration, departure: Departure) {
         match departure {
             Departure::Frame { to, frame, bytes } => {
-                let (arrives, cost_s) = (self.travel(from, to, when, bytes), self.tariff.frame_s(bytes.iter().sum()));
+                let (arrives, cost_s) = (self.travel(from, to, when, bytes), frame_s(&bytes));
                 self.deliver(to, arrives, Arrival::Input(Input::Frame { from: id_of(from), frame }, cost_s));
             }
             Departure::Blob { to, name, bytes } => self.deliver(to, when + NEAR_DELAY, Arrival::Blob(name, bytes)),

@@ -10,7 +10,7 @@ pub enum Effort {
     /// Generating a blob.
     Make,
     SetUp,
-    /// A block's relaxation, or the step in which a unit above the blocks completes a cycle.
+    /// A block's relaxation, or half a cycle of a unit above the blocks.
     Sweep,
     Freeze,
     Tally,
@@ -21,14 +21,11 @@ impl Task {
     /// Runs it, and says what it was.
     pub fn run_metered(self) -> (Computed, Effort) {
         let computed = self.run();
-        let says = |updates: &[Update], channel| updates.iter().any(|update| update.channel == channel);
         let is_set_up = |update: &Update| matches!(update.channel, Channel::Setup(_));
         let effort = match &*computed.0 {
             Done::Made(..) => Effort::Make,
             Done::Stepped(_, Step::Swept { .. }, _) => Effort::Sweep,
-            Done::Stepped(.., updates) if says(updates, Channel::Ring) || says(updates, Channel::Interim) => {
-                Effort::Sweep
-            }
+            Done::Stepped(.., updates) if updates.iter().any(|update| update.channel.is_live()) => Effort::Sweep,
             Done::Stepped(.., updates) if !updates.is_empty() && updates.iter().all(is_set_up) => Effort::SetUp,
             Done::Froze(..) | Done::Held(..) => Effort::Freeze,
             Done::Tallied(..) => Effort::Tally,
