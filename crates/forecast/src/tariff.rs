@@ -1,8 +1,8 @@
 //! What the miniature's work would cost at full size.
 //!
 //! Most work has a price, read from the logs of a real run, since a tiny tile's time is mostly overhead. The protocol's
-//! work is timed as it runs here, since how it grows with the fleet is the very thing to be found out. So is the upper
-//! tiers' set-up. Two forecasts from one seed therefore differ, and more so on a busy machine.
+//! work is timed as it runs here, since how it grows with the fleet is the very thing to be found out. Two
+//! forecasts from one seed therefore differ, and more so on a busy machine.
 
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
@@ -26,9 +26,9 @@ pub fn frame_s(bytes: &BytesByClass) -> f64 {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Prices {
-    /// A block's sweep, and then a step of each tier above.
+    /// These two are for a block, and then for a unit of each tier above.
     sweep_ms: Vec<f64>,
-    set_up_ms: f64,
+    set_up_ms: Vec<f64>,
     /// Generating a night's right-hand side.
     make_ms: f64,
     freeze_ms: f64,
@@ -45,7 +45,11 @@ impl Prices {
         let text = if path.is_empty() { Ok(calibrated.into()) } else { std::fs::read_to_string(path) };
         let prices: Self =
             serde_json::from_str(&text.map_err(|error| error.to_string())?).map_err(|error| error.to_string())?;
-        if prices.sweep_ms.is_empty() { Err("sweep_ms needs a price for blocks at least".into()) } else { Ok(prices) }
+        if prices.sweep_ms.is_empty() || prices.set_up_ms.is_empty() {
+            Err("sweep_ms and set_up_ms need a price for blocks at least".into())
+        } else {
+            Ok(prices)
+        }
     }
 }
 
@@ -82,17 +86,15 @@ impl Tariff {
     /// In seconds of a whole core, as are the others. `timed_s` is what the miniature's took here.
     pub fn task_s(&self, unit: Option<UnitId>, effort: Effort, timed_s: f64) -> f64 {
         let Prices { sweep_ms, set_up_ms, make_ms, freeze_ms, tally_ms, .. } = &self.prices;
-        let priced_ms = match (unit.map_or(0, |unit| usize::from(unit.tier)), effort) {
+        let tier = unit.map_or(0, |unit| usize::from(unit.tier));
+        let priced_ms = match effort {
             _ if self.is_loading => return timed_s,
-            (tier, Effort::Sweep) => &sweep_ms[tier.min(sweep_ms.len() - 1)],
-            // The first tier holds whole tiles' coarse points. What it passes up lies mostly along borders.
-            (1, _) => return timed_s * self.coarse_border.powi(2),
-            (2.., _) => return timed_s * self.coarse_border,
-            (0, Effort::Other) => return timed_s,
-            (0, Effort::Make) => make_ms,
-            (0, Effort::SetUp) => set_up_ms,
-            (0, Effort::Freeze) => freeze_ms,
-            (0, Effort::Tally) => tally_ms,
+            Effort::Other => return timed_s,
+            Effort::Sweep => &sweep_ms[tier.min(sweep_ms.len() - 1)],
+            Effort::SetUp => &set_up_ms[tier.min(set_up_ms.len() - 1)],
+            Effort::Make => make_ms,
+            Effort::Freeze => freeze_ms,
+            Effort::Tally => tally_ms,
         };
         priced_ms * self.size / 1e3
     }

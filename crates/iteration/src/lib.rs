@@ -17,5 +17,6 @@ mod turns;
 mod unit;
 
 pub use method::{Method, Role};
+pub use tiers::PART;
 pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

@@ -25,6 +25,6 @@ pub(crate) use upper::UpperUnit;
 use crate::Channel;
 
 /// Going up or across: a unit's part of the coarser matrix. Lower numbers are left to the blocks' own exchanges.
-const PART: Channel = Channel::Setup(u16::MAX);
+pub const PART: Channel = Channel::Setup(u16::MAX);
 /// Going up or across: the points of others that a unit uses. Going down: the points of the child that others use.
 const CLAIMS: Channel = Channel::Setup(u16::MAX - 1);

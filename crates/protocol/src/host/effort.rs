@@ -1,6 +1,6 @@
 //! What a driver may learn of a task, so that a simulation can charge for it. No role decides anything by it.
 
-use freewheel_iteration::{Channel, Step, Update};
+use freewheel_iteration::{PART, Step};
 
 use super::task::{Computed, Done, Task};
 
@@ -9,6 +9,7 @@ use super::task::{Computed, Done, Task};
 pub enum Effort {
     /// Generating a blob.
     Make,
+    /// The step that ends with a unit's part of the coarser matrix.
     SetUp,
     /// A block's relaxation, or half a cycle of a unit above the blocks.
     Sweep,
@@ -21,12 +22,11 @@ impl Task {
     /// Runs it, and says what it was.
     pub fn run_metered(self) -> (Computed, Effort) {
         let computed = self.run();
-        let is_set_up = |update: &Update| matches!(update.channel, Channel::Setup(_));
         let effort = match &*computed.0 {
             Done::Made(..) => Effort::Make,
             Done::Stepped(_, Step::Swept { .. }, _) => Effort::Sweep,
             Done::Stepped(.., updates) if updates.iter().any(|update| update.channel.is_live()) => Effort::Sweep,
-            Done::Stepped(.., updates) if !updates.is_empty() && updates.iter().all(is_set_up) => Effort::SetUp,
+            Done::Stepped(.., updates) if updates.iter().any(|update| update.channel == PART) => Effort::SetUp,
             Done::Froze(..) | Done::Held(..) => Effort::Freeze,
             Done::Tallied(..) => Effort::Tally,
             _ => Effort::Other,
