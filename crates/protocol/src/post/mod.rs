@@ -37,6 +37,8 @@ pub(crate) struct Post {
     peers: BTreeMap<WorkerId, Peer>,
     /// Links that may have something to send now.
     stirred: BTreeSet<WorkerId>,
+    /// When the first of those that wait for their pace may go on.
+    pub next_wake: Option<Time>,
     suspicion: Suspicion,
     pub library: Library,
     pub office: Office,
@@ -65,8 +67,8 @@ pub(crate) struct News {
 
 impl Post {
     pub fn new(me: WorkerId, incarnation: Incarnation) -> Self {
-        let (peers, stirred, suspicion, library, office, news) = Default::default();
-        Self { me, incarnation, peers, stirred, suspicion, library, office, news }
+        let (peers, stirred, next_wake, suspicion, library, office, news) = Default::default();
+        Self { me, incarnation, peers, stirred, next_wake, suspicion, library, office, news }
     }
 
     pub fn me(&self) -> WorkerId {
@@ -190,19 +192,18 @@ impl Post {
             let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
             self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
         }
+        self.next_wake = None;
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
             let hold_acks = brisk && !beat && !link.far;
             let frames = std::iter::from_fn(|| link.poll_frame(now, sender, hold_acks));
             out.extend(frames.map(|frame| Output::Send { to, frame }));
-            self.stirred.extend(link.paced_until().map(|_| to));
+            if let Some(next) = link.paced_until(now) {
+                self.stirred.insert(to);
+                self.next_wake = Some(self.next_wake.map_or(next, |sooner| sooner.min(next)));
+            }
         }
-    }
-
-    /// After a flush, the links that are still stirred are those that wait for their pace.
-    pub fn next_wake(&self) -> Option<Time> {
-        self.stirred.iter().filter_map(|id| self.peers[id].link.paced_until()).min()
     }
 
     pub fn suspect_no_sooner_than(&mut self, least: Time) {

@@ -314,7 +314,7 @@ impl Running {
     }
 
     fn next_wake(&self) -> Time {
-        let roles = [self.post.next_wake(), self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
+        let roles = [self.post.next_wake, self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
         roles.into_iter().flatten().fold(self.last_beat + self.beat, Time::min)
     }
 }

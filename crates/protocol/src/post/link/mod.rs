@@ -40,6 +40,7 @@ const NEAR_WINDOW_BYTES: usize = 2 << 20;
 const CONTROL_RESERVE_BYTES: usize = 32 << 10;
 /// What a frame and a piece cost beyond their payload, generously.
 const OVERHEAD_BYTES: usize = 32;
+const BACKED_UP: Duration = Duration::from_millis(400);
 const MOST_ACKS: usize = 256;
 const REORDERING: Duration = Duration::from_millis(20);
 const PROBE_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
@@ -116,15 +117,15 @@ impl Link {
 
     pub fn poll_frame(&mut self, now: Time, sender: Sender, hold_acks: bool) -> Option<Bytes> {
         // Acknowledgements wait too, and ride on that frame.
-        if self.paced_until().is_some_and(|next| now < next) {
+        if self.paced_until(now).is_some() {
             return None;
         }
         let far_room = (self.window.bytes() / FAR_FRAMES_IN_WINDOW).clamp(FAR_FRAME_BYTES.start, FAR_FRAME_BYTES.end);
         let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
             _ if self.broken => &[][..],
-            None => &Class::ALL,
-            Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
+            None if !self.is_backed_up(now) => &Class::ALL,
+            None | Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
             Some(_) => &[],
         };
         let (mut pieces, mut flight) = (Vec::new(), Flight { sent_at: now, stubs: Vec::new(), bytes: OVERHEAD_BYTES });
@@ -156,10 +157,16 @@ impl Link {
         Some(encode(&Frame { sender, receiver, number, sent_at: now, ping, acks, pieces }))
     }
 
+    /// Whatever the window says, an update that set out now would be old when it arrived.
+    fn is_backed_up(&self, now: Time) -> bool {
+        let overdue = |flight: &Flight| now > flight.sent_at + self.least_round_trip() + BACKED_UP;
+        self.far && self.in_flight.values().next().is_some_and(overdue)
+    }
+
     /// When the next frame may go, if there is one that only its pace holds back.
-    pub fn paced_until(&self) -> Option<Time> {
+    pub fn paced_until(&self, now: Time) -> Option<Time> {
         let has_room = !self.broken && self.bytes_in_flight < self.window.bytes();
-        (self.far && has_room && !self.outbox.is_empty()).then_some(self.window.next_frame_at)
+        Some(self.window.next_frame_at).filter(|&next| now < next && self.far && has_room && !self.outbox.is_empty())
     }
 
     pub fn handle_frame(&mut self, now: Time, me: Incarnation, frame: Frame) -> Arrival {
