@@ -64,3 +64,14 @@ def test_a_system_without_a_solution_is_not_certified_and_writes_nothing(tmp_pat
     job = outcome.json(NOT_CERTIFIED)
     assert job["state"] == "not-certified" and not job["certified"] and job["message"]
     assert not (tmp_path / "x.npy").exists()
+
+
+def test_a_basin_numbered_layer_by_layer_is_still_solved_as_a_grid(tmp_path):
+    freewheel("gallery", "basin:side=96", "--out", tmp_path, "--json").json()
+    a, b = sparse.load_npz(tmp_path / "A.npz"), np.load(tmp_path / "b.npy")
+    order = np.arange(len(b)).reshape(-1, 8).T.ravel()
+    a, b, first, second = a[order][:, order], b[order], tmp_path / "first.npy", tmp_path / "second.npy"
+    solve = ["solve", save_system(tmp_path, a, b), "--blocks", 6, "--workers", 2, "--json"]
+    assert freewheel(*solve, "--rtol", 1e-4, "--out", first).json()["method"] == "grid-tiers"
+    assert freewheel(*solve, "--x0", first, "--out", second).json()["method"] == "grid-tiers"
+    assert relative_residual(a, b, np.load(second)) <= 1e-8

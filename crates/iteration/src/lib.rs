@@ -13,6 +13,7 @@ mod plain;
 mod remedied;
 mod rounds;
 mod tiers;
+mod turned;
 mod turns;
 mod unit;
 

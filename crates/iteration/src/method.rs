@@ -14,6 +14,7 @@ use crate::{
     plain::{PlainBlock, Sweep},
     remedied::Remedied,
     tiers::{TieredBlock, Tree, UpperUnit},
+    turned::Turned,
 };
 
 /// With this margin or more, relaxing a nonlinear system as it is beats setting up for every step of Newton's method.
@@ -69,7 +70,7 @@ impl Method {
         if layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin >= QUICK_CONTRACTION) {
             return vec![Method::GaussSeidel];
         }
-        let grid = layered::suits(layout).then_some(Method::GridTiers);
+        let grid = layered::suits(layout.upright().as_ref().unwrap_or(layout)).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
@@ -118,6 +119,13 @@ impl Method {
     }
 
     fn bare_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
+        if self == Method::GridTiers
+            && let (Some(grid), Some(upright)) = (layout.by_layers, layout.upright())
+        {
+            let make = |patch| self.bare_unit(Arc::new(upright), id, patch);
+            let Some(patch) = patch else { return make(None) };
+            return Box::new(Turned::new(&patch, grid, |upright| make(Some(upright))));
+        }
         let tree = || Tree::new(&layout);
         let parent = || tree().parent(id).expect("a block has a parent");
         match (self, patch) {

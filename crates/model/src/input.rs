@@ -3,12 +3,13 @@
 use std::sync::OnceLock;
 
 use crate::{
-    BlockId, BlockInfo, Cutting, Layout, Patch, Result, SiteShare, Slab, System, Vector, default_blocks,
+    BlockId, BlockInfo, Cutting, Grid, Layout, Patch, Result, SiteShare, Slab, System, Vector, default_blocks,
     error::ensure,
+    grid::Stencil,
     matrix::Matrix,
     parallel,
     partition::{GridCut, Groups, Owners, is_small_world, overlap, sited},
-    patch::{GrownPoints, Partitioned, Ranges, TilePoints},
+    patch::{GrownPoints, Partitioned, Ranges, TilePoints, layer_by_layer},
     remedy::Prescription,
 };
 
@@ -23,6 +24,8 @@ pub struct Input {
 enum Blocks {
     /// Their points follow from the layout.
     Tiles,
+    /// With the layout that they would have if they were upright.
+    TurnedTiles(Box<Layout>),
     Ranges(Ranges),
     Irregular(Irregular),
 }
@@ -47,23 +50,12 @@ impl System {
     pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
         let &Cutting { ref sites, blocks, overlap, workers, threads } = cutting;
         let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), workers)).min(self.unknowns() as u32);
-        match self.survey.grid.map(|grid| (grid, GridCut::choose(grid, blocks))) {
-            Some((grid, GridCut::Tiles)) => {
-                let tiled = Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?;
-                let (tiled, prescription) = self.describe(tiled);
-                let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
-                Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Tiles })
-            }
-            Some((grid, GridCut::Turned)) => self.cut_among(
-                Owners::of_turned_grid(grid, sites, blocks, threads)?,
-                self.graph(threads)?,
-                overlap,
-                threads,
-            ),
+        match self.survey.grid.map(|grid| GridCut::choose(grid, blocks)) {
+            Some(Some(cut)) => self.cut_into_tiles(cut, sites, blocks, overlap),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
                 self.cut_into_ranges(sites, blocks, threads)
             }
-            Some((_, GridCut::Graph)) | None => {
+            _ => {
                 let graph = self.graph(threads)?;
                 self.cut_among(Owners::of_graph(&graph, sites, blocks, threads)?, graph, overlap, threads)
             }
@@ -102,6 +94,18 @@ impl System {
             ..layout
         };
         (layout, prescription)
+    }
+
+    fn cut_into_tiles(&self, cut: GridCut, sites: &[SiteShare], blocks: u32, overlap: Option<u32>) -> Result<Input> {
+        let (GridCut::Upright(grid) | GridCut::ByLayers(grid)) = cut;
+        let (tiled, prescription) =
+            self.describe(Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?);
+        let upright = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
+        let (layout, blocks) = match cut {
+            GridCut::Upright(_) => (upright, Blocks::Tiles),
+            GridCut::ByLayers(_) => (upright.clone().turned(), Blocks::TurnedTiles(Box::new(upright))),
+        };
+        Ok(Input { system: self.clone(), layout, prescription, blocks })
     }
 
     fn cut_into_ranges(&self, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Input> {
@@ -170,6 +174,7 @@ impl Input {
         let matrix = &self.system.matrix;
         match &self.blocks {
             Blocks::Tiles => Ok(self.tile(block)),
+            Blocks::TurnedTiles(upright) => Ok(self.turned_tile(upright, block)),
             Blocks::Ranges(ranges) => ranges.patch(matrix, block),
             Blocks::Irregular(irregular) => {
                 irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap))
@@ -179,14 +184,18 @@ impl Input {
 
     fn tile(&self, block: BlockId) -> Patch {
         let (matrix, points) = (&self.system.matrix, TilePoints::new(&self.layout, block));
-        points.patch(|row, column, layer| {
-            let (faces, mut stencil) = (points.grid.faces(row, column, layer), [0.0; 7]);
-            let mut slots = faces.iter().zip(&mut stencil);
-            for (column, value) in matrix.row(faces[3] as u32) {
-                *slots.find(|(face, _)| **face == u64::from(column)).expect("the matrix is a grid").1 = value;
-            }
-            stencil
-        })
+        points.patch(|row, column, layer| stencil(matrix, points.grid.faces(row, column, layer)))
+    }
+
+    fn turned_tile(&self, upright: &Layout, block: BlockId) -> Patch {
+        let (matrix, points) = (&self.system.matrix, TilePoints::new(upright, block));
+        let Grid { rows, columns, layers } = points.grid;
+        let as_given = Grid { rows: layers, columns: rows, layers: columns };
+        let patch = points.patch(|row, column, layer| {
+            let [above, north, west, own, east, south, below] = stencil(matrix, as_given.faces(layer, row, column));
+            [north, west, above, own, below, east, south]
+        });
+        patch.by_layers(points.grid)
     }
 
     /// A value for each stored row.
@@ -225,12 +234,29 @@ impl Input {
                 ids.truncate(points.within()[self.layout.overlap as usize] as usize);
                 ids
             }
+            Blocks::TurnedTiles(upright) => {
+                let points = TilePoints::new(upright, block);
+                let (ids, within) = (points.ids(), points.within());
+                let stored = layer_by_layer(&within[..within.len() - 1], points.grid);
+                stored.into_iter().map(|point| points.grid.by_layers(ids[point as usize])).collect()
+            }
             Blocks::Ranges(ranges) => ranges.rows(block.index()).map(u64::from).collect(),
             Blocks::Irregular(irregular) => {
                 irregular.points(block, self.layout.overlap).stored().iter().map(|&row| row.into()).collect()
             }
         }
     }
+}
+
+/// The entries of a cell's row at its [faces](Grid::faces).
+#[inline]
+fn stencil(matrix: &Matrix, faces: [u64; 7]) -> Stencil {
+    let mut stencil = [0.0; 7];
+    let mut slots = faces.iter().zip(&mut stencil);
+    for (column, value) in matrix.row(faces[3] as u32) {
+        *slots.find(|(face, _)| **face == u64::from(column)).expect("the matrix is a grid").1 = value;
+    }
+    stencil
 }
 
 impl Irregular {

@@ -35,6 +35,8 @@ pub struct Layout {
     pub symmetric: bool,
     /// Whether A is symmetric as given and every row sums to zero, so that no `x` changes the sum of the residuals.
     pub closed: bool,
+    /// Whether most rows are pulled far harder than they pull back, as in transport by a flow.
+    pub advective: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,
     /// Present if some rows have [`Terms`](crate::kind::Terms).
@@ -43,6 +45,8 @@ pub struct Layout {
     pub grid: Option<Grid>,
     /// Present if the grid was read from Zarr, which has its coordinates and its kinds of boundary.
     pub origin: Option<Origin>,
+    /// The same, if instead the cells are numbered one layer after another: see [`Layout::upright`].
+    pub by_layers: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.
     pub overlap: u32,
     pub sites: Vec<String>,
@@ -98,12 +102,31 @@ impl Layout {
         self.sites == other.sites && self.blocks == other.blocks
     }
 
+    /// For a grid that is numbered layer by layer, the same cut of it as if the cells under each place were consecutive.
+    pub fn upright(&self) -> Option<Self> {
+        let grid = self.by_layers?;
+        let block = |block: &BlockInfo| Some(BlockInfo { span: grid.span(block.tile.as_ref()?), ..block.clone() });
+        let blocks = self.blocks.iter().map(block).collect::<Option<_>>()?;
+        Some(Self { grid: Some(grid), by_layers: None, blocks, ..self.clone() })
+    }
+
+    /// The reverse of [`upright`](Self::upright).
+    pub(crate) fn turned(mut self) -> Self {
+        let grid = self.grid.take().expect("only a grid is turned");
+        for BlockInfo { span, .. } in &mut self.blocks {
+            *span = grid.by_layers(span.start)..grid.by_layers(span.end - 1) + 1;
+        }
+        Self { by_layers: Some(grid), ..self }
+    }
+
     /// Checks a layout that came from elsewhere. One that passes cannot make its users panic.
     pub fn validate(&self) -> Result<()> {
         let Self { unknowns, overlap, .. } = *self;
         ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a system cannot have {unknowns} unknowns");
         ensure!(overlap <= Self::MAX_OVERLAP, "an overlap of {overlap} is too wide; use {} or less", Self::MAX_OVERLAP);
         ensure!(self.blocks.len() <= Self::MAX_BLOCKS as usize, "use at most {} blocks", Self::MAX_BLOCKS);
+        ensure!(self.grid.is_none() || self.by_layers.is_none(), "a grid cannot be numbered in two ways");
+        let grid = self.grid.or(self.by_layers);
         let mut names: Vec<_> = self.sites.iter().collect();
         names.sort();
         ensure!(names.is_sorted_by(|a, b| a < b), "the layout names a site twice");
@@ -117,11 +140,11 @@ impl Layout {
                 span.end <= unknowns && span.end.saturating_sub(span.start) >= rows,
                 "block {id} cannot have {rows} of {unknowns} rows within {span:?}"
             );
-            ensure!(block.tile.is_none() || self.grid.is_some(), "block {id} is a tile, but there is no grid");
+            ensure!(block.tile.is_none() || grid.is_some(), "block {id} is a tile, but there is no grid");
         }
         let rows: u64 = self.blocks.iter().map(|block| u64::from(block.rows)).sum();
         ensure!(rows == unknowns, "the blocks have {rows} rows in all, but the system has {unknowns}");
-        self.grid.map_or(Ok(()), |grid| self.validate_tiles(grid))
+        grid.map_or(Ok(()), |grid| self.validate_tiles(grid))
     }
 
     fn validate_tiles(&self, grid: Grid) -> Result<()> {
@@ -141,7 +164,7 @@ impl Layout {
             ensure!(
                 tile.intersection(&grid.whole()) == *tile
                     && tile.area() * layers == u64::from(block.rows)
-                    && grid.span(tile) == block.span,
+                    && (self.by_layers.is_some() || grid.span(tile) == block.span),
                 "block {id}'s tile does not match its rows"
             );
             ensure!(

@@ -82,8 +82,18 @@ fn a_grid_is_recognised_only_if_it_keeps_the_contract() {
 #[test]
 fn a_grid_numbered_layer_by_layer_is_cut_through_its_layers() {
     let parts = cut(&graph_system(14_400, box_edges([4, 60, 60], [1.0; 3])), 9);
-    assert_eq!(parts.layout.grid, None);
-    assert_eq!(border(&parts), 2 * 4 * 60 * 4, "both sides of four lines, through four layers");
+    let grid = Grid { rows: 60, columns: 60, layers: 4 };
+    assert_eq!((parts.layout.grid, parts.layout.by_layers), (None, Some(grid)));
+    assert_eq!(border(&parts), (2 * 4 * 60 + 16) * 4, "both sides of four lines and the corners, through four layers");
+
+    let twin = cut(&graph_system(14_400, box_edges([60, 60, 4], [1.0; 3])), 9);
+    assert_eq!(parts.layout.upright(), Some(twin.layout));
+    for (patch, twin) in parts.patches.iter().zip(&twin.patches) {
+        Patch::decode(patch.encode()).unwrap().fits(&parts.layout).unwrap();
+        let (upright, _) = patch.upright(grid);
+        assert!((upright.ids, upright.columns) == (twin.ids.clone(), twin.columns.clone()));
+        assert_eq!(upright.neighbours, twin.neighbours);
+    }
 }
 
 #[test]

@@ -72,25 +72,6 @@ impl Owners {
         let (sites, counts) = blocks_by_site(sites, blocks)?;
         Ok(Self { sites, site_of_block: site_of_block(&counts), block_of_row: graph::owners(graph, &counts, threads)? })
     }
-
-    /// For a grid whose short axis is its rows or its columns, as when MODFLOW numbers one layer after another.
-    pub fn of_turned_grid(grid: Grid, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Self> {
-        let through_rows = grid.rows <= grid.columns;
-        let plan = Grid { rows: grid.rows.max(grid.columns), columns: grid.layers, layers: 1 };
-        let (sites, tiles) = tiles(plan, sites, blocks, false)?;
-        let mut owner = vec![0; plan.cells() as usize];
-        for (block, (_, tile)) in (0..).zip(&tiles) {
-            tile.places().for_each(|(row, column)| owner[plan.top(row, column) as usize] = block);
-        }
-        let mut block_of_row = vec![0; grid.cells() as usize];
-        parallel::map(threads, (0..).zip(block_of_row.chunks_mut(grid.top(1, 0) as usize)), |(row, slice)| {
-            for (column, line) in (0..).zip(slice.chunks_mut(grid.layers as usize)) {
-                let start = plan.top(if through_rows { column } else { row }, 0) as usize;
-                line.copy_from_slice(&owner[start..][..line.len()]);
-            }
-        });
-        Ok(Self { sites, site_of_block: tiles.iter().map(|&(site, _)| site).collect(), block_of_row })
-    }
 }
 
 /// The sites that get any of so many blocks, and the site of each block.
@@ -102,24 +83,20 @@ fn site_of_block(blocks_by_site: &[u32]) -> Vec<u16> {
     (0..=u16::MAX).zip(blocks_by_site).flat_map(|(site, &count)| std::iter::repeat_n(site, count as usize)).collect()
 }
 
-/// How a matrix that is a grid should be cut.
+/// How a matrix that is a grid is cut into tiles.
 pub(crate) enum GridCut {
-    Tiles,
-    Turned,
-    /// Tiles would be needles, with far more surface than the graph partitioner's blocks.
-    Graph,
+    Upright(Grid),
+    /// Its short axis is the slowest, as when MODFLOW numbers one layer after another.
+    ByLayers(Grid),
 }
 
 impl GridCut {
-    pub fn choose(grid: Grid, blocks: u32) -> Self {
-        let shortest = grid.rows.min(grid.columns);
-        let upright = grid.layers <= shortest.saturating_mul(2).max(16);
-        let depth = u64::from(if upright { grid.layers } else { shortest });
-        let tile_side = (grid.cells() / depth / u64::from(blocks.max(1))).isqrt();
-        match (depth <= 16 * tile_side, upright) {
-            (true, true) => Self::Tiles,
-            (true, false) => Self::Turned,
-            (false, _) => Self::Graph,
-        }
+    /// `None` if tiles would be needles, with far more surface than the graph partitioner's blocks.
+    pub fn choose(seen: Grid, blocks: u32) -> Option<Self> {
+        let is_upright = seen.layers <= seen.rows.min(seen.columns).saturating_mul(2).max(16);
+        let grid = if is_upright { seen } else { Grid { rows: seen.columns, columns: seen.layers, layers: seen.rows } };
+        let tile_side = (grid.whole().area() / u64::from(blocks.max(1))).isqrt();
+        let cut = if is_upright { Self::Upright(grid) } else { Self::ByLayers(grid) };
+        (u64::from(grid.layers) <= 16 * tile_side).then_some(cut)
     }
 }

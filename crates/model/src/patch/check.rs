@@ -1,7 +1,7 @@
 //! Everything that a patch promises, checked, so that its users may index without looking.
 
 use super::TilePoints;
-use crate::{Layout, Patch, Remedy, Result, error::ensure};
+use crate::{Layout, Neighbour, Patch, Remedy, Result, error::ensure};
 
 impl Patch {
     /// Checks that a decoded patch is one of this valid layout's.
@@ -18,21 +18,33 @@ impl Patch {
                 && info.span.contains(&own[own.len() - 1])
                 && self.neighbours.iter().all(|neighbour| known(neighbour.block))
                 && self.ids.iter().all(|&id| id < layout.unknowns)
-                && (layout.grid.is_none() || self.is_tile_of(layout)),
+                && (layout.grid.is_none() || self.is_tile_of(layout))
+                && layout.upright().is_none_or(|upright| self.is_turned_tile_of(&upright)),
             "block {block} was cut for another layout; load the model again"
         );
         Ok(())
     }
 
-    fn is_tile_of(&self, layout: &Layout) -> bool {
+    /// Only its outline is checked. Rows that are no grid's would make a method diverge, but not fail.
+    fn is_turned_tile_of(&self, upright: &Layout) -> bool {
+        let is_same_block = |(ours, theirs): (&Neighbour, Neighbour)| ours.block == theirs.block;
+        self.tile_points(upright).is_some_and(|points| {
+            let neighbours = points.neighbours();
+            self.neighbours.len() == neighbours.len() && self.neighbours.iter().zip(neighbours).all(is_same_block)
+        })
+    }
+
+    /// `None` unless the patch has as many points at each distance as its tile.
+    fn tile_points<'a>(&self, layout: &'a Layout) -> Option<TilePoints<'a>> {
         // Compared first, so that a layout cannot make us build more than the patch itself holds.
-        let tile = layout.grid.zip(layout.block(self.block).tile.as_ref());
-        let points = tile.map(|(grid, tile)| grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers));
-        if points != Some(self.ids.len() as u64) {
-            return false;
-        }
-        let points = TilePoints::new(layout, self.block);
-        if self.within != points.within() || *self.ids != points.ids() || self.neighbours != points.neighbours() {
+        let (grid, tile) = layout.grid.zip(layout.block(self.block).tile.as_ref())?;
+        let fits = grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers) == self.ids.len() as u64;
+        fits.then(|| TilePoints::new(layout, self.block)).filter(|points| self.within == points.within())
+    }
+
+    fn is_tile_of(&self, layout: &Layout) -> bool {
+        let Some(points) = self.tile_points(layout) else { return false };
+        if *self.ids != points.ids() || self.neighbours != points.neighbours() {
             return false;
         }
         let (ids, columns) = (&*self.ids, &*self.columns);

@@ -6,11 +6,13 @@ mod grown;
 mod outline;
 mod ranged;
 mod tiled;
+mod turned;
 
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
 pub(crate) use tiled::TilePoints;
+pub(crate) use turned::layer_by_layer;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};
 
