@@ -20,6 +20,10 @@ use crate::{
 /// With this margin or more, relaxing a nonlinear system as it is beats setting up for every step of Newton's method.
 const QUICK_CONTRACTION: f64 = 2e-3;
 
+/// Along a flow the tiers leave a fifteenth of the rows to the top, and beyond this size it holds everybody up. A flow
+/// carries news across a block in one sweep, so plain relaxation does well there unless it goes round in great circles.
+const LARGE_FLOW: u64 = 500_000;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
@@ -29,7 +33,7 @@ pub enum Method {
     Tiers,
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
     Plain,
-    /// Minimal residuals over consistent cuts, for matrices on which relaxation diverges. Everybody waits for everybody.
+    /// Minimal residuals over consistent cuts, for matrices on which relaxation diverges.
     Krylov,
     /// Chaotic relaxation with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix. On a decision process,
     /// this is value iteration.
@@ -74,7 +78,11 @@ impl Method {
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
-        grid.into_iter().chain(algebraic).chain([Method::Plain, Method::Krylov, Method::GaussSeidel]).collect()
+        let mut bolder = [algebraic, Some(Method::Plain)];
+        if layout.advective && layout.unknowns > LARGE_FLOW {
+            bolder.reverse();
+        }
+        grid.into_iter().chain(bolder.into_iter().flatten()).chain([Method::Krylov, Method::GaussSeidel]).collect()
     }
 
     /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.

@@ -10,7 +10,7 @@ use crate::{
     parallel,
     partition::{GridCut, Groups, Owners, is_small_world, overlap, sited},
     patch::{GrownPoints, Partitioned, Ranges, TilePoints, layer_by_layer},
-    remedy::Prescription,
+    remedy::{Prescription, is_advective},
 };
 
 /// Makes blocks for any number of threads at once. The same system and [`Cutting`] always give the same bytes.
@@ -89,6 +89,7 @@ impl System {
             nonzeros: survey.nonzeros,
             symmetric: prescription.symmetric,
             closed: survey.symmetric && prescription.is_singular(),
+            advective: !prescription.symmetric && is_advective(&self.matrix),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
             nonlinear,
             ..layout

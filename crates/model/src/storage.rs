@@ -6,6 +6,7 @@ use std::{
     marker::PhantomData,
     ops::{Deref, DerefMut, Range},
     path::Path,
+    sync::LazyLock,
 };
 
 use bytemuck::Pod;
@@ -74,6 +75,23 @@ impl<T: Pod> Array<T> {
     }
 }
 
+/// A thirty-second of the memory that is free, since a system takes several such arrays and its patches are yet to come.
+static LARGEST_IN_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
+    let available = std::fs::read_to_string("/proc/meminfo").ok().and_then(|info| {
+        let kibibytes = info.lines().find_map(|line| line.strip_prefix("MemAvailable:"))?.split_whitespace().next()?;
+        Some(kibibytes.parse::<usize>().ok()? << 10)
+    });
+    (available.unwrap_or(0) / 32).max(256 << 20)
+});
+
+fn in_memory(bytes: usize) -> io::Result<MmapMut> {
+    let map = MmapMut::map_anon(bytes)?;
+    // Many threads fill it at once, and with small pages they would queue for their faults.
+    #[cfg(target_os = "linux")]
+    let _ = map.advise(memmap2::Advice::HugePage);
+    Ok(map)
+}
+
 /// A new array of zeros: in memory if it is small, and otherwise in a temporary file.
 pub(crate) struct Scratch<T> {
     map: MmapMut,
@@ -81,12 +99,10 @@ pub(crate) struct Scratch<T> {
 }
 
 impl<T: Pod> Scratch<T> {
-    const LARGEST_IN_MEMORY_BYTES: usize = 256 << 20;
-
     pub fn new(length: usize) -> Result<Self> {
         let bytes = length.saturating_mul(size_of::<T>());
         let spool = || map_for_writing(&tempfile::tempfile()?, bytes as u64);
-        let map = if bytes <= Self::LARGEST_IN_MEMORY_BYTES { MmapMut::map_anon(bytes) } else { spool() };
+        let map = if bytes <= *LARGEST_IN_MEMORY_BYTES { in_memory(bytes) } else { spool() };
         Ok(Self { map: map.map_err(Error::no_scratch_space)?, element: PhantomData })
     }
 

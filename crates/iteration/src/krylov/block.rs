@@ -1,12 +1,12 @@
-//! A block's part of each step. Its preconditioner is one cycle on its patch, for the nearest matrix that suits multigrid.
+//! A block's part of each step.
 
 use std::sync::Arc;
 
 use freewheel_model::{Layout, Patch};
-use freewheel_numerics::{Csr, CsrView, Subspace, algebraic::Multigrid};
+use freewheel_numerics::Subspace;
 
-use super::{BORDER, OVERLAP, PRODUCTS};
-use crate::{Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds};
+use super::{BORDER, OVERLAP, PRODUCTS, preconditioner::Preconditioner};
+use crate::{Channel, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds};
 
 /// All blocks together keep directions with about this many values...
 const DIRECTION_VALUES: u64 = 8 << 20;
@@ -19,7 +19,7 @@ pub(crate) struct KrylovBlock {
     patch: Arc<Patch>,
     parent: UnitId,
     capacity: usize,
-    preconditioner: Option<Multigrid>,
+    preconditioner: Preconditioner,
     run: Run,
 }
 
@@ -48,7 +48,7 @@ enum Phase {
 impl KrylovBlock {
     pub(crate) fn new(layout: &Layout, patch: Arc<Patch>, parent: UnitId) -> Self {
         let capacity = (DIRECTION_VALUES / layout.unknowns).clamp(DIRECTIONS[0], DIRECTIONS[1]) as usize;
-        Self { patch, parent, capacity, preconditioner: None, run: Run::default() }
+        Self { preconditioner: Preconditioner::new(Arc::clone(&patch)), patch, parent, capacity, run: Run::default() }
     }
 
     /// Nobody tells a successor that it is one if its whole site has started afresh.
@@ -71,9 +71,7 @@ impl KrylovBlock {
         let mut z = vec![0.0; patch.ids.len()];
         match &run.subspace {
             None => z[..run.values.len()].copy_from_slice(&run.values),
-            Some(subspace) => preconditioner
-                .get_or_insert_with(|| Multigrid::new(diffusive_part(rows_of(patch)).view()))
-                .correct(subspace.source(), &mut z),
+            Some(subspace) => preconditioner.direct(subspace.source(), &mut z),
         }
         for neighbour in &patch.neighbours {
             let border = neighbour.exports[0].iter().map(|&point| z[point as usize]);
@@ -139,15 +137,23 @@ impl KrylovBlock {
 impl Unit for KrylovBlock {
     fn begin(&mut self, start: Start) {
         let values = start.guess.as_deref().map_or_else(|| vec![0.0; self.patch.own_rows()], <[f64]>::to_vec);
+        self.preconditioner.forget();
         self.run = Run { start, values, ..Run::default() };
     }
 
     fn receive(&mut self, update: Update) {
-        self.run.rounds.receive(update);
+        match update.channel {
+            Channel::Interim => self.preconditioner.receive(update),
+            _ => self.run.rounds.receive(update),
+        }
     }
 
     fn readiness(&self) -> Readiness {
-        if self.can_step() || self.is_lost() { Readiness::Fresh } else { Readiness::Blocked }
+        match self.run.start.rhs {
+            None => Readiness::Blocked,
+            Some(_) if self.can_step() || self.is_lost() => Readiness::Fresh,
+            Some(_) => Readiness::Stale,
+        }
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
@@ -162,6 +168,9 @@ impl Unit for KrylovBlock {
                 Phase::AwaitingOverlap(z, image) => (self.propose(z, image), step),
                 Phase::AwaitingSums => self.advance(publish),
             };
+            self.preconditioner.handle_progress();
+        } else if let Some(rhs) = &self.run.start.rhs {
+            self.preconditioner.look_ahead(self.run.subspace.as_ref().map_or(rhs, Subspace::residual), publish);
         }
         step
     }
@@ -169,19 +178,4 @@ impl Unit for KrylovBlock {
     fn values(&mut self) -> Vec<f64> {
         self.run.values.clone()
     }
-}
-
-/// Keeps the entries that pull against their diagonal, and raises that until it dominates them. A shifted Laplacian
-/// becomes the Laplacian (Bayliss, Goldstein and Turkel, 1983), and central differences become upwind ones.
-fn diffusive_part(a: CsrView) -> Csr {
-    let mut part = Csr::with_capacity(a.width, a.height(), a.nonzeros());
-    for i in 0..a.height() {
-        let diagonal = a.entries(i).find(|&(j, _)| j == i).map_or(1.0, |(_, value)| value);
-        let pulls = a.entries(i).filter(|&(_, value)| (value < 0.0) != (diagonal < 0.0));
-        let pull: f64 = pulls.clone().map(|(_, value)| value.abs()).sum();
-        pulls.for_each(|(j, value)| part.push(j as u32, value));
-        part.push(i as u32, pull.max(diagonal.abs()).copysign(diagonal));
-        part.end_row();
-    }
-    part
 }

@@ -2,11 +2,12 @@
 //! far from dominant.
 //!
 //! Each step is a snapshot of the method's own. Every block freezes a direction, sends its border, and multiplies; inner
-//! products are summed up the tree and handed down again; and all step together, so the residual never grows. That is
-//! also its price. Alone among the steps down it moves only as fast as its slowest unit, and a lost unit takes its part of
-//! every direction along, so the job goes back to its best stored vector.
+//! products are summed up the tree and handed down again; and all step together, so the residual never grows. A step
+//! needs every block, as a snapshot does, and the others spend a long wait for one on improving their next direction. A
+//! lost unit takes its part of every direction along, so the job then goes back to its best stored vector.
 
 mod block;
+mod preconditioner;
 mod summer;
 
 pub(crate) use block::KrylovBlock;

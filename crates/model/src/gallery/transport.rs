@@ -38,7 +38,11 @@ impl Source for Transport {
     }
 
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
-        let layout = Layout { symmetric: false, ..Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)? };
+        let layout = Layout {
+            symmetric: false,
+            advective: true,
+            ..Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)?
+        };
         Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
     }
 

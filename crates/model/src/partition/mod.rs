@@ -51,7 +51,8 @@ pub fn default_blocks(unknowns: u64, workers: usize) -> u32 {
     const USUAL_ROWS: u64 = 256_000;
     /// Below this a block's messages cost more than its arithmetic.
     const FEWEST_ROWS: u64 = 16_000;
-    let even = unknowns.div_ceil(USUAL_ROWS).next_multiple_of(workers.max(1) as u64);
+    let workers = workers.max(1) as u64;
+    let even = ((unknowns.div_ceil(USUAL_ROWS) + workers / 2) / workers).max(1) * workers;
     even.min(unknowns / FEWEST_ROWS).clamp(1, Layout::MAX_BLOCKS.into()) as u32
 }
 

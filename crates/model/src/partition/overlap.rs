@@ -3,7 +3,7 @@
 use super::tiles::alignment;
 use crate::{BlockId, Layout, parallel, patch::Partitioned};
 
-/// The widest overlap that is chosen for anything but a symmetric grid.
+/// The widest overlap that is chosen for anything but a grid.
 pub const DEFAULT_OVERLAP: u32 = 8;
 
 /// How many entries the patches of so many blocks, with so many entries of their own, may hold.
@@ -19,8 +19,9 @@ pub(crate) fn for_tiles(layout: &Layout) -> u32 {
         let tiles = layout.blocks.iter().filter_map(|block| layout.grid.zip(block.tile.as_ref()));
         tiles.map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
     };
-    let affordable =
-        (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
+    // Plain relaxation has only the overlap to carry an eddy across a border.
+    let widest = if layout.advective { 2 * DEFAULT_OVERLAP } else { DEFAULT_OVERLAP };
+    let affordable = (2..=widest).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
     let coarse_cell = layout.grid.filter(|_| layout.symmetric).map(|grid| alignment(grid, layout.blocks.len()));
     affordable.max(coarse_cell).unwrap_or(1)
 }

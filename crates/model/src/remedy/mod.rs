@@ -10,6 +10,7 @@ mod pins;
 mod sample;
 mod scales;
 
+pub(crate) use sample::is_advective;
 pub(crate) use scales::Scales;
 
 use crate::{

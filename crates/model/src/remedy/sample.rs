@@ -42,3 +42,16 @@ impl Sample {
         [&self.row_excesses, &self.column_excesses].iter().any(|all| all.iter().all(|&excess| excess <= -margin))
     }
 }
+
+/// Whether, in most rows, the couplings differ from their mirror images as upwind ones do at a Péclet number over 1.
+pub(crate) fn is_advective(matrix: &Matrix) -> bool {
+    let is_skewed = |&row: &u32| {
+        let (mut skew, mut size) = (0.0, 0.0);
+        for (column, value) in matrix.row(row).filter(|&(column, _)| column != row).take(ROWS as usize) {
+            let (pull, back) = (value.abs(), matrix.get(column, row).abs());
+            (skew, size) = (skew + (pull - back).abs(), size + pull + back);
+        }
+        3.0 * skew > size
+    };
+    2 * (0..ROWS).map(|k| (mix(k + 1) % matrix.rows() as u64) as u32).filter(is_skewed).count() as u64 > ROWS
+}

@@ -21,5 +21,5 @@ pub use interpolation::Interpolation;
 pub use level::Level;
 pub use multigrid::Multigrid;
 pub use smoother::Smoother;
-pub use strength::{Strength, is_dominant};
+pub use strength::{Strength, is_dominant, is_dominant_by};
 pub use transfer::Transfer;

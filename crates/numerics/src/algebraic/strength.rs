@@ -66,7 +66,12 @@ impl Strength {
 /// Whether the diagonal so dominates every row, or every column, that relaxation needs no coarse level. Columns past
 /// the last row count toward the rows.
 pub fn is_dominant(a: CsrView, is_symmetric: bool) -> bool {
-    let margin = |i: usize, j: usize, value: f64| value.abs() * if i == j { 1.0 - DOMINANT_THROUGHOUT } else { -1.0 };
+    is_dominant_by(DOMINANT_THROUGHOUT, a, is_symmetric)
+}
+
+/// The same, with some other part of the diagonal to spare.
+pub fn is_dominant_by(spare: f64, a: CsrView, is_symmetric: bool) -> bool {
+    let margin = |i: usize, j: usize, value: f64| value.abs() * if i == j { 1.0 - spare } else { -1.0 };
     let by_columns = || {
         let mut margins = vec![0.0; a.width];
         (0..a.height()).for_each(|i| a.entries(i).for_each(|(j, value)| margins[j] += margin(i, j, value)));

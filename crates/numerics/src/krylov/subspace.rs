@@ -45,6 +45,10 @@ impl Subspace {
         &self.x
     }
 
+    pub fn residual(&self) -> &[f64] {
+        &self.residual
+    }
+
     /// On the own rows.
     pub fn residual_squared(&self) -> f64 {
         let own = &self.residual[..self.x.len()];

@@ -7,7 +7,6 @@ use std::{
     time::Duration,
 };
 
-use freewheel_iteration::Method;
 use freewheel_protocol::{JobOptions, JobRecord, JobState, Reply, Request};
 use futures::future::try_join3;
 
@@ -57,11 +56,6 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
         Ok(Vec::from_iter(hosts.iter().map(|&host| (host, longest(host)))))
     };
     let (kept, rests, _) = try_join3(pause, rests, client.see_through(job.clone(), &order)).await?;
-    if order.options.method == Some(Method::Krylov) {
-        // Its blocks move in step, and `docs/guarantees.md` says so. The job has still had to certify.
-        simulation.auditor().count("pauses that held up the Krylov method");
-        return Ok(());
-    }
     for (host, rest) in rests.into_iter().filter(|(host, _)| *host != victim && kept.contains(host)) {
         require!(NeverWaits, rest <= LONGEST_REST, "{host} stood still for {rest:?} in job {}", job.id);
         simulation.auditor().count("workers watched while another was paused");

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Patch};
+use freewheel_model::{BlockId, DEFAULT_OVERLAP, Patch};
 use freewheel_numerics::{
     Csr, CsrView,
     algebraic::{Interpolation, Strength, Transfer, coarsen, is_dominant},
@@ -66,7 +66,7 @@ impl Descent {
 
         // Along a flow, each level doubles the spacing. Once that far outruns the overlap, neighbours' weights part ways.
         // With symmetry that costs sweeps, but without it the method diverges.
-        let most_levels = if is_symmetric { u32::MAX } else { 1 + overlap.max(1).ilog2() };
+        let most_levels = if is_symmetric { u32::MAX } else { 1 + overlap.clamp(1, DEFAULT_OVERLAP as usize).ilog2() };
         Self {
             outer: rows.outer(&rows.ties()),
             column_outer: (!is_symmetric).then(|| rows.outer(&rows.column_ties())),

@@ -7,13 +7,13 @@
 //!
 //! Gauss-Seidel also relaxes nonlinear rows as they are, and converges for any contraction in that norm (Baudet, 1978).
 
+mod cycle;
+
 use std::sync::Arc;
 
+use cycle::Cycle;
 use freewheel_model::{Patch, Slab};
-use freewheel_numerics::{
-    ConjugateResiduals, CsrView, Relaxation,
-    algebraic::{Multigrid, is_dominant},
-};
+use freewheel_numerics::CsrView;
 
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, nonlinear};
 
@@ -23,10 +23,6 @@ pub(crate) const GUESS: Channel = Channel::Start(0);
 const QUESTION: Channel = Channel::Start(1);
 const ANSWER: Channel = Channel::Start(2);
 
-/// A sweep cycles until the patch's residual has shrunk this much. One cycle does that on an easy matrix...
-const REDUCTION: f64 = 0.3;
-/// ...and on a hard one it stops here, which bounds both the sweep's length and its memory.
-const MOST_CYCLES: usize = 10;
 /// How many sweeps are worth making on the same ring.
 const SWEEPS_ON_ONE_RING: u32 = 2;
 /// How many sweeps a successor makes before its neighbours hear from it.
@@ -43,39 +39,6 @@ pub(crate) struct PlainBlock {
     sweep: Sweep,
     cycle: Option<Cycle>,
     run: Run,
-}
-
-enum Cycle {
-    /// Where the diagonal dominates, a coarse level would add nothing.
-    Relaxation(Relaxation),
-    Multigrid {
-        multigrid: Box<Multigrid>,
-        krylov: ConjugateResiduals,
-        residual: Vec<f64>,
-    },
-}
-
-impl Cycle {
-    fn new(a: CsrView) -> Self {
-        if let Some(relaxation) = is_dominant(a, false).then(|| Relaxation::new(a)).flatten() {
-            return Self::Relaxation(relaxation);
-        }
-        let (multigrid, residual) = (Box::new(Multigrid::new(a)), vec![0.0; a.height()]);
-        Self::Multigrid { multigrid, krylov: ConjugateResiduals::default(), residual }
-    }
-
-    /// Returns the squared norm of the residual that it met on the first `own` rows.
-    fn improve(&mut self, a: CsrView, b: &[f64], x: &mut [f64], own: usize) -> f64 {
-        match self {
-            Self::Relaxation(relaxation) => relaxation.sweep(a, b, x, own),
-            Self::Multigrid { multigrid, krylov, residual } => {
-                a.residual(b, x, residual);
-                let residual_squared = residual[..own].iter().map(|r| r * r).sum();
-                krylov.improve(a, (x, residual), (REDUCTION, MOST_CYCLES), |r, z| multigrid.correct(r, z));
-                residual_squared
-            }
-        }
-    }
 }
 
 #[derive(Default)]
@@ -155,16 +118,14 @@ impl PlainBlock {
             gauss_seidel(&self.patch, &b, x, own..a.height());
             return residual_squared;
         }
-        self.cycle.get_or_insert_with(|| Cycle::new(a)).improve(a, &b, x, own)
+        self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
     }
 }
 
 impl Unit for PlainBlock {
     fn begin(&mut self, start: Start) {
         let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE } else { 0 };
-        if let Some(Cycle::Relaxation(relaxation)) = &mut self.cycle {
-            relaxation.begin();
-        }
+        self.cycle.iter_mut().for_each(Cycle::begin);
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
         self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
     }
