@@ -84,14 +84,6 @@ static LARGEST_IN_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
     (available.unwrap_or(0) / 32).max(256 << 20)
 });
 
-fn in_memory(bytes: usize) -> io::Result<MmapMut> {
-    let map = MmapMut::map_anon(bytes)?;
-    // Many threads fill it at once, and with small pages they would queue for their faults.
-    #[cfg(target_os = "linux")]
-    let _ = map.advise(memmap2::Advice::HugePage);
-    Ok(map)
-}
-
 /// A new array of zeros: in memory if it is small, and otherwise in a temporary file.
 pub(crate) struct Scratch<T> {
     map: MmapMut,
@@ -102,7 +94,7 @@ impl<T: Pod> Scratch<T> {
     pub fn new(length: usize) -> Result<Self> {
         let bytes = length.saturating_mul(size_of::<T>());
         let spool = || map_for_writing(&tempfile::tempfile()?, bytes as u64);
-        let map = if bytes <= *LARGEST_IN_MEMORY_BYTES { in_memory(bytes) } else { spool() };
+        let map = if bytes <= *LARGEST_IN_MEMORY_BYTES { MmapMut::map_anon(bytes) } else { spool() };
         Ok(Self { map: map.map_err(Error::no_scratch_space)?, element: PhantomData })
     }
 

@@ -68,7 +68,10 @@ impl Preconditioner {
         let has_looked_ahead = std::mem::take(&mut self.idle_moments) > PATIENCE;
         match self.relaxation.as_mut().filter(|_| has_looked_ahead) {
             Some(block) => z[..self.given.own_rows()].copy_from_slice(&block.values()),
-            None => self.cycle.get_or_insert_with(|| Multigrid::new(rows_of(&diffusive_part(&self.given)))).correct(source, z),
+            None => self
+                .cycle
+                .get_or_insert_with(|| Multigrid::new(rows_of(&diffusive_part(&self.given))))
+                .correct(source, z),
         }
     }
 }
@@ -86,5 +89,11 @@ fn diffusive_part(patch: &Patch) -> Patch {
         part.push(i as u32, pull.max(diagonal.abs()).copysign(diagonal));
         part.end_row();
     }
-    Patch { starts: part.starts.into(), columns: part.columns.into(), values: part.values.into(), terms: None, ..patch.clone() }
+    Patch {
+        starts: part.starts.into(),
+        columns: part.columns.into(),
+        values: part.values.into(),
+        terms: None,
+        ..patch.clone()
+    }
 }
