@@ -1,5 +1,6 @@
 """A machine of the lab: an address, some cores, a data folder, one service, and everything that can go wrong."""
 
+import os
 import re
 import shutil
 import signal
@@ -121,6 +122,11 @@ class Machine:
     def cpu_seconds(self):
         """The processor time of the service's present run, over its living threads."""
         return sum(int((self._proc(f"task/{thread}/schedstat") or "0").split()[0]) for thread in self.threads()) / 1e9
+
+    def cpu_seconds_ever(self):
+        """The same with the threads that have ended, but only to a tick of the clock."""
+        fields = self._proc("stat").rpartition(")")[2].split() if self.alive else []
+        return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
 
     def _proc(self, name):
         try:

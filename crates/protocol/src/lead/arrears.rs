@@ -19,6 +19,8 @@ const PRICE_OF_A_MOVE: f64 = 1.5;
 /// The price grows with this power of the site's size: more tiers must settle, and among more workers, someone's bad
 /// luck lasts longer.
 const PRICE_GROWTH: f64 = 2.0 / 3.0;
+/// A slow worker gains this factor on its residual in the time that a move would take.
+const NEARLY_DONE: f64 = 30.0;
 /// A worker that has not been seen to sweep for this long is taken at its own word again.
 const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 
@@ -35,6 +37,8 @@ pub(super) struct Sighting {
     /// In this run.
     pub busy_s: f64,
     pub residual_squared: f64,
+    /// With which its blocks would have done their part of the job.
+    pub ample_squared: f64,
 }
 
 #[derive(Default)]
@@ -96,8 +100,10 @@ impl Arrears {
         for (sighting, worked_s) in sightings.iter().zip(worked_s) {
             // A pulse tells of one sweep at most, however many were made since the last, or however long a stall was.
             let rent = (worked_s / even_sweep_s).min(1.0) * (1.0 - SLACK * even_sweep_s / sighting.sweep_s);
-            // A worker whose blocks are ahead of the rest holds nobody up, however slow it is.
-            let concern = (sighting.residual_squared / mean_residual_squared).min(1.0);
+            // A worker whose blocks are ahead of the rest, or nearly done, holds nobody up for long, however slow it is.
+            let is_nearly_done = sighting.residual_squared <= NEARLY_DONE.powi(2) * sighting.ample_squared;
+            let concern =
+                if is_nearly_done { 0.0 } else { (sighting.residual_squared / mean_residual_squared).min(1.0) };
             let account = self.accounts.get_mut(&sighting.worker).expect("it has just been noted");
             account.sweeps_behind = (account.sweeps_behind + rent.min(concern * rent)).max(0.0);
         }
@@ -130,15 +136,18 @@ impl Arrears {
 mod tests {
     use super::*;
 
+    /// The squared residual of worker 0, where the others have 1, and what would be ample.
+    const FAR_TO_GO: [f64; 2] = [1.0, 1e-12];
+
     /// The seconds at which worker 0 is relieved, to no avail, among workers whose sweeps take a second.
-    fn reliefs(workers: u16, residual_squared: f64, sweep_s: impl Fn(u32) -> f64) -> Vec<u32> {
+    fn reliefs(workers: u16, [residual_squared, ample_squared]: [f64; 2], sweep_s: impl Fn(u32) -> f64) -> Vec<u32> {
         let (mut arrears, worker) = (Arrears::default(), |number| WorkerId(([127, 0, 0, 1], number).into()));
         let is_relieved = |&second: &u32| {
             let sight = |number| {
                 let (sweep_s, residual_squared) =
                     if number == 0 { (sweep_s(second), residual_squared) } else { (1.0, 1.0) };
                 let (worker, busy_s) = (worker(number), second.into());
-                Sighting { worker, claimed_speed: 2.0, weight: 10.0, sweep_s, busy_s, residual_squared }
+                Sighting { worker, claimed_speed: 2.0, weight: 10.0, sweep_s, busy_s, residual_squared, ample_squared }
             };
             let speeds = |seen: &Arrears| (0..workers).filter_map(|number| seen.speed(worker(number))).sum::<f64>();
             let (now, sightings) = (Duration::from_secs(second.into()), Vec::from_iter((0..workers).map(sight)));
@@ -154,24 +163,25 @@ mod tests {
 
     #[test]
     fn the_slower_a_worker_and_the_smaller_its_site_the_sooner_it_is_relieved() {
-        assert!((3..6).contains(&reliefs(8, 1.0, |_| 5.0)[0]));
-        assert!((10..25).contains(&reliefs(8, 1.0, |_| 3.0)[0]));
-        assert!((30..50).contains(&reliefs(336, 1.0, |_| 5.0)[0]));
-        assert!(reliefs(8, 1.0, |_| 2.4).is_empty());
+        assert!((3..6).contains(&reliefs(8, FAR_TO_GO, |_| 5.0)[0]));
+        assert!((10..25).contains(&reliefs(8, FAR_TO_GO, |_| 3.0)[0]));
+        assert!((30..50).contains(&reliefs(336, FAR_TO_GO, |_| 5.0)[0]));
+        assert!(reliefs(8, FAR_TO_GO, |_| 2.4).is_empty());
     }
 
     #[test]
     fn passing_stalls_never_add_up_to_a_move() {
-        assert!(reliefs(8, 1.0, |second| if second % 2 == 0 { 100.0 } else { 1.0 }).is_empty());
+        assert!(reliefs(8, FAR_TO_GO, |second| if second % 2 == 0 { 100.0 } else { 1.0 }).is_empty());
     }
 
     #[test]
-    fn a_slow_worker_whose_blocks_are_done_is_left_alone() {
-        assert!(reliefs(8, 1e-4, |_| 5.0).is_empty());
+    fn a_slow_worker_whose_blocks_are_ahead_or_nearly_done_is_left_alone() {
+        assert!(reliefs(8, [1e-4, 1e-12], |_| 5.0).is_empty());
+        assert!(reliefs(8, [1.0, 1e-2], |_| 5.0).is_empty());
     }
 
     #[test]
     fn moves_that_do_not_help_become_ever_rarer() {
-        assert!((5..8).contains(&reliefs(8, 1.0, |_| 5.0).len()));
+        assert!((5..8).contains(&reliefs(8, FAR_TO_GO, |_| 5.0).len()));
     }
 }

@@ -88,7 +88,16 @@ impl Lead {
             let weight = units.map(|(_, weight)| weight).sum();
             let sweep_s = block_sweep_s.filter(|seconds| (1e-9..1e9).contains(seconds))? * weight / block_weight;
             let (busy_s, residual_squared) = (progress.busy_s, progress.residual_squared);
-            Some(Sighting { worker, claimed_speed: profile.speed, weight, sweep_s, busy_s, residual_squared })
+            let ample_squared = orders.work.ample_squared * block_weight * blocks.len() as f64;
+            Some(Sighting {
+                worker,
+                claimed_speed: profile.speed,
+                weight,
+                sweep_s,
+                busy_s,
+                residual_squared,
+                ample_squared,
+            })
         };
         let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();
         let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
