@@ -124,6 +124,10 @@ impl Unit for Linearised {
         Step::Preparing
     }
 
+    fn seek_accord(&mut self, occasion: u64) -> bool {
+        self.run.linear.as_mut().is_none_or(|linear| linear.seek_accord(occasion))
+    }
+
     fn values(&mut self) -> Vec<f64> {
         let Self { patch, run, .. } = self;
         let Some(linear) = &mut run.linear else {

@@ -63,6 +63,10 @@ impl Unit for Remedied {
         }
     }
 
+    fn seek_accord(&mut self, occasion: u64) -> bool {
+        self.block.seek_accord(occasion)
+    }
+
     fn values(&mut self) -> Vec<f64> {
         self.block.values().into_iter().zip(self.remedy.column_scales.iter()).map(|(y, scale)| y * scale).collect()
     }

@@ -136,6 +136,13 @@ pub trait Unit: Send {
     /// Does one piece of work, as short as it can be, since snapshots and other units wait for it.
     fn step(&mut self, publish: &mut Vec<Update>) -> Step;
 
+    /// Values are about to be taken from every block, and fit together better if all stand on the same coarse values.
+    /// Said to every unit, as often as one likes, with a number that grows from one occasion to the next. Returns
+    /// whether this unit is ready. It may never be, and then its values are merely less good.
+    fn seek_accord(&mut self, _occasion: u64) -> bool {
+        true
+    }
+
     /// A block's best values for its own rows, at any time after `begin`. Empty for other units.
     fn values(&mut self) -> Vec<f64>;
 }

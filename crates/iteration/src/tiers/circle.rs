@@ -18,6 +18,8 @@ use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
 const STANDING: Channel = Channel::Start(3);
 /// To a successor: the mean square of the last change in its predecessor's values.
 const LAST_CHANGE: Channel = Channel::Start(4);
+/// An occasion, and then a top's offer or a parent's coarse values for it.
+pub(super) const ACCORD: Channel = Channel::Start(5);
 
 /// A successor has settled when its values change less than its predecessor's did, or than its neighbours' rings do. If
 /// all was still, it has settled when this many sweeps in a row have failed to cut its squared residual to...
@@ -56,6 +58,7 @@ pub(super) struct Heard {
     /// Empty if it has no guess.
     pub guess: Option<Slab<f64>>,
     pub standing: Option<Standing>,
+    accord: Option<Slab<f64>>,
     /// Whether it has spoken since the last sweep that counted towards settling.
     has_answered: bool,
     unsent: Option<Slab<f64>>,
@@ -88,6 +91,12 @@ impl Contact {
     fn change(&mut self) -> f64 {
         let before = std::mem::replace(&mut self.run.said_before, self.run.unsent.clone());
         before.zip(self.run.unsent.as_ref()).map_or(f64::INFINITY, |(old, new)| mean_square_change(&old, new))
+    }
+
+    /// What it has said for this occasion, if that is as long as so many of its usual messages.
+    pub fn accord(&self, occasion: u64, parts: usize) -> Option<&[f64]> {
+        let (&said_for, values) = self.run.accord.as_ref()?.split_first()?;
+        (said_for == occasion as f64 && values.len() == parts * self.length?).then_some(values)
     }
 
     pub fn has_spoken(&self) -> bool {
@@ -143,6 +152,7 @@ impl Circle {
                 run.last_change = (run.standing == Some(Standing::UnderWay)).then_some(change).or(run.last_change);
                 run.standing = Some(Standing::Waiting);
             }
+            ACCORD => run.accord = Some(values),
             LAST_CHANGE if values.len() == 1 => run.predecessors_change = values[0],
             STANDING if *values == [1.0] => run.standing = Some(Standing::UnderWay),
             channel if channel == *inbound && length.is_none_or(|length| length == values.len()) => {

@@ -15,6 +15,8 @@ use crate::{
 
 /// Once a method has failed, a verdict on the next is worth more of the workers' time.
 const TROUBLED_STATUS_SHARE: f64 = 0.06;
+/// Allowed for the tiers to reach an accord, besides a few crossings and sweeps.
+const ACCORD_S: f64 = 0.3;
 
 pub(super) struct Snapshot {
     pub order: SnapshotOrder,
@@ -89,7 +91,9 @@ impl Coordinator {
             let number = SnapshotNumber(self.ledger.take_number());
             let noise = if is_of_iterate { run.noise(options.tolerance, target.norm) } else { 0.0 };
             let is_pressing = purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised();
-            let order = SnapshotOrder { number, keep: is_of_iterate && is_wanted, noise, is_pressing, subject };
+            let patience = 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (3.0 * run.progress.sweep_s).min(5.0));
+            let order =
+                SnapshotOrder { number, keep: is_of_iterate && is_wanted, noise, is_pressing, patience, subject };
             tracing::debug!(target: "timeline", "called {number} for {purpose:?}");
             let heard_everywhere = now + round_trip / 2;
             run.snapshot =
@@ -176,7 +180,7 @@ impl Coordinator {
 
         let run = self.run.as_mut()?;
         let (snapshot, verdict) = run.judge(now, &residual, &demands, fallback_norm)?;
-        self.learnt_bias = Some((run.order.setup, run.timing.bias));
+        self.learnt_bias = Some((run.order.setup, run.timing.learnt_bias()));
         let report = run.report(now, &snapshot, criterion.error_bound(&residual), vector)?;
         tracing::info!(snapshot = %number, purpose = ?snapshot.purpose, relative = residual.relative(), "tallied");
         if residual.is_finite() {

@@ -22,13 +22,10 @@ const AMPLE: f64 = 1.5;
 const NOISE: f64 = 0.45;
 const MOST_TRIMMED_FAILURES: u32 = 3;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
-/// the seams between them can make its residual a hundred times what any block sees.
+/// has a larger residual than any block sees.
 const BIAS: std::ops::Range<f64> = 0.05..300.0;
-/// What to expect before any snapshot has shown it. Between sites the values differ in age by a crossing.
-const BIAS_AT_ONE_SITE: f64 = 4.0;
-const BIAS_BETWEEN_SITES: f64 = 100.0;
-/// There it varies tenfold from model to model, so it is measured when this much is left to gain.
-const CALIBRATION_LEAD: f64 = 1e3;
+/// What to expect before any snapshot has shown it.
+const USUAL_BIAS: f64 = 3.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
 /// A snapshot that fails by this factor was not merely early.
@@ -49,10 +46,10 @@ pub(super) struct Timing {
     estimates: VecDeque<(Time, f64)>,
     least_estimate: f64,
     /// The true residual of the latest snapshot, over what was predicted for it.
-    pub bias: f64,
+    bias: f64,
     /// See [`Work::ample_squared`](crate::notice::Work::ample_squared).
     pub ample_squared: f64,
-    wants_calibration: bool,
+    first_bias: f64,
     predicted: f64,
     began: Time,
     last_ended: Time,
@@ -64,8 +61,8 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time, learnt_bias: Option<f64>, sites: usize) -> Self {
-        let bias = learnt_bias.unwrap_or(if sites > 1 { BIAS_BETWEEN_SITES } else { BIAS_AT_ONE_SITE });
+    pub fn new(now: Time, learnt_bias: Option<f64>) -> Self {
+        let bias = learnt_bias.unwrap_or(USUAL_BIAS);
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {
@@ -73,7 +70,7 @@ impl Timing {
             least_estimate,
             bias,
             ample_squared: 0.0,
-            wants_calibration: learnt_bias.is_none() && sites > 1,
+            first_bias: bias,
             predicted,
             began,
             last_ended,
@@ -131,9 +128,6 @@ impl Timing {
         if would_pass(lead_s) && idle_s >= backoff_s {
             return Some(Purpose::Finish);
         }
-        if self.wants_calibration && self.predict(now, lead_s) * self.bias <= CALIBRATION_LEAD * limit {
-            return Some(Purpose::Status);
-        }
         let alarming = !(estimate < ALARMING_GROWTH * self.least_estimate)
             && idle_s >= LEAST_INTERVAL_S.max(4.0 * cost_s).max(link_rest_s);
         // One that is called just before the end would only be in the last one's way.
@@ -174,8 +168,13 @@ impl Timing {
         self.failed_finishes == 0
     }
 
+    /// What the next run on this set-up should expect. One snapshot may be off tenfold by chance, so it is only half believed.
+    pub fn learnt_bias(&self) -> f64 {
+        (self.first_bias * self.bias).sqrt()
+    }
+
     pub fn handle_call(&mut self, now: Time, purpose: Purpose, lead_s: f64) {
-        (self.predicted, self.wants_calibration) = (self.predict(now, lead_s), false);
+        self.predicted = self.predict(now, lead_s);
         if purpose == Purpose::Checkpoint {
             self.last_checkpoint = now;
         }
@@ -189,6 +188,7 @@ impl Timing {
         (self.last_norm, self.snapshot_link_s) = (norm, progress.snapshot_link_s);
         self.failed_finishes += u32::from(purpose == Purpose::Finish);
         self.least_estimate = self.estimates.back().map_or(f64::INFINITY, |&(_, estimate)| estimate);
+        tracing::debug!(target: "timeline", "the estimate was off by {:.1}", norm / self.predicted);
         if (norm / self.predicted).is_finite() {
             self.bias = (norm / self.predicted).clamp(BIAS.start, BIAS.end);
         }

@@ -30,7 +30,7 @@ use task::Done;
 pub use task::{Computed, Task};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, Time,
+    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time,
     notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Subject, Tallied},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
@@ -55,6 +55,8 @@ pub(crate) struct Host {
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     credit_s: f64,
     rest: Rest,
+    /// The latest snapshot, and when it came to its turn.
+    snapshot_heard: Option<(SnapshotNumber, Time)>,
     /// How many steps it has made.
     turns: u64,
     idling: Idling,
@@ -99,6 +101,7 @@ impl Host {
             computing: None,
             credit_s: 0.0,
             rest: Rest::default(),
+            snapshot_heard: None,
             turns: 0,
             idling: Idling::default(),
             pace: Pace::default(),

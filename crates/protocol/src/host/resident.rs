@@ -12,7 +12,7 @@ use freewheel_model::Trimmer;
 
 use super::{cut::Cut, task::Begun};
 use crate::{
-    BlockView, RunId, SetupId, Time,
+    BlockView, RunId, SetupId, SnapshotNumber, Time,
     notice::{Duty, Progress},
     post::{Lane, Letter, Mailbox, Stamp},
 };
@@ -109,6 +109,12 @@ impl Resident {
                 unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
             }
         }
+    }
+
+    /// Whether it is ready to be frozen.
+    pub fn seek_accord(&mut self, snapshot: SnapshotNumber, mailbox: &mut Mailbox) -> bool {
+        self.read_letters(mailbox);
+        self.unit.as_mut().is_some_and(|unit| unit.seek_accord(snapshot.0))
     }
 
     /// Whether it is a block's successor that has yet to sweep.

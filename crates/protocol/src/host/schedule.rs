@@ -26,7 +26,7 @@ impl Host {
         let Some(run) = self.briefing.work.run.filter(|_| self.briefing.work.running) else {
             return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
         };
-        if let Some((unit, work)) = self.snapshot(run, mailbox, out).or_else(|| self.begin(run, library, out)) {
+        if let Some((unit, work)) = self.snapshot(now, run, mailbox, out).or_else(|| self.begin(run, library, out)) {
             return Some((Some(unit), work));
         }
         // The run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
@@ -38,13 +38,24 @@ impl Host {
         step.or_else(|| self.make(now, library).map(|work| (None, work)))
     }
 
-    fn snapshot(&mut self, run: RunOrder, mailbox: &Mailbox, out: &mut Outputs) -> Option<(UnitId, Work)> {
+    fn snapshot(
+        &mut self,
+        now: Time,
+        run: RunOrder,
+        mailbox: &mut Mailbox,
+        out: &mut Outputs,
+    ) -> Option<(UnitId, Work)> {
         let order @ SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
-        // All blocks freeze before any tallies: the borders have far to go, and the values should be of one age.
-        let unfrozen = self.residents.values_mut().find(|resident| {
-            let frozen = resident.cut.as_ref().is_some_and(|cut| cut.snapshot >= number);
-            resident.has_begun(run.run) && resident.equations.is_some() && !frozen
-        });
+        self.snapshot_heard.take_if(|(heard, _)| *heard != number);
+        let is_overdue = now >= self.snapshot_heard.get_or_insert((number, now)).1 + order.patience;
+        let mut unfrozen = None;
+        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
+            if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
+                let is_ready = subject != Subject::Iterate || resident.seek_accord(number, mailbox) || is_overdue;
+                unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
+            }
+        }
+        // Blocks freeze before any tallies, since the borders have far to go.
         if let Some(resident) = unfrozen {
             let equations = resident.comparison.clone().or(resident.equations.clone())?;
             let work = match (subject, run.guess) {

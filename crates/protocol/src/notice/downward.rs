@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
+    time::Duration,
 };
 
 use freewheel_iteration::{Method, UnitId};
@@ -79,6 +80,8 @@ pub(crate) struct SnapshotOrder {
     pub noise: f64,
     /// It is likely to end the job, so sweeps should leave it the processor.
     pub is_pressing: bool,
+    /// How long a block waits for coarse values that all can share, before it freezes on its own.
+    pub patience: Duration,
     pub subject: Subject,
 }
 

@@ -50,6 +50,8 @@ struct Run {
     /// Until the first sweep.
     interim: Option<Interim>,
     sweeps_on_this_u: u32,
+    /// The latest on which an accord was sought.
+    occasion: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -239,8 +241,14 @@ impl Unit for TieredBlock {
         if matches!(self.stage, Stage::Unsuited) { Step::Unsuited } else { step }
     }
 
+    fn seek_accord(&mut self, occasion: u64) -> bool {
+        self.run.occasion = Some(occasion);
+        self.parent().accord(occasion, 1).is_some()
+    }
+
     fn values(&mut self) -> Vec<f64> {
-        let u = self.parent().run.values.clone();
+        let agreed = self.run.occasion.and_then(|occasion| self.parent().accord(occasion, 1));
+        let u = agreed.or(self.parent().run.values.as_deref()).map(<[f64]>::to_vec);
         match (&mut self.run.interim, &mut self.stage, u) {
             (Some(interim), ..) => interim.values(),
             (None, Stage::Ready(hierarchy), Some(u)) => hierarchy.values(&u),

@@ -4,6 +4,7 @@
 //! passes its share to its parent, and takes the answer whenever one comes. A top passes its share to the other tops,
 //! and answers it by itself, from its own share and theirs.
 
+mod accord;
 mod assembly;
 mod balance;
 mod condensation;
@@ -12,6 +13,7 @@ mod sketch;
 mod solver;
 mod union;
 
+use accord::Accord;
 use assembly::{Assembly, Built};
 use freewheel_model::{Layout, Slab};
 use solver::{Solver, Summit};
@@ -45,6 +47,7 @@ struct Run {
     /// The share and the squared residual from the first half of a cycle, while the second is to come.
     descent: Option<(Slab<f64>, f64)>,
     has_cycled: bool,
+    accord: Accord,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,7 @@ enum Task {
     SetUp,
     PassGuesses,
     AnswerGuesses,
+    Accord,
     Flush,
     Cycle,
     Wait,
@@ -80,6 +84,8 @@ impl UpperUnit {
             Task::PassGuesses
         } else if self.assembly.is_none() && run.guess.is_some() && !run.has_answered_guesses && have_guessed(others) {
             Task::AnswerGuesses
+        } else if self.can_further_accord() {
+            Task::Accord
         } else if self.circle.has_news() {
             Task::Flush
         } else if self.solver.is_some() && children.iter().all(Contact::has_spoken) {
@@ -157,6 +163,7 @@ impl UpperUnit {
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
             if is_news || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
+                self.run.accord.share = Some(share.clone());
             }
             self.run.descent = Some((share, residual_squared));
         }
@@ -225,7 +232,7 @@ impl Unit for UpperUnit {
             _ if !self.run.has_begun => Readiness::Blocked,
             Task::Wait => Readiness::Blocked,
             Task::Cycle => self.cycle_readiness(),
-            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Flush => Readiness::Urgent,
+            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Accord | Task::Flush => Readiness::Urgent,
         }
     }
 
@@ -235,11 +242,17 @@ impl Unit for UpperUnit {
             Task::SetUp => self.set_up(publish),
             Task::PassGuesses => self.pass_guesses(publish),
             Task::AnswerGuesses => self.answer_guesses(publish),
+            Task::Accord => self.further_accord(publish),
             Task::Cycle => step = self.cycle(),
             Task::Flush | Task::Wait => {}
         }
         self.circle.flush(publish);
         step
+    }
+
+    fn seek_accord(&mut self, occasion: u64) -> bool {
+        self.run.accord.sought = Some(occasion);
+        true
     }
 
     fn values(&mut self) -> Vec<f64> {

@@ -15,6 +15,8 @@ use crate::hierarchy::CoarsePart;
 const FADING: f64 = 0.997;
 /// ...but within one site a spike soon passes, and a band that stays wide holds up the last digits.
 const INNER_FADING: f64 = 0.95;
+/// The mean of the tops' values has a kink at their borders, which these smooth away.
+const CYCLES_TO_SETTLE: u32 = 2;
 
 pub(super) struct Solver {
     pub children: Union,
@@ -58,6 +60,14 @@ impl Solver {
     pub fn ascend(&mut self, solution: &[f64]) {
         self.condensation.ascend(solution, &mut self.u);
     }
+
+    /// What `u` would be after a whole cycle with this solution. Any cycle that was half done must begin again.
+    pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, solution: &[f64]) -> Vec<f64> {
+        let mut u = self.u.clone();
+        self.condensation.descend(&self.children.sum(shares), &u);
+        self.condensation.ascend(solution, &mut u);
+        u
+    }
 }
 
 /// The sum of all the tops' sketches. Each top solves it for itself, so that a block never waits for the slow link.
@@ -83,6 +93,26 @@ impl Summit {
     pub fn start_from(&mut self, guess: Slab<f64>, others: impl Iterator<Item = Slab<f64>>) -> Vec<f64> {
         self.u = self.tops.sum(in_order(self.own, guess, others));
         self.tops.select(self.own, &self.u)
+    }
+
+    /// This top's share, and then the solution at its points.
+    pub fn offer(&self, share: &[f64]) -> Vec<f64> {
+        [share, &self.tops.select(self.own, &self.u)].concat()
+    }
+
+    /// A solution that depends on the offers alone, at this top's points. It starts from their mean.
+    pub fn settle<'a>(&mut self, own: &'a [f64], others: impl Iterator<Item = &'a [f64]>) -> Vec<f64> {
+        let offers = in_order(self.own, own, others);
+        let (shares, values): (Vec<_>, Vec<_>) = offers.iter().map(|offer| offer.split_at(offer.len() / 2)).unzip();
+        let votes = self.tops.sum(values.iter().map(|values| vec![1.0; values.len()]));
+        let (b, mut u) = (self.tops.sum(shares), self.tops.sum(values));
+        u.iter_mut().zip(votes).for_each(|(u, votes)| *u /= votes);
+        let mut residual = vec![0.0; u.len()];
+        for _ in 0..CYCLES_TO_SETTLE {
+            self.a.residual(&b, &u, &mut residual);
+            self.multigrid.correct(&residual, &mut u);
+        }
+        self.tops.select(self.own, &u)
     }
 
     /// Improves the solution. Returns it at this top's points, and the squared residual that it started from.
