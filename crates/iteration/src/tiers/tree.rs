@@ -8,9 +8,9 @@ use crate::{Role, UnitId};
 const BLOCKS_A_PARENT: usize = 64;
 /// The most middle blocks under one parent. Each passes up about a fifth of its points.
 const MIDDLES_A_PARENT: usize = 8;
-/// What a parent costs, as a part of what its children do. A cycle over 32 blocks of a grid takes 3 ms where they take
-/// 4 ms each, and a parent makes two or three cycles a sweep.
-const COST_OVER_BLOCKS: f64 = 0.06;
+/// What a parent costs, as a part of what its children do. A cycle over 32 blocks of a grid takes about as long as one
+/// of their sweeps, and a parent makes three or four cycles a sweep.
+const COST_OVER_BLOCKS: f64 = 0.12;
 const COST_OVER_MIDDLES: f64 = 0.3;
 
 pub(crate) struct Tree {

@@ -167,8 +167,9 @@ impl Assembly {
         let others = self.contacts[self.children..].iter();
         publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
         let sketch = sketch.expand();
-        let solver = Solver::new(children, condensation, &sketch);
-        if self.tree.parent(self.id).is_none() {
+        let is_top = self.tree.parent(self.id).is_none();
+        let solver = Solver::new(children, condensation, &sketch, is_top);
+        if is_top {
             self.stage = Stage::Summing(sketch);
         }
         solver

@@ -18,7 +18,7 @@ use super::balance::Balance;
 /// Coarsening stops at this many free points, or at...
 const FEWEST_FREE: usize = 100;
 /// ...this many for each pinned one, since fewer would hardly shrink the picture.
-const FREE_FOR_EACH_PINNED: f64 = 0.5;
+const FREE_FOR_EACH_PINNED: f64 = 0.25;
 const SWEEPS: u32 = 2;
 
 pub(super) struct Condensation {
@@ -78,6 +78,10 @@ impl Condensation {
 
     pub fn kept(&self) -> &[u32] {
         &self.kept
+    }
+
+    pub fn pinned_among_kept(&self) -> &[u32] {
+        &self.pinned[self.levels.len()]
     }
 
     pub fn at_kept(&self, u: &[f64]) -> Vec<f64> {

@@ -1,7 +1,7 @@
 //! A middle block or a top: its children's shares come up, and coarse values go down.
 //!
 //! Together the units of a tree make one multigrid cycle on `PᵀA P`, in which no level waits for another. A middle block
-//! passes its share to its parent, and takes the answer whenever one comes. A top passes its share to the other tops,
+//! passes its share to its parent, and solves within the borders of the latest answer. A top passes its share to the other tops,
 //! and answers it by itself, from its own share and theirs.
 
 mod accord;
@@ -9,6 +9,7 @@ mod assembly;
 mod balance;
 mod condensation;
 mod dead_band;
+mod interior;
 mod sketch;
 mod solver;
 mod union;
@@ -155,11 +156,8 @@ impl UpperUnit {
         let (can_ascend, is_settling) = (self.can_ascend(), self.circle.is_settling());
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         let solver = self.solver.as_mut().expect("the unit is set up");
-        let has_answer = self.is_top || is_settling || others[0].run.is_fresh;
         let is_news = children.iter().any(|child| child.run.is_fresh);
-        // A middle block hands an answer on at once, and leaves its children's news for the next step.
-        let is_relaying = !self.is_top && !is_settling && has_answer;
-        if self.run.descent.is_none() || is_settling || is_news && !is_relaying {
+        if self.run.descent.is_none() || is_settling || is_news {
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
             if is_news || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
@@ -167,7 +165,7 @@ impl UpperUnit {
             }
             self.run.descent = Some((share, residual_squared));
         }
-        let Some((share, mut residual_squared)) = self.run.descent.take_if(|_| can_ascend && has_answer) else {
+        let Some((share, mut residual_squared)) = self.run.descent.take_if(|_| can_ascend) else {
             return Step::Preparing;
         };
         let mut heard = others.iter_mut().filter_map(Contact::take);
@@ -177,7 +175,7 @@ impl UpperUnit {
                 residual_squared += summit_residual_squared;
                 solver.ascend(&solution);
             }
-            None => solver.ascend(&heard.next().expect("the parent has spoken")),
+            None => solver.ascend_within(&share, &heard.next().expect("the parent has spoken")),
         }
         children.iter_mut().enumerate().for_each(|(k, child)| child.say(solver.children.select(k, &solver.u)));
         self.run.has_cycled = true;

@@ -8,7 +8,7 @@
 use freewheel_model::Slab;
 use freewheel_numerics::algebraic::Multigrid;
 
-use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, union::Union};
+use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, interior::Interior, union::Union};
 use crate::hierarchy::CoarsePart;
 
 /// A band narrows slowly, because some blocks round in bursts...
@@ -22,6 +22,8 @@ pub(super) struct Solver {
     pub children: Union,
     pub condensation: Condensation,
     sketch: Balance,
+    /// A middle block's. A top has its [`Summit`].
+    interior: Option<Interior>,
     /// A value for each of the children's points.
     pub u: Vec<f64>,
     dead_band: DeadBand,
@@ -31,12 +33,14 @@ pub(super) struct Solver {
 }
 
 impl Solver {
-    pub fn new(children: Union, mut condensation: Condensation, sketch: &CoarsePart) -> Self {
+    pub fn new(children: Union, mut condensation: Condensation, sketch: &CoarsePart, is_top: bool) -> Self {
         let (sketch, points) = (std::slice::from_ref(sketch), children.points.len());
-        let sketch = Balance::new(Union::of(sketch).matrix(sketch, |_| false));
+        let sketch = Union::of(sketch).matrix(sketch, |_| false);
+        let interior = (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept()));
+        let sketch = Balance::new(sketch);
         let dead_band = DeadBand::new(condensation.gathered_diagonals(points), FADING);
         let inner_band = condensation.is_whole().then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
-        Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch }
+        Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch, interior }
     }
 
     pub fn begin(&mut self) {
@@ -55,6 +59,13 @@ impl Solver {
         let kept = self.condensation.at_kept(&self.u);
         let share = residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, &kept)).collect();
         (self.dead_band.pass(share, &kept), residual_squared)
+    }
+
+    /// Ends a middle block's cycle, given its share and its parent's latest answer.
+    pub fn ascend_within(&mut self, share: &[f64], answer: &[f64]) {
+        let interior = self.interior.as_mut().expect("a middle block has an interior");
+        let solution = interior.improve(&self.sketch, share, answer);
+        self.ascend(&solution);
     }
 
     pub fn ascend(&mut self, solution: &[f64]) {
