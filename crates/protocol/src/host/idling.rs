@@ -13,6 +13,10 @@ const WAITED_PER_PAUSE: u32 = 4;
 /// A unit is stepped this often even if the others keep its worker from ever pausing for long.
 const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
 
+pub(super) fn is_neglected(now: Time, unit_stepped_at: Time) -> bool {
+    now >= unit_stepped_at + LONGEST_NEGLECT
+}
+
 #[derive(Default)]
 pub(super) struct Idling {
     had_news_at: Time,
@@ -35,7 +39,7 @@ impl Idling {
     }
 
     pub fn allows_step(&self, now: Time, unit_stepped_at: Time) -> bool {
-        now >= self.pause_ends() || now >= unit_stepped_at + LONGEST_NEGLECT
+        now >= self.pause_ends() || is_neglected(now, unit_stepped_at)
     }
 
     /// When to look again, if nothing can be done now.

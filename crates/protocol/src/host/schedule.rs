@@ -4,6 +4,7 @@ use freewheel_iteration::{Readiness, UnitId, next_turn};
 
 use super::{
     Host,
+    idling::is_neglected,
     shelf::RETRY,
     task::{Beginning, BlockBlobs, Freezing, Work},
 };
@@ -134,7 +135,10 @@ impl Host {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
-            let rank = match resident.readiness(self.briefing.work.ample_squared) {
+            // A block that has done its part still gets a turn now and then, however much news the others have.
+            let ample_squared =
+                if is_neglected(now, resident.stepped_at) { 0.0 } else { self.briefing.work.ample_squared };
+            let rank = match resident.readiness(ample_squared) {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,

@@ -80,7 +80,7 @@ impl Members {
     }
 
     /// The upper quartile: on a large site, some worker always seems far faster than the rest.
-    fn brisk_speed(&self) -> f64 {
+    pub fn brisk_speed(&self) -> f64 {
         let mut speeds: Vec<_> = self.usable().map(|(_, profile)| profile.speed).collect();
         speeds.sort_by(f64::total_cmp);
         speeds.get(speeds.len() * 3 / 4).copied().unwrap_or_default()

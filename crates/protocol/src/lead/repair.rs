@@ -6,15 +6,19 @@ use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_model::BlockId;
 
-use super::{Lead, placement::Place, plan::Plan};
+use super::{Lead, members::SLUGGISH, placement::Place, plan::Plan};
 use crate::{
     BlobName, DatasetId, Time, WorkerId,
-    notice::{DatasetOrder, Make, Orders, Storage},
+    notice::{DatasetOrder, Make, Orders, Profile, Storage},
     post::Post,
 };
 
 /// A new blob's second copy is usually on its way already, and a silent worker may be back in a moment.
 const GRACE: Duration = Duration::from_millis(1500);
+/// Of thousands of transfers, a few always take seconds. When no more than one block in so many of a tallied snapshot...
+const BLOCKS_PER_STRAGGLER: usize = 16;
+/// ...still lacks its second copy, those that have for this long get another as well (Dean and Barroso 2013).
+const STRAGGLING: Duration = Duration::from_millis(200);
 
 impl Lead {
     pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
@@ -36,7 +40,7 @@ impl Lead {
                 storage.short_of_copies += 1;
                 continue;
             };
-            let mut receipts = Some(Vec::new());
+            let (mut receipts, mut short) = (Some(Vec::new()), Vec::new());
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
                 let hash = match manifest {
                     Some(manifest) => manifest.get(block.index()).copied(),
@@ -58,11 +62,20 @@ impl Lead {
                 receipts = None;
                 storage.short_of_copies += 1;
                 let since = *short_since.entry(name).or_insert(self.short_since.get(&name).copied().unwrap_or(now));
+                short.push((name, place, since));
                 let draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
                 if (now >= since + GRACE || draining || (order.awaited && order.pinned))
                     && let Some(to) = self.spare_worker(name, place)
                 {
                     plan.copy(name, self.census.holders(name), to);
+                }
+            }
+            let is_tallied = self.tallied.as_ref().is_some_and(|tallied| dataset == tallied.snapshot.into());
+            if is_tallied && order.awaited && short.len() <= placement.units.len().div_ceil(BLOCKS_PER_STRAGGLER) {
+                for (name, place, _) in short.into_iter().filter(|&(.., since)| now >= since + STRAGGLING) {
+                    self.bystander(name, place)
+                        .into_iter()
+                        .for_each(|to| plan.copy(name, self.census.holders(name), to));
                 }
             }
             storage.stored.extend(receipts.filter(|_| order.awaited).map(|receipts| (dataset, receipts)));
@@ -85,6 +98,17 @@ impl Lead {
             profile.is_some_and(|profile| profile.trouble.is_none() && !machines.contains(profile.machine.as_str()))
         };
         place.home.into_iter().chain(place.mirror).chain(self.members.usable().map(|(id, _)| id)).find(suits)
+    }
+
+    /// A brisk worker on a machine that has had nothing to do with this blob, and another for each block.
+    fn bystander(&self, name: BlobName, place: &Place) -> Option<WorkerId> {
+        let involved = self.members.machines(self.census.holders(name).chain(place.home).chain(place.mirror));
+        let least_speed = SLUGGISH * self.members.brisk_speed();
+        let suits = |(_, profile): &(_, &Profile)| {
+            profile.trouble.is_none() && profile.speed >= least_speed && !involved.contains(profile.machine.as_str())
+        };
+        let bystanders = Vec::from_iter(self.members.usable().filter(suits));
+        Some(bystanders[name.block.index().checked_rem(bystanders.len())?].0)
     }
 }
 
