@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// With this margin or more, relaxing a nonlinear system as it is beats setting up for every step of Newton's method.
-const QUICK_CONTRACTION: f64 = 2e-3;
+const QUICK_CONTRACTION: f64 = 5e-5;
 
 /// Along a flow the tiers leave a fifteenth of the rows to the top, and beyond this size it holds everybody up. A flow
 /// carries news across a block in one sweep, so plain relaxation does well there unless it goes round in great circles.
@@ -71,8 +71,8 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
-        if layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin >= QUICK_CONTRACTION) {
-            return vec![Method::GaussSeidel];
+        if contracts_quickly(layout) {
+            return vec![Method::Plain, Method::GaussSeidel];
         }
         let grid = layered::suits(layout.upright().as_ref().unwrap_or(layout)).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
@@ -92,7 +92,8 @@ impl Method {
 
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
     pub fn linearises(self, layout: &Layout) -> bool {
-        layout.nonlinear.is_some() && self != Method::GaussSeidel
+        let relaxes = self == Method::GaussSeidel || self == Method::Plain && contracts_quickly(layout);
+        layout.nonlinear.is_some() && !relaxes
     }
 
     /// Whether a run must begin again when a unit is lost. Its successor then reports [`Step::Unsuited`](crate::Step).
@@ -137,6 +138,9 @@ impl Method {
         let tree = || Tree::new(&layout);
         let parent = || tree().parent(id).expect("a block has a parent");
         match (self, patch) {
+            (Method::Plain, Some(patch)) if patch.terms.is_some() => {
+                Box::new(PlainBlock::new(patch, Sweep::FrozenSlopes))
+            }
             (Method::Plain, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
             (Method::GaussSeidel, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
             (Method::Krylov, Some(patch)) => Box::new(KrylovBlock::new(&layout, patch, parent())),
@@ -166,6 +170,10 @@ impl Method {
     fn is_tiered(self) -> bool {
         matches!(self, Method::GridTiers | Method::Tiers | Method::Lockstep)
     }
+}
+
+fn contracts_quickly(layout: &Layout) -> bool {
+    layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin >= QUICK_CONTRACTION)
 }
 
 impl fmt::Display for Method {

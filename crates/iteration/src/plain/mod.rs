@@ -15,7 +15,10 @@ use cycle::Cycle;
 use freewheel_model::{Patch, Slab};
 use freewheel_numerics::CsrView;
 
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, nonlinear};
+use crate::{
+    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
+    nonlinear::{self, FrozenSlopes},
+};
 
 /// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
 pub(crate) const GUESS: Channel = Channel::Start(0);
@@ -32,12 +35,15 @@ const SWEEPS_TO_SETTLE: u32 = 16;
 pub(crate) enum Sweep {
     Multigrid,
     GaussSeidel,
+    /// Gauss-Seidel on a nonlinear system, with many cheap sweeps on [frozen slopes](FrozenSlopes) between.
+    FrozenSlopes,
 }
 
 pub(crate) struct PlainBlock {
     patch: Arc<Patch>,
     sweep: Sweep,
     cycle: Option<Cycle>,
+    frozen_slopes: FrozenSlopes,
     run: Run,
 }
 
@@ -62,7 +68,7 @@ struct Peer {
 
 impl PlainBlock {
     pub(crate) fn new(patch: Arc<Patch>, sweep: Sweep) -> Self {
-        Self { patch, sweep, cycle: None, run: Run::default() }
+        Self { patch, sweep, cycle: None, frozen_slopes: FrozenSlopes::default(), run: Run::default() }
     }
 
     fn open(&mut self, publish: &mut Vec<Update>) {
@@ -112,7 +118,10 @@ impl PlainBlock {
             return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
         }
         let x = &mut self.run.x;
-        if self.sweep == Sweep::GaussSeidel {
+        if self.sweep == Sweep::FrozenSlopes {
+            self.frozen_slopes.improve(&self.patch, &b, x);
+        }
+        if self.sweep != Sweep::Multigrid {
             gauss_seidel(&self.patch, &b, x, (0..a.height()).rev());
             let residual_squared = gauss_seidel(&self.patch, &b, x, 0..own);
             gauss_seidel(&self.patch, &b, x, own..a.height());
