@@ -4,50 +4,44 @@
 //! takes its slopes, drops those that are zero, and sweeps on what is left, which is a fifth of the data.
 
 use freewheel_model::Patch;
-use freewheel_numerics::{CsrView, Relaxation};
+use freewheel_numerics::Csr;
 
 use super::linearise;
 
-/// The sweeps end when the squared residual has shrunk this much, since the ring and the slopes are by then out of date...
-const REDUCTION: f64 = 1e-2;
-/// ...or when they have cost about as much as taking the slopes anew.
-const MOST_SWEEPS: usize = 32;
+/// The sweeps end when their squared change has shrunk this much, since the ring and the slopes are by then out of date...
+const REDUCTION: f64 = 1e-3;
+/// ...or after this many pairs of them.
+const MOST_PAIRS: usize = 64;
 
-/// Only room to work in.
-#[derive(Default)]
-pub(crate) struct FrozenSlopes {
-    starts: Vec<u32>,
-    columns: Vec<u32>,
-    slopes: Vec<f64>,
-    correction: Vec<f64>,
-}
-
-impl FrozenSlopes {
-    pub fn improve(&mut self, patch: &Patch, b: &[f64], x: &mut [f64]) {
-        let Self { starts, columns, slopes, correction } = self;
-        let (all_slopes, residual) = linearise(patch, b, x);
-        let (rows, all_columns) = (residual.len(), &*patch.columns);
-        (starts.clear(), columns.clear(), slopes.clear(), correction.clear());
-        starts.push(0);
-        for ends in patch.starts.windows(2) {
-            for entry in ends[0] as usize..ends[1] as usize {
-                if all_slopes[entry] != 0.0 && (all_columns[entry] as usize) < rows {
-                    columns.push(all_columns[entry]);
-                    slopes.push(all_slopes[entry]);
-                }
-            }
-            starts.push(columns.len() as u32);
-        }
-        let a = CsrView { width: rows, starts, columns, values: slopes };
-        let Some(mut relaxation) = Relaxation::new(a) else { return };
-        correction.resize(rows, 0.0);
-        let first = relaxation.sweep(a, &residual, correction, rows);
-        let most = std::env::var("NL_K").map_or(MOST_SWEEPS, |k| k.parse().unwrap());
-        for _ in 1..most {
-            if !(relaxation.sweep(a, &residual, correction, rows) > REDUCTION * first) {
-                break;
-            }
-        }
-        x.iter_mut().zip(correction).for_each(|(x, correction)| *x += *correction);
+pub(crate) fn improve(patch: &Patch, b: &[f64], x: &mut [f64]) {
+    let (slopes, mut steps) = linearise(patch, b, x);
+    let (rows, starts, columns) = (steps.len(), &*patch.starts, &*patch.columns);
+    // Each row's correction is its step and these parts of the others'. Their rounding only slows it a little.
+    let mut parts = Csr::<f32>::with_capacity(rows, rows, columns.len() - rows);
+    for (i, step) in steps.iter_mut().enumerate() {
+        let span = starts[i] as usize..starts[i + 1] as usize;
+        let entries = || columns[span.clone()].iter().zip(&slopes[span.clone()]);
+        let diagonal: f64 = entries().map(|(&j, &slope)| if j as usize == i { slope } else { 0.0 }).sum();
+        let is_wanted = |j: u32, slope: f64| (slope != 0.0) & (j as usize != i) & ((j as usize) < rows);
+        parts.push_wanted(
+            span.len(),
+            entries().map(|(&j, &slope)| (j, (-slope / diagonal) as f32, is_wanted(j, slope))),
+        );
+        parts.end_row();
+        *step /= diagonal;
     }
+
+    let mut correction = vec![0.0; rows];
+    let mut sweep_both_ways = || {
+        let mut relax = |i: usize| {
+            let (columns, parts) = parts.view().row(i);
+            let others = columns.iter().zip(parts).map(|(&j, &part)| f64::from(part) * correction[j as usize]);
+            let new = others.fold(steps[i], |sum, term| sum + term);
+            (new - std::mem::replace(&mut correction[i], new)).powi(2)
+        };
+        (0..rows).rev().map(&mut relax).sum::<f64>() + (0..rows).map(&mut relax).sum::<f64>()
+    };
+    let enough = REDUCTION * sweep_both_ways();
+    (1..MOST_PAIRS).take_while(|_| sweep_both_ways() > enough).for_each(drop);
+    x.iter_mut().zip(correction).for_each(|(x, correction)| *x += correction);
 }

@@ -1,10 +1,9 @@
 //! Nonlinear systems. A block either relaxes their rows as they are, or is [`Linearised`] for one step of Newton's method.
 
-mod frozen_slopes;
+pub(crate) mod frozen_slopes;
 mod linearised;
 
 use freewheel_model::Patch;
-pub(crate) use frozen_slopes::FrozenSlopes;
 pub(crate) use linearised::Linearised;
 
 use crate::Start;

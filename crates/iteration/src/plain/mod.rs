@@ -17,7 +17,7 @@ use freewheel_numerics::CsrView;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
-    nonlinear::{self, FrozenSlopes},
+    nonlinear::{self, frozen_slopes},
 };
 
 /// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
@@ -35,7 +35,7 @@ const SWEEPS_TO_SETTLE: u32 = 16;
 pub(crate) enum Sweep {
     Multigrid,
     GaussSeidel,
-    /// Gauss-Seidel on a nonlinear system, with many cheap sweeps on [frozen slopes](FrozenSlopes) between.
+    /// Gauss-Seidel on a nonlinear system, with many cheap sweeps on [`frozen_slopes`] between.
     FrozenSlopes,
 }
 
@@ -43,7 +43,6 @@ pub(crate) struct PlainBlock {
     patch: Arc<Patch>,
     sweep: Sweep,
     cycle: Option<Cycle>,
-    frozen_slopes: FrozenSlopes,
     run: Run,
 }
 
@@ -68,7 +67,7 @@ struct Peer {
 
 impl PlainBlock {
     pub(crate) fn new(patch: Arc<Patch>, sweep: Sweep) -> Self {
-        Self { patch, sweep, cycle: None, frozen_slopes: FrozenSlopes::default(), run: Run::default() }
+        Self { patch, sweep, cycle: None, run: Run::default() }
     }
 
     fn open(&mut self, publish: &mut Vec<Update>) {
@@ -119,7 +118,7 @@ impl PlainBlock {
         }
         let x = &mut self.run.x;
         if self.sweep == Sweep::FrozenSlopes {
-            self.frozen_slopes.improve(&self.patch, &b, x);
+            frozen_slopes::improve(&self.patch, &b, x);
         }
         if self.sweep != Sweep::Multigrid {
             gauss_seidel(&self.patch, &b, x, (0..a.height()).rev());
