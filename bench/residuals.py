@@ -24,8 +24,8 @@ class Saved:
             return self.b - linear
         return self.b - np.where(np.diff(self.starts) > 0, KINDS[self.kind](self, x), linear)
 
-    def relative_residual(self, x):
-        return float(np.linalg.norm(self.residual(x)) / np.linalg.norm(self.residual(np.zeros_like(x))))
+    def relative_residual(self, x, order=2):
+        return float(np.linalg.norm(self.residual(x), order) / np.linalg.norm(self.residual(np.zeros_like(x)), order))
 
 
 def decision(system, x):

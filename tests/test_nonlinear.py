@@ -28,8 +28,10 @@ def saved(model, folder):
         ("wetland:side=40", "grid-tiers"),
         ("wetland:side=24", "tiers"),
         ("wetland:side=16", "plain"),
+        ("wetland:side=12", "krylov"),
         ("fishery:side=40,horizon=30", "gauss-seidel"),
-        ("fishery:side=20,horizon=30", "plain"),
+        ("fishery:side=60", "plain"),
+        ("fishery:side=12,horizon=30", "tiers"),
     ],
 )
 def test_a_saved_gallery_model_is_certified_on_its_true_residual(tmp_path, model, method):
@@ -47,11 +49,12 @@ def test_in_the_wetland_some_ditches_run_and_some_are_dry_and_the_water_table_is
     assert (heads > bottom).all() and np.mean(heads < bottom + thickness) > 0.9
 
 
-@pytest.mark.parametrize("model", ["wetland:side=160", "fishery:side=200"])
+@pytest.mark.parametrize("model", ["wetland:side=160", "fishery:side=300,horizon=300"])
 def test_a_job_survives_a_killed_worker(tmp_path, model):
     with LocalCluster(tmp_path, "--workers", 9) as cluster:
         connected = package.connect(cluster.apis, cluster.authority.parent)
-        job, killed_at = connected.submit(connected.load("model", model, blocks=12), time_limit_s=120), []
+        connected.load("model", model, blocks=12)
+        job, killed_at = cluster.run("submit", "model", "--status-share", 0.5, "--time-limit", 120).json()["id"], []
 
         def kill_once(news):
             if news.state == "running" and news.relative_residual is not None and not killed_at:
@@ -61,6 +64,12 @@ def test_a_job_survives_a_killed_worker(tmp_path, model):
         x = connected.fetch(connected.watch(job, on_change=kill_once))
     assert killed_at and killed_at[0] > 1e-7
     assert saved(model, tmp_path / "saved").relative_residual(x) <= 1e-8
+
+
+def test_drains_alone_hold_an_aquifer_whose_guess_has_them_all_dry():
+    a = sparse.diags([-100.0, 200.0, -100.0], [-1, 0, 1], (36, 36))
+    drains = Nonlinear("groundwater", a, 8 * np.arange(37), [[1, 50, 10, 10, 0, 0, 0, 0]] * 36)
+    assert package.solve(drains, np.full(36, 100.0), x0=np.zeros(36), blocks=6).x == pytest.approx(12)
 
 
 def test_a_forest_is_worth_what_its_best_policy_earns():

@@ -17,9 +17,6 @@ use crate::{
     turned::Turned,
 };
 
-/// With this margin or more, relaxing a nonlinear system as it is beats setting up for every step of Newton's method.
-const QUICK_CONTRACTION: f64 = 5e-5;
-
 /// Along a flow the tiers leave a fifteenth of the rows to the top, and beyond this size it holds everybody up. A flow
 /// carries news across a block in one sweep, so plain relaxation does well there unless it goes round in great circles.
 const LARGE_FLOW: u64 = 500_000;
@@ -71,15 +68,13 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
-        if contracts_quickly(layout) {
-            return vec![Method::Plain, Method::GaussSeidel];
-        }
         let grid = layered::suits(layout.upright().as_ref().unwrap_or(layout)).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
         let mut bolder = [algebraic, Some(Method::Plain)];
-        if layout.advective && layout.unknowns > LARGE_FLOW {
+        // Relaxing a contraction as it is beats setting up for every step of Newton's method, unless it is very slow.
+        if layout.advective && layout.unknowns > LARGE_FLOW || contracts(layout) {
             bolder.reverse();
         }
         grid.into_iter().chain(bolder.into_iter().flatten()).chain([Method::Krylov, Method::GaussSeidel]).collect()
@@ -92,7 +87,7 @@ impl Method {
 
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
     pub fn linearises(self, layout: &Layout) -> bool {
-        let relaxes = self == Method::GaussSeidel || self == Method::Plain && contracts_quickly(layout);
+        let relaxes = self == Method::GaussSeidel || self == Method::Plain && contracts(layout);
         layout.nonlinear.is_some() && !relaxes
     }
 
@@ -172,8 +167,8 @@ impl Method {
     }
 }
 
-fn contracts_quickly(layout: &Layout) -> bool {
-    layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin >= QUICK_CONTRACTION)
+fn contracts(layout: &Layout) -> bool {
+    layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin > 0.0)
 }
 
 impl fmt::Display for Method {

@@ -4,6 +4,7 @@
 //! called and stored. If that is not certified, it is the next run's guess. So each step has a report of the true
 //! residual, and is a checkpoint.
 
+use freewheel_certificate::Residual;
 use freewheel_model::BlockId;
 
 use crate::notice::Progress;
@@ -18,6 +19,14 @@ const LEAST_ROUNDS: u64 = 3;
 const PROGRESS: f64 = 0.9;
 /// ...of its least within so many.
 const PATIENCE: u32 = 20;
+/// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
+/// the linear method that has broken down.
+const RUNAWAY: f64 = 1e13;
+
+/// Whether a step's end is no place to go on from.
+pub(super) fn has_run_away(residual: &Residual) -> bool {
+    !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > RUNAWAY * residual.rhs_norm
+}
 
 pub(super) struct Newton {
     least_norm: f64,
@@ -26,17 +35,35 @@ pub(super) struct Newton {
     pub sweeps: f64,
     /// The largest live residual of this step.
     peak: f64,
+    /// Whether its linear method has stalled, and whether the last step's did.
+    has_stalled: bool,
+    had_stalled: bool,
     /// The blocks of its origin that have no copy, and so start where their kind would have them.
     gaps: Vec<BlockId>,
 }
 
 impl Newton {
     pub fn new() -> Self {
-        Self { least_norm: f64::INFINITY, futile_steps: 0, sweeps: 0.0, peak: 0.0, gaps: Vec::new() }
+        Self {
+            least_norm: f64::INFINITY,
+            futile_steps: 0,
+            sweeps: 0.0,
+            peak: 0.0,
+            has_stalled: false,
+            had_stalled: false,
+            gaps: Vec::new(),
+        }
     }
 
     pub fn handle_run(&mut self) {
-        self.peak = 0.0;
+        (self.peak, self.has_stalled) = (0.0, false);
+    }
+
+    /// Returns whether to end the step here. The slopes may be all but singular, with every switch off, and the next
+    /// step's need not be. A second stall in a row is the method's fault.
+    pub fn forgives_stall(&mut self) -> bool {
+        self.has_stalled = !std::mem::take(&mut self.had_stalled);
+        self.has_stalled
     }
 
     /// Returns whether they are other than when the step began.
@@ -49,12 +76,14 @@ impl Newton {
         let (estimate, origin_norm) =
             (progress.residual_squared.sqrt(), origin_norm.unwrap_or(progress.rhs_squared.sqrt()));
         self.peak = self.peak.max(estimate);
-        progress.rounds >= LEAST_ROUNDS && estimate <= (FORCING * self.peak).max(SURELY_ENOUGH * origin_norm)
+        let enough = (FORCING * self.peak).max(SURELY_ENOUGH * origin_norm);
+        self.has_stalled || progress.rounds >= LEAST_ROUNDS && estimate <= enough
     }
 
     /// Notes the true residual at the end of a step, and says whether another is worth taking.
     pub fn goes_on(&mut self, norm: f64) -> bool {
         self.gaps.clear();
+        self.had_stalled = self.has_stalled;
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
             (self.least_norm, self.futile_steps) = (norm, 0);

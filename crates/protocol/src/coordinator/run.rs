@@ -306,6 +306,9 @@ impl Coordinator {
                 self.restart(now, None, false);
             }
             (Verdict::Stalled, _) => {
+                if run.is_linearised() && run.job.newton.forgives_stall() {
+                    return;
+                }
                 let gained = |&norm: &f64| {
                     norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
                 };

@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use freewheel_certificate::{Demand, Equations, Norm, Residual, Tolerance, Void};
 
-use super::{Coordinator, hopeless, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose};
+use super::{
+    Coordinator, hopeless, newton, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose,
+};
 use crate::{
     Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time,
     notice::{self, Aim, SnapshotOrder, Subject},
@@ -169,7 +171,8 @@ impl Coordinator {
         let may_be_last = run.is_troubled() || hopeless::below_rounding(&residual, &demands).is_some();
         let is_wanted = snapshot.purpose == Purpose::Checkpoint || options.audit || may_be_last;
         // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
-        let ends_step = is_linearised && snapshot.purpose == Purpose::Finish && residual.is_finite();
+        let is_last_of_step = is_linearised && snapshot.purpose == Purpose::Finish;
+        let ends_step = is_last_of_step && !newton::has_run_away(&residual);
         let is_checkpoint =
             ends_step || !is_linearised && residual.is_finite() && residual.norm < fallback_norm && is_wanted;
         self.run.as_mut()?.snapshot.as_mut()?.order.is_pressing |= certificate.is_some();
@@ -198,6 +201,7 @@ impl Coordinator {
         match verdict {
             Verdict::Hopeless(_) => self.follow(now, verdict),
             _ if ends_step => self.step_on(now, residual.norm),
+            Verdict::CarryOn if is_last_of_step => self.follow(now, Verdict::Failed("diverged")),
             _ => self.follow(now, verdict),
         }
         Some(())

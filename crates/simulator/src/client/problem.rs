@@ -44,10 +44,10 @@ impl Problem {
         let (side, seed) = (dice.count(4..=8) as u32, dice.count(0..=1_000_000) as u64);
         let basin = Gallery::Basin { side, seed, climate: Climate::Wet, night: 0 };
         let gallery = if is_nonlinear {
-            // So long a horizon is solved by Newton's steps, as the wetland is.
+            // The wetland is solved by Newton's steps, and the fishery is relaxed as it is.
             dice.pick(&[
                 Gallery::Wetland { side, seed, night: 0 },
-                Gallery::Fishery { side, seed, horizon: 600, night: 0 },
+                Gallery::Fishery { side, seed, horizon: 20, night: 0 },
             ])
         } else {
             dice.pick(&[basin.clone(), basin, Gallery::Cube { side, seed, night: 0 }])
