@@ -1,7 +1,7 @@
 //! Cheap sweeps between dear ones: modified policy iteration (Puterman and Shin 1978), for any kind that contracts.
 //!
 //! A nonlinear sweep weighs every action of every state, though after a while it seldom changes its mind. So a block
-//! takes its slopes, drops those that are zero, and sweeps on what is left, which is a fifth of the data.
+//! takes its slopes, of which few are not zero, and sweeps on those alone.
 
 use freewheel_model::Patch;
 use freewheel_numerics::Csr;
@@ -15,18 +15,15 @@ const MOST_PAIRS: usize = 64;
 
 pub(crate) fn improve(patch: &Patch, b: &[f64], x: &mut [f64]) {
     let (slopes, mut steps) = linearise(patch, b, x);
-    let (rows, starts, columns) = (steps.len(), &*patch.starts, &*patch.columns);
+    let (rows, slopes) = (steps.len(), slopes.view());
     // Each row's correction is its step and these parts of the others'. Their rounding only slows it a little.
-    let mut parts = Csr::<f32>::with_capacity(rows, rows, columns.len() - rows);
+    let mut parts = Csr::<f32>::with_capacity(rows, rows, slopes.nonzeros() - rows);
     for (i, step) in steps.iter_mut().enumerate() {
-        let span = starts[i] as usize..starts[i + 1] as usize;
-        let entries = || columns[span.clone()].iter().zip(&slopes[span.clone()]);
+        let (columns, values) = slopes.row(i);
+        let entries = || columns.iter().zip(values);
         let diagonal: f64 = entries().map(|(&j, &slope)| if j as usize == i { slope } else { 0.0 }).sum();
-        let is_wanted = |j: u32, slope: f64| (slope != 0.0) & (j as usize != i) & ((j as usize) < rows);
-        parts.push_wanted(
-            span.len(),
-            entries().map(|(&j, &slope)| (j, (-slope / diagonal) as f32, is_wanted(j, slope))),
-        );
+        let is_wanted = |j: u32| (j as usize != i) & ((j as usize) < rows);
+        parts.push_wanted(columns.len(), entries().map(|(&j, &slope)| (j, (-slope / diagonal) as f32, is_wanted(j))));
         parts.end_row();
         *step /= diagonal;
     }

@@ -70,7 +70,8 @@ impl Linearised {
             take_guess(patch, i, border, &mut run.origin);
         }
         let (slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
-        let mut linear = make_linear(Arc::new(Patch { values: slopes.into(), terms: None, ..Patch::clone(patch) }));
+        let (starts, columns, values) = (slopes.starts.into(), slopes.columns.into(), slopes.values.into());
+        let mut linear = make_linear(Arc::new(Patch { starts, columns, values, terms: None, ..Patch::clone(patch) }));
         linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
         run.early.drain(..).for_each(|update| linear.receive(update));
         (run.linear, run.interim) = (Some(linear), Vec::new());

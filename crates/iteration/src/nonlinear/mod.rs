@@ -4,9 +4,10 @@ pub(crate) mod frozen_slopes;
 mod linearised;
 
 use freewheel_model::Patch;
+use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
-use crate::Start;
+use crate::{Start, plain::rows_of};
 
 /// The guess for the own rows, or else where their kind would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
@@ -14,28 +15,31 @@ pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
     start.guess.as_deref().map_or_else(|| (0..patch.own_rows()).map(unguessed).collect(), <[f64]>::to_vec)
 }
 
-/// The slope for each of the patch's entries, and the residual of each stored row.
-fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Vec<f64>, Vec<f64>) {
-    let (mut slopes, mut near) = (patch.values.to_vec(), Vec::new());
-    let (starts, columns) = (&*patch.starts, &*patch.columns);
+/// The slopes of the stored rows, less those that are zero, and the rows' residuals.
+fn linearise(patch: &Patch, b: &[f64], x: &[f64]) -> (Csr, Vec<f64>) {
+    let (a, mut near, mut slopes) = (rows_of(patch), Vec::new(), Vec::new());
+    let mut all_slopes = Csr::with_capacity(a.width, a.height(), a.nonzeros());
     let residual = |(point, b): (usize, &f64)| {
-        let span = starts[point] as usize..starts[point + 1] as usize;
-        let (unknowns, slopes) = (columns[span.clone()].iter().map(|&j| x[j as usize]), &mut slopes[span]);
-        let Some((kind, row)) = patch.nonlinear_row(point) else {
-            return b - unknowns.zip(slopes).map(|(x, entry)| x * *entry).sum::<f64>();
+        let (columns, entries) = a.row(point);
+        let (entries, value) = match patch.nonlinear_row(point) {
+            None => (entries, a.dot(point, x)),
+            Some((kind, row)) => {
+                near.clear();
+                near.extend(columns.iter().map(|&j| x[j as usize]));
+                slopes.clear();
+                slopes.resize(near.len(), 0.0);
+                kind.slopes(row, &near, &mut slopes);
+                // The linear methods are promised finite entries and a diagonal, whatever a kind makes of a wild origin.
+                let are_sound = slopes[row.own] != 0.0 && slopes.iter().all(|slope| slope.is_finite());
+                (if are_sound { &slopes } else { entries }, kind.value(row, &near).value())
+            }
         };
-        near.clear();
-        near.extend(unknowns);
-        slopes.fill(0.0);
-        kind.slopes(row, &near, slopes);
-        // The linear methods are promised finite entries and a diagonal, whatever a kind makes of a wild origin.
-        if slopes[row.own] == 0.0 || !slopes.iter().all(|slope| slope.is_finite()) {
-            slopes.copy_from_slice(row.entries);
-        }
-        b - kind.value(row, &near).value()
+        all_slopes.push_wanted(columns.len(), columns.iter().zip(entries).map(|(&j, &slope)| (j, slope, slope != 0.0)));
+        all_slopes.end_row();
+        b - value
     };
     let residual = b.iter().enumerate().map(residual).collect();
-    (slopes, residual)
+    (all_slopes, residual)
 }
 
 /// Nonlinear Gauss-Seidel. Relaxes some rows in turn, and returns the sum of the squared residuals that it met.
