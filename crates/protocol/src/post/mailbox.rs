@@ -27,6 +27,8 @@ struct Kept {
     written_here: bool,
     /// The peer that it went to, and how often that peer had restarted by then.
     sent_to: Option<(WorkerId, u32)>,
+    /// When any letter of this slot was last sent.
+    sent_at: Time,
 }
 
 impl Mailbox {
@@ -44,7 +46,8 @@ impl Mailbox {
             }
             entry => {
                 let written_here = written_here || matches!(&entry, Entry::Occupied(kept) if kept.get().written_here);
-                entry.insert_entry(Kept { letter, written_here, sent_to: None });
+                let sent_at = if let Entry::Occupied(kept) = &entry { kept.get().sent_at } else { Time::ZERO };
+                entry.insert_entry(Kept { letter, written_here, sent_to: None, sent_at });
                 self.unread.entry(to).or_default().insert((from, lane));
             }
         }
@@ -81,13 +84,15 @@ impl Mailbox {
         self.unsent = keys.collect();
     }
 
-    /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers.
+    /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers. A letter
+    /// waits here, where it can be replaced, until its slot's last one has been gone for its `gap`.
     pub fn dispatch(
         &mut self,
         now: Time,
         post: &mut Post,
         relaying: bool,
         next_hop: impl Fn(&Letter) -> Option<WorkerId>,
+        gap: impl Fn(&Letter, WorkerId) -> Time,
     ) {
         for (to, from, lane) in std::mem::take(&mut self.unsent) {
             let Some(kept) = self.letters.get_mut(&to).and_then(|letters| letters.get_mut(&(from, lane))) else {
@@ -98,10 +103,15 @@ impl Mailbox {
             if hop == kept.sent_to {
                 continue;
             }
+            if hop.is_some_and(|(hop, _)| now < kept.sent_at + gap(&kept.letter, hop)) {
+                self.unsent.insert((to, from, lane));
+                continue;
+            }
             if let Some((former, _)) = std::mem::replace(&mut kept.sent_to, hop) {
                 post.withdraw(former, kept.letter.slot());
             }
             if let Some((hop, _)) = hop {
+                kept.sent_at = now;
                 post.send_letter(now, hop, kept.letter.clone());
             }
         }

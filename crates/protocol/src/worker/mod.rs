@@ -22,7 +22,7 @@ use crate::{
     keys,
     lead::Lead,
     notice::{Bulletin, Routes},
-    post::{Errand, Letter, Mailbox, Message, Post},
+    post::{Class, Errand, Letter, Mailbox, Message, Post},
 };
 
 /// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
@@ -34,6 +34,9 @@ const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 const LEAST_SILENT_BEATS: u32 = 10;
 /// ...nor before this many sweeps, which is about what a needless takeover would cost.
 const LEAST_SILENT_SWEEPS: u32 = 6;
+/// A large site's quick blocks would write more rings than its lead can relay, and all would arrive late.
+const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(120);
+const MEMBERS_WITHOUT_A_GAP: u32 = 200;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
@@ -300,7 +303,13 @@ impl Running {
                 None => own_lead,
             })
         };
-        self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop);
+        let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
+        let ring_gap = RING_GAP_PER_MEMBER * members.saturating_sub(MEMBERS_WITHOUT_A_GAP);
+        let gap = |letter: &Letter, hop| {
+            let is_relayed_ring = Some(hop) == own_lead && letter.slot().class() == Class::Rings;
+            if is_relayed_ring { ring_gap } else { Duration::ZERO }
+        };
+        self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
     }
 
     fn is_busy(&self) -> bool {
