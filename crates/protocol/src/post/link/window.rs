@@ -17,8 +17,13 @@ use crate::Time;
 const FIRST_BYTES: f64 = 512e3;
 const LEAST_BYTES: f64 = 12e3;
 const MOST_BYTES: f64 = 16e6;
-/// Over one round trip, the window grows by a fraction of itself that rises with its distance from the last limit.
-const GROWTH: std::ops::Range<f64> = 0.01..0.6;
+/// Over one round trip, the window grows by a fraction of itself, which rises steeply once it is clear of the last limit.
+const GROWTH: std::ops::Range<f64> = 0.01..0.75;
+const CLEAR_OF_THE_LIMIT: f64 = 1.08;
+/// A limit that nothing has pressed against for this long may have been a passing one.
+const LIMIT_LASTS: Duration = Duration::from_secs(1);
+/// Behind a queue, a rate that has risen by this factor is TCP's slow start and not the link's.
+const RISING: f64 = 1.25;
 const TARGET_DELAY_S: f64 = 0.010;
 /// Far from any known limit, frames go in bursts, which queue behind themselves.
 const BURST_DELAY_S: f64 = 0.045;
@@ -35,7 +40,10 @@ const PACING_SLACK: Duration = Duration::from_millis(15);
 pub(super) struct Window {
     size: Size,
     queue: Option<Queue>,
+    /// The rate behind the standing queue that the present one continues.
+    earlier_bytes_per_s: f64,
     trial: Option<Trial>,
+    full_at: Time,
     /// The delay that the latest trial did not remove.
     lateness_s: f64,
     pub next_frame_at: Time,
@@ -79,7 +87,7 @@ impl Default for Size {
 
 impl Size {
     fn grow(&mut self, delivered_bytes: usize) {
-        let growth = ((self.bytes / self.limit_bytes - 1.0) / 4.0).clamp(GROWTH.start, GROWTH.end);
+        let growth = (2.0 * (self.bytes / self.limit_bytes - CLEAR_OF_THE_LIMIT)).clamp(GROWTH.start, GROWTH.end);
         self.bytes = MOST_BYTES.min(self.bytes + growth * delivered_bytes as f64);
     }
 
@@ -104,6 +112,11 @@ impl Window {
     pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, bytes_in_flight: usize) -> Duration {
         // If the window held nothing back, the delay says nothing about its size.
         let was_full = 2.0 * bytes_in_flight as f64 > self.size.bytes;
+        if was_full || self.queue.is_some() || self.trial.is_some() {
+            self.full_at = now;
+        } else if now > self.full_at + LIMIT_LASTS {
+            self.size = Size { bytes: self.size.bytes.max(self.size.limit_bytes), limit_bytes: 0.0 };
+        }
         let round_trip = now.saturating_sub(ack.sent_at);
         let least_round_trip = self.least_round_trip.map_or(round_trip, |least| least.min(round_trip));
         (self.latest_round_trip, self.least_round_trip) = (round_trip, Some(least_round_trip));
@@ -115,8 +128,10 @@ impl Window {
         let wait_s = (delay_s - self.seconds_to_send(bytes)).max(0.0);
         if self.trial.is_some() {
             self.continue_trial(now, ack.sent_at, wait_s, bytes_in_flight - bytes);
-        } else if let Some(queue) = self.watch_queue(ack.arrived_at, bytes, wait_s).filter(|_| was_full) {
-            self.begin_trial(&queue, ack.arrived_at);
+        } else if let Some(queue) = self.watch_queue(ack.arrived_at, bytes, wait_s) {
+            if 4.0 * bytes_in_flight as f64 > self.size.bytes {
+                self.handle_standing_queue(&queue, ack.arrived_at);
+            }
         } else if was_full && self.queue.is_none() {
             self.size.grow(bytes);
         }
@@ -127,7 +142,7 @@ impl Window {
     fn watch_queue(&mut self, arrived_at: Time, bytes: usize, wait_s: f64) -> Option<Queue> {
         let allowed_s = if self.size.is_paced() { TARGET_DELAY_S } else { BURST_DELAY_S };
         if wait_s <= self.lateness_s + allowed_s {
-            self.queue = None;
+            (self.queue, self.earlier_bytes_per_s) = (None, 0.0);
         } else if let Some(queue) = &mut self.queue {
             queue.delivered_bytes += bytes;
             queue.least_wait_s = queue.least_wait_s.min(wait_s);
@@ -138,11 +153,16 @@ impl Window {
     }
 
     /// Behind a standing queue, frames are delivered at the link's own rate. That gives the limit in one step.
-    fn begin_trial(&mut self, queue: &Queue, until: Time) {
+    fn handle_standing_queue(&mut self, queue: &Queue, until: Time) {
+        let rate = queue.delivered_bytes as f64 / (until - queue.since).as_secs_f64();
+        if !self.size.is_paced() && rate > RISING * std::mem::replace(&mut self.earlier_bytes_per_s, rate) {
+            self.size.bytes = self.size.bytes.max(4.0 * rate * self.paced_round_trip_s()).min(MOST_BYTES);
+            return;
+        }
+        tracing::debug!(target: "timeline", "a link's queue stands at {:.0} MB/s", rate / 1e6);
         let (former_size, former_wait_s) = (self.size, queue.least_wait_s);
         self.trial = Some(Trial { began: None, former_size, former_wait_s, least_wait_s: f64::INFINITY });
-        let rate =
-            (queue.delivered_bytes as f64 / (until - queue.since).as_secs_f64()).max(self.capacity.bytes_per_s());
+        let rate = rate.max(self.capacity.bytes_per_s());
         let limit_bytes = (rate * self.paced_round_trip_s()).clamp(LEAST_BYTES, MOST_BYTES);
         self.size = Size { bytes: TRIAL_RATE * limit_bytes, limit_bytes };
     }
@@ -159,13 +179,15 @@ impl Window {
         if has_drained {
             // Only a trial that runs its length can add to the lateness, or each would excuse a little more queue.
             self.lateness_s = self.lateness_s.min(trial.least_wait_s);
-        } else if trial.least_wait_s > MOST_LATENESS_S {
-            self.capacity = Capacity::default(); // the link is not what it was
+            return;
+        }
+        if trial.least_wait_s > MOST_LATENESS_S {
+            self.capacity = Capacity::default(); // the link may not be what it was
         } else {
             self.lateness_s = trial.least_wait_s;
-            if trial.least_wait_s > trial.former_wait_s / 2.0 && !trial.former_size.is_paced() {
-                self.size = trial.former_size;
-            }
+        }
+        if trial.least_wait_s > trial.former_wait_s / 2.0 && !trial.former_size.is_paced() {
+            self.size = trial.former_size;
         }
     }
 
