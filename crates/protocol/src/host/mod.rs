@@ -338,9 +338,6 @@ impl Host {
             let mut progress = self.effort;
             self.residents.values().for_each(|resident| progress.include(&resident.progress));
             progress.sweep_s = self.sweep().as_secs_f64();
-            let is_direct = crate::post::trial::is_on("direct");
-            let links = if is_direct { post.far_links(now) } else { Vec::new() };
-            progress.snapshot_link_s = if is_direct { post.snapshot_link_s() } else { 0.0 };
             let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
             let upper_units = running.clone().filter(|resident| resident.id.block().is_none());
             let upper_units = upper_units.filter(|it| it.is_under_way(progress.run)).map(|it| it.id).collect();
@@ -353,7 +350,6 @@ impl Host {
                     block_sweep_s: self.pace.block_sweep_s(),
                     upper_units,
                     blocks,
-                    links,
                 }),
             );
         }

@@ -248,18 +248,7 @@ impl Lead {
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
 
-        let mut routes = self.cast.routes();
-        if crate::post::trial::is_on("direct") {
-            let own = Arc::new(routes.clone());
-            for (_, lead) in directory.leads.iter().filter(|(site, _)| **site != self.site) {
-                post.tell(lead.worker, Notice::Routes(own.clone()));
-                let theirs = post.heard(lead.worker).and_then(|heard| heard.routes.as_ref());
-                routes.hosts.extend(
-                    theirs.filter(|theirs| theirs.setup == own.setup).into_iter().flat_map(|theirs| &theirs.hosts),
-                );
-            }
-        }
-        let routes = share(&mut self.routes, routes);
+        let routes = share(&mut self.routes, self.cast.routes());
         let layouts = post.library.layouts.clone();
         for (&worker, member) in &self.members.alive {
             for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {

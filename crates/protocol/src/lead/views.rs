@@ -28,29 +28,7 @@ impl Lead {
 
     pub fn links(&self, now: Time, directory: &Directory, post: &Post) -> Vec<LinkView> {
         let others = directory.leads.iter().filter(|(site, _)| **site != self.site);
-        let whole = |(site, lead): (&String, &crate::worker::Holder)| {
-            let mut sum = post.link_view(now, lead.worker, site)?;
-            let theirs = post.heard(lead.worker)?.routes.iter().flat_map(|routes| routes.hosts.values());
-            let pulses = self
-                .members
-                .known
-                .iter()
-                .filter(|&&id| id != post.me())
-                .filter_map(|&id| post.heard(id)?.pulse.as_ref());
-            let own = post.far_links(now).into_iter().filter(|(to, _)| *to != lead.worker);
-            for (to, link) in own.chain(pulses.flat_map(|pulse| pulse.links.clone())) {
-                if theirs.clone().any(|&host| host == to) {
-                    sum.sent_bytes += link.sent_bytes;
-                    sum.waiting_messages += link.waiting_messages;
-                    sum.updates.replaced += link.updates.replaced;
-                    sum.updates.delivered_bytes += link.updates.delivered_bytes;
-                    sum.updates.ages.resize(sum.updates.ages.len().max(link.updates.ages.len()), 0);
-                    sum.updates.ages.iter_mut().zip(link.updates.ages).for_each(|(sum, count)| *sum += count);
-                }
-            }
-            Some(sum)
-        };
-        others.filter_map(whole).collect()
+        others.filter_map(|(site, lead)| post.link_view(now, lead.worker, site)).collect()
     }
 
     /// `None` until it has planned for this dataset.

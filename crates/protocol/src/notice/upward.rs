@@ -48,7 +48,6 @@ pub(crate) struct Pulse {
     pub upper_units: Vec<UnitId>,
     /// These go no further than the lead, unless a client asks.
     pub blocks: Vec<BlockView>,
-    pub links: Vec<(crate::WorkerId, crate::LinkView)>,
 }
 
 /// Live estimates from some blocks in one run. They time snapshots, and are never reported as residuals.

@@ -8,7 +8,6 @@ mod link;
 mod mailbox;
 mod message;
 mod suspicion;
-pub(crate) mod trial;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -44,7 +43,6 @@ pub(crate) struct Post {
     pub library: Library,
     pub office: Office,
     news: News,
-    pub near: Vec<WorkerId>,
 }
 
 #[derive(Default)]
@@ -70,7 +68,7 @@ pub(crate) struct News {
 impl Post {
     pub fn new(me: WorkerId, incarnation: Incarnation) -> Self {
         let (peers, stirred, next_wake, suspicion, library, office, news) = Default::default();
-        Self { me, incarnation, peers, stirred, next_wake, suspicion, library, office, news, near: Vec::new() }
+        Self { me, incarnation, peers, stirred, next_wake, suspicion, library, office, news }
     }
 
     pub fn me(&self) -> WorkerId {
@@ -96,9 +94,7 @@ impl Post {
     }
 
     pub fn send_letter(&mut self, now: Time, to: WorkerId, letter: Letter) {
-        let link = &mut self.peers.entry(to).or_default().link;
-        link.far |= !self.near.is_empty() && !self.near.contains(&to);
-        link.put_letter(now, letter);
+        self.peers.entry(to).or_default().link.put_letter(now, letter);
         self.stirred.insert(to);
     }
 
@@ -175,7 +171,6 @@ impl Post {
         self.news.notices |= !matches!(topic, Topic::Pulse | Topic::SitePulse);
         self.news.plans |=
             matches!(topic, Topic::Orders | Topic::Profile | Topic::Holdings | Topic::Layout(_) | Topic::Manifest(_));
-        self.news.plans |= topic == Topic::Routes && from != self.me && trial::is_on("direct");
         notice.file(&mut self.peers.entry(from).or_default().heard, &mut self.library);
     }
 
@@ -250,14 +245,6 @@ impl Post {
     /// The longest that the latest snapshot kept a slow link busy.
     pub fn snapshot_link_s(&self) -> f64 {
         self.peers.values().filter(|peer| peer.link.far).map(|peer| peer.link.snapshot_s()).fold(0.0, f64::max)
-    }
-
-    pub fn mark_far(&mut self, is_far: impl Fn(WorkerId) -> bool) {
-        self.peers.iter_mut().for_each(|(&id, peer)| peer.link.far |= is_far(id));
-    }
-
-    pub fn far_links(&self, now: Time) -> Vec<(WorkerId, LinkView)> {
-        self.peers.iter().filter(|(_, peer)| peer.link.far).map(|(&id, peer)| (id, peer.link.view(now, ""))).collect()
     }
 
     pub fn round_trip(&self, id: WorkerId) -> Time {

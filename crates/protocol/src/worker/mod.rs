@@ -288,17 +288,9 @@ impl Running {
 
     fn dispatch_letters(&mut self, now: Time) {
         let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
-        if let Some(bulletin) =
-            self.bulletin.as_ref().filter(|_| crate::post::trial::is_on("direct") && self.routes.is_some())
-        {
-            self.post.near = bulletin.members.clone();
-            let hosts = &self.routes.as_ref().expect("it was just there").hosts;
-            self.post.mark_far(|id| !bulletin.members.contains(&id) && hosts.values().any(|&host| host == id));
-        }
         let next_hop = |letter: &Letter| {
             let routes = self.routes.as_ref().filter(|routes| routes.setup == letter.stamp.setup)?;
             routes.hosts.get(&letter.to).copied().or_else(|| match &self.lead {
-                _ if crate::post::trial::is_on("direct") => None,
                 Some(lead) => Some(self.directory.lead(lead.site_of(letter.to)?)?.worker),
                 None => own_lead,
             })

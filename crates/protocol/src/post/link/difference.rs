@@ -45,7 +45,7 @@ struct Base {
 impl Bases {
     pub fn encode(&mut self, transfer: u64, message: &Message, far: bool) -> Bytes {
         let difference = match message {
-            Message::Letter(letter) if far && !crate::post::trial::is_on("exact") => self.subtract(transfer, letter),
+            Message::Letter(letter) if far => self.subtract(transfer, letter),
             _ => None,
         };
         encode(&difference.unwrap_or_else(|| Encoding::Exact(message.clone())))

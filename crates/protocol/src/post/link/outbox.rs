@@ -13,8 +13,6 @@ use crate::{
 #[derive(Default)]
 pub(super) struct Outbox {
     waiting: BTreeMap<Slot, Waiting>,
-    /// Updates that are behind the one that is waiting in their slot.
-    behind: BTreeMap<Slot, VecDeque<Waiting>>,
     queues: [Queue; Class::ALL.len()],
     /// The service that the class last served had had.
     level: u64,
@@ -72,15 +70,6 @@ impl Outbox {
     /// Returns whether it has replaced another.
     pub fn put(&mut self, message: Message, since: Option<Time>) -> bool {
         let slot = message.slot();
-        if since.is_some()
-            && slot.class() != Class::Snapshot
-            && crate::post::trial::is_on("fifo")
-            && self.waiting.contains_key(&slot)
-        {
-            self.behind.entry(slot).or_default().push_back(Waiting { message, since });
-            self.queues[slot.class() as usize].turns.push_back(slot);
-            return false;
-        }
         // A replacement inherits the old turn; sent to the back, a busy slot would starve.
         let replaces = self.waiting.insert(slot, Waiting { message, since }).is_some();
         if !replaces {
@@ -93,14 +82,13 @@ impl Outbox {
 
     pub fn withdraw(&mut self, slot: Slot) {
         self.unconfirmed.remove(&slot);
-        self.behind.remove(&slot);
         if self.waiting.remove(&slot).is_some() {
             self.queues[slot.class() as usize].turns.retain(|&turn| turn != slot);
         }
     }
 
     pub fn waiting_messages(&self) -> usize {
-        self.waiting.len() + self.behind.values().map(VecDeque::len).sum::<usize>()
+        self.waiting.len()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -127,7 +115,6 @@ impl Outbox {
     fn set_out(&mut self, class: Class, far: bool) -> Leaving {
         let slot = self.queues[class as usize].turns.pop_front().expect("the class has a turn");
         let waiting = self.waiting.remove(&slot).expect("each turn has a message");
-        self.waiting.extend(self.behind.get_mut(&slot).and_then(VecDeque::pop_front).map(|next| (slot, next)));
         self.transfers += 1;
         let (bytes, since) = (self.bases.encode(self.transfers, &waiting.message, far), waiting.since);
         self.unconfirmed.insert(slot, Unconfirmed { transfer: self.transfers, waiting, bytes: bytes.len() });
