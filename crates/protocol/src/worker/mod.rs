@@ -35,8 +35,8 @@ const LEAST_SILENT_BEATS: u32 = 10;
 /// ...nor before this many sweeps, which is about what a needless takeover would cost.
 const LEAST_SILENT_SWEEPS: u32 = 6;
 /// A large site's quick blocks would write more rings than its lead can relay, and all would arrive late.
-const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(120);
-const MEMBERS_WITHOUT_A_GAP: u32 = 200;
+const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(160);
+const MEMBERS_WITHOUT_A_GAP: u32 = 400;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
