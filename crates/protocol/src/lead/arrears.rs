@@ -41,6 +41,12 @@ pub(super) struct Sighting {
     pub ample_squared: f64,
 }
 
+impl Sighting {
+    fn is_nearly_done(&self) -> bool {
+        self.residual_squared <= NEARLY_DONE.powi(2) * self.ample_squared
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Arrears {
     accounts: BTreeMap<WorkerId, Account>,
@@ -50,6 +56,7 @@ pub(super) struct Arrears {
     /// A move that did not end the need for moves was dearer than it seemed, so each doubles the price. Each new job
     /// halves it again.
     doublings: i32,
+    reckoned_at: Time,
 }
 
 struct Account {
@@ -83,6 +90,7 @@ impl Arrears {
         if std::mem::replace(&mut self.job, job) != job {
             self.doublings = (self.doublings - 1).max(0);
         }
+        let elapsed_s = (now - std::mem::replace(&mut self.reckoned_at, now)).as_secs_f64();
         let note = |&latest: &Sighting| {
             let account = Account { latest, seen_at: now, sweeps_behind: 0.0 };
             let account = self.accounts.entry(latest.worker).or_insert(account);
@@ -95,15 +103,19 @@ impl Arrears {
         let Some(&median) = scales.get(scales.len().saturating_sub(1) / 2) else { return };
         self.scale = median;
 
-        let Some(even_sweep_s) = even_sweep(self).map(|sweep| sweep * self.scale) else { return };
+        // Where workers that have far to go spend their time waiting for news, an even sweep would take that time too.
+        let unfinished = sightings.iter().zip(&worked_s).filter(|(sighting, _)| !sighting.is_nearly_done());
+        let busy =
+            unfinished.clone().map(|(_, worked_s)| worked_s).sum::<f64>() / (unfinished.count() as f64 * elapsed_s);
+        let Some(even_sweep) = even_sweep(self).filter(|_| busy > 0.0) else { return };
+        let even_sweep_s = even_sweep * self.scale / busy.min(1.0);
         let mean_residual_squared = sightings.iter().map(|it| it.residual_squared).sum::<f64>() / scales.len() as f64;
         for (sighting, worked_s) in sightings.iter().zip(worked_s) {
             // A pulse tells of one sweep at most, however many were made since the last, or however long a stall was.
             let rent = (worked_s / even_sweep_s).min(1.0) * (1.0 - SLACK * even_sweep_s / sighting.sweep_s);
             // A worker whose blocks are ahead of the rest, or nearly done, holds nobody up for long, however slow it is.
-            let is_nearly_done = sighting.residual_squared <= NEARLY_DONE.powi(2) * sighting.ample_squared;
-            let concern =
-                if is_nearly_done { 0.0 } else { (sighting.residual_squared / mean_residual_squared).min(1.0) };
+            let share = sighting.residual_squared / mean_residual_squared;
+            let concern = if sighting.is_nearly_done() { 0.0 } else { share.min(1.0) };
             let account = self.accounts.get_mut(&sighting.worker).expect("it has just been noted");
             account.sweeps_behind = (account.sweeps_behind + rent.min(concern * rent)).max(0.0);
         }
@@ -139,14 +151,20 @@ mod tests {
     /// The squared residual of worker 0, where the others have 1, and what would be ample.
     const FAR_TO_GO: [f64; 2] = [1.0, 1e-12];
 
-    /// The seconds at which worker 0 is relieved, to no avail, among workers whose sweeps take a second.
-    fn reliefs(workers: u16, [residual_squared, ample_squared]: [f64; 2], sweep_s: impl Fn(u32) -> f64) -> Vec<u32> {
+    /// The seconds at which worker 0 is relieved, to no avail, among workers whose sweeps take a second, and who have
+    /// news every `news_s`.
+    fn reliefs(
+        workers: u16,
+        news_s: f64,
+        [residual_squared, ample_squared]: [f64; 2],
+        sweep_s: impl Fn(u32) -> f64,
+    ) -> Vec<u32> {
         let (mut arrears, worker) = (Arrears::default(), |number| WorkerId(([127, 0, 0, 1], number).into()));
         let is_relieved = |&second: &u32| {
             let sight = |number| {
                 let (sweep_s, residual_squared) =
                     if number == 0 { (sweep_s(second), residual_squared) } else { (1.0, 1.0) };
-                let (worker, busy_s) = (worker(number), second.into());
+                let (worker, busy_s) = (worker(number), f64::from(second) * (sweep_s / news_s).min(1.0));
                 Sighting { worker, claimed_speed: 2.0, weight: 10.0, sweep_s, busy_s, residual_squared, ample_squared }
             };
             let speeds = |seen: &Arrears| (0..workers).filter_map(|number| seen.speed(worker(number))).sum::<f64>();
@@ -163,25 +181,30 @@ mod tests {
 
     #[test]
     fn the_slower_a_worker_and_the_smaller_its_site_the_sooner_it_is_relieved() {
-        assert!((3..6).contains(&reliefs(8, FAR_TO_GO, |_| 5.0)[0]));
-        assert!((10..25).contains(&reliefs(8, FAR_TO_GO, |_| 3.0)[0]));
-        assert!((30..50).contains(&reliefs(336, FAR_TO_GO, |_| 5.0)[0]));
-        assert!(reliefs(8, FAR_TO_GO, |_| 2.4).is_empty());
+        assert!((3..6).contains(&reliefs(8, 1.0, FAR_TO_GO, |_| 5.0)[0]));
+        assert!((10..25).contains(&reliefs(8, 1.0, FAR_TO_GO, |_| 3.0)[0]));
+        assert!((30..50).contains(&reliefs(336, 1.0, FAR_TO_GO, |_| 5.0)[0]));
+        assert!(reliefs(8, 1.0, FAR_TO_GO, |_| 2.4).is_empty());
     }
 
     #[test]
     fn passing_stalls_never_add_up_to_a_move() {
-        assert!(reliefs(8, FAR_TO_GO, |second| if second % 2 == 0 { 100.0 } else { 1.0 }).is_empty());
+        assert!(reliefs(8, 1.0, FAR_TO_GO, |second| if second % 2 == 0 { 100.0 } else { 1.0 }).is_empty());
     }
 
     #[test]
     fn a_slow_worker_whose_blocks_are_ahead_or_nearly_done_is_left_alone() {
-        assert!(reliefs(8, [1e-4, 1e-12], |_| 5.0).is_empty());
-        assert!(reliefs(8, [1.0, 1e-2], |_| 5.0).is_empty());
+        assert!(reliefs(8, 1.0, [1e-4, 1e-12], |_| 5.0).is_empty());
+        assert!(reliefs(8, 1.0, [1.0, 1e-2], |_| 5.0).is_empty());
+    }
+
+    #[test]
+    fn a_slow_worker_that_keeps_up_with_the_news_is_left_alone() {
+        assert!(reliefs(8, 6.0, FAR_TO_GO, |_| 5.0).is_empty());
     }
 
     #[test]
     fn moves_that_do_not_help_become_ever_rarer() {
-        assert!((5..8).contains(&reliefs(8, FAR_TO_GO, |_| 5.0).len()));
+        assert!((5..8).contains(&reliefs(8, 1.0, FAR_TO_GO, |_| 5.0).len()));
     }
 }
