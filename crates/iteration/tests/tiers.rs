@@ -47,6 +47,30 @@ fn another_night_needs_no_set_up() {
 }
 
 #[test]
+fn an_accord_reaches_every_block_and_closes_the_steps_between_them() {
+    for method in TIERED {
+        let mut rehearsal = halfway(&parts(), method);
+        let mut gains = Vec::from_iter((1..=3).map(|occasion| {
+            let ready = |rehearsal: &mut Rehearsal| {
+                rehearsal.members.values_mut().filter_map(|it| it.unit.seek_accord(occasion).then_some(())).count()
+            };
+            assert_eq!(ready(&mut rehearsal), 3, "only the tops are ready at once");
+            let has_reached_all = (0..40).any(|_| {
+                rehearsal.run_for(FLEET.delay_s / 10.0);
+                ready(&mut rehearsal) == rehearsal.members.len()
+            });
+            assert!(has_reached_all, "{method}");
+            let agreed = rehearsal.residual();
+            // An occasion that no top has heard of leaves the blocks with their live values again.
+            rehearsal.members.values_mut().take(12).for_each(|block| _ = block.unit.seek_accord(0));
+            rehearsal.residual() / agreed
+        }));
+        gains.sort_by(f64::total_cmp);
+        assert!(gains[1] > 3.0, "{method}: {gains:?}");
+    }
+}
+
+#[test]
 fn a_good_guess_is_not_spoilt() {
     for method in TIERED {
         let parts = parts();

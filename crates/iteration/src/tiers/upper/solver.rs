@@ -57,8 +57,11 @@ impl Solver {
         }
         let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
         let kept = self.condensation.at_kept(&self.u);
-        let share = residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, &kept)).collect();
-        (self.dead_band.pass(share, &kept), residual_squared)
+        (self.dead_band.pass(self.share(&residual, &kept), &kept), residual_squared)
+    }
+
+    fn share(&self, residual: &[f64], kept: &[f64]) -> Slab<f64> {
+        residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, kept)).collect()
     }
 
     /// Ends a middle block's cycle, given its share and its parent's latest answer.
@@ -72,11 +75,13 @@ impl Solver {
         self.condensation.ascend(solution, &mut self.u);
     }
 
-    /// What `u` would be after a whole cycle with this solution. Any cycle that was half done must begin again.
+    /// What `u` would be after a whole cycle on this answer from above. Any cycle that was half done must begin again.
     pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, solution: &[f64]) -> Vec<f64> {
         let mut u = self.u.clone();
-        self.condensation.descend(&self.children.sum(shares), &u);
-        self.condensation.ascend(solution, &mut u);
+        let (residual, _) = self.condensation.descend(&self.children.sum(shares), &u);
+        let share = self.share(&residual, &self.condensation.at_kept(&u));
+        let improved = self.interior.as_mut().map(|interior| interior.improve(&self.sketch, &share, solution));
+        self.condensation.ascend(improved.as_deref().unwrap_or(solution), &mut u);
         u
     }
 }
