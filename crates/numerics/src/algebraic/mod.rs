@@ -12,6 +12,7 @@ mod level;
 mod multigrid;
 mod smoother;
 mod strength;
+mod thinning;
 mod transfer;
 mod weights;
 
@@ -22,4 +23,5 @@ pub use level::Level;
 pub use multigrid::Multigrid;
 pub use smoother::Smoother;
 pub use strength::{Strength, is_dominant, is_dominant_by};
+pub use thinning::thinned;
 pub use transfer::Transfer;

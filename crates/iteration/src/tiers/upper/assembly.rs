@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use freewheel_numerics::algebraic::thinned;
 
 use super::{
     condensation::Condensation,
@@ -161,6 +162,7 @@ impl Assembly {
         let a = children.matrix(&parts, |i| self.is_symmetric && is_pinned[i as usize]);
         drop(parts);
         let (condensation, coarse) = Condensation::new(a, &is_pinned, self.is_symmetric);
+        let coarse = if self.is_symmetric { thinned(coarse.view()) } else { coarse };
         let kept: Vec<_> = condensation.kept().iter().map(|&i| children.points[i as usize]).collect();
         let sketch = Sketch::new(&kept, &coarse, self.is_symmetric);
         let payload = Payload::encode(&sketch);
