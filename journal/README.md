@@ -22,8 +22,9 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | The protocol | |
 | --- | --- |
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
-| [timing-snapshots.md](timing-snapshots.md) | When to call one, and supervision |
+| [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
+| [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |

@@ -29,6 +29,19 @@ its rings change less than its neighbours' have been seen to (6db374e).
 | A worker is lost | 1.26, 1.26 | 1.16, 1.10 |
 | The top's worker is lost | 1.52, 1.60 | 1.43, 1.47 |
 
+That was still too patient, as the logs of real runs showed. Around the gap the others converge to whatever the dead
+block last said, so their rings soon change by 1e-10, and the successor spent 18 steps to match digits that meant nothing.
+Its neighbours now tell it how much its **predecessor's** last values were changing, and it joins at that level (2de86ad).
+
+| Rehearsed at side 640, seeds 1 to 3; undisturbed 1.32, 1.28 and 1.32 s | Before | As far as the predecessor |
+| --- | --- | --- |
+| A worker is lost | 1.78, 1.76, 1.81 | 1.76, 1.75, 1.83 |
+| The top's worker is lost | 2.22, 2.17, 2.22 | 2.02, 1.99, 2.04 |
+
+Rehearsal shows little of it, since its successors start before the others have gone still. The logs showed a second cost too:
+blocks that were lost together step together, and each step of 7 ms took 40, because some host was always in the middle of an ordinary sweep.
+A host now keeps its processor free for a moment after a successor's step. [Both are measured here](replication-and-takeover.md).
+
 A successor ignores its checkpoint. From nothing it needs some twenty sweeps of its own, and a checkpoint could save only
 part of those, at the price of fetching the overlap from every neighbour.
 

@@ -20,14 +20,41 @@ residual of all the interior. It depends on when each site freezes, so no unit c
 | --- | --- |
 | Snapshots back to back near the end | Simple, but each takes the processor from the iteration that would make it pass. |
 | Add a border term to the live residual | A block cannot see the step: it has only its own site's coarse values. |
-| **Assume 100 between sites and 4 within one; measure it once, three digits from the end; remember it for the next job** | Chosen. |
-| Agree on the coarse values at the border before freezing | Would gain about a digit and a half, and cost one crossing. Not tried. |
+| **Assume 100 between sites and 4 within one; measure it once, three digits from the end; remember it for the next job** | Chosen at first. |
+| Agree on the coarse values at the border before freezing | Would gain about a digit and a half, and cost one crossing. Built later: see below. |
 
 We then trusted the measured factor too far. It varies with the skew of one freeze, and at full size one of 4,000 put the last snapshot
 off by 17 s. It is capped at 300, and a live residual that has levelled off below the tolerance calls for a snapshot whatever the factor.
 
 The coordinator's own site hears of a snapshot half a round trip late on purpose. Frozen at once, its values would be the
 oldest, and would set the residual.
+
+## The accord
+
+Living with the factor was dear. The iteration ran two digits too far, the calibrating snapshot cost as much as a sweep and a
+half, and the factor still changed tenfold from one freeze to the next. In 33 jobs on a quiet machine a fifth of the
+first attempts missed, and the passing ones overshot by most of a digit.
+
+We had blamed the sites alone. But rehearsal showed a factor of 10 to 200 even with no delay, and two blocks of one site also hear
+their parent at different moments. So the cure is not to mend the seam between sites but to give **every block the very same
+coarse values** to freeze on.
+
+| Option | Verdict |
+| --- | --- |
+| Average the coarse values on the seam | Leaves a kink, and does nothing within a site. Not built. |
+| Hold the tops still until all have frozen | Stops the iteration, and needs a release that cannot be lost. Not built. |
+| **The tops swap one offer each, all solve the summit from those alone, and the answer goes down beside the live values** | Chosen. |
+
+It is only a hint. A block that hears of no accord in time freezes on what it has, and the certificate knows nothing of it.
+
+| True residual over the live estimate | |
+| --- | --- |
+| Before | 70 to 130 on separate machines; 3 to 700 in rehearsal |
+| With the accord: ten snapshots at sides 1200 and 1732, on a busy machine | 0.2 to 19, median 2.5 |
+| Four more with middle blocks | 0.3 to 43 |
+
+In the tests' rehearsal, at one moment, values on the accord had 5 to 20 times less residual than the live ones. It adds about 70 ms
+to a snapshot. The calibrating snapshot is gone: we expect a factor of 3, a miss corrects it, and the next job believes half of that.
 
 ## Supervision
 
