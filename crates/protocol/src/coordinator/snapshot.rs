@@ -230,6 +230,8 @@ impl Run {
         if self.job.diagnosis.is_unpromising(self.is_last_method) {
             self.supervisor.hurry();
         }
+        // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
+        let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm);
         let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind);
         if self.layout.nonlinear.is_none() && (!is_going_well || self.supervisor.is_worried(self.progress.rounds)) {

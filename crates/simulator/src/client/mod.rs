@@ -170,7 +170,7 @@ impl Client {
             if job.state == JobState::Queued {
                 began = self.simulation.now();
             } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {
-                self.simulation.auditor().note_setback(&job, job.method, Some("it ran for a minute in peace"));
+                self.simulation.auditor().note_setback(&job, job.method, Some("stalled, by its user's patience"));
                 self.cancel(job.id).await?;
             }
             let paused = self.simulation.auditor().paused_order();

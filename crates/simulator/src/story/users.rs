@@ -105,7 +105,8 @@ pub(super) fn draw_order(
         options.tolerance = draw_tolerance(relative, problem, &guess, dice);
     }
     let Layout { unknowns, symmetric, overlap, blocks, .. } = &*problem.layout;
-    tracing::info!(unknowns, symmetric, overlap, blocks = blocks.len(), ?problem.gallery, "order {key}: {options:?}");
+    let is_guessed = !matches!(guess, Source::Default);
+    tracing::info!(is_guessed, unknowns, symmetric, overlap, blocks = blocks.len(), ?problem.gallery, "order {key}: {options:?}");
     Order { key, problem: problem.clone(), rhs, guess, options }
 }
 
