@@ -19,7 +19,8 @@ const STRIDE: f64 = 8.0;
 /// the diagonal, where it exceeds this part of the conductance. Adding it everywhere would hold back the smooth errors.
 const STEEP: f64 = 0.25;
 /// The slope of a boundary that is switched off, as a part of its conductance. With none, the slopes could be singular.
-const SEEPAGE: f64 = 1e-10;
+/// With 1e-10 they nearly were, from a guess below every boundary, and no method could take the first step.
+const SEEPAGE: f64 = 1e-6;
 
 /// Where a cell lies. A confined cell, which is always wet through, has its bottom at −∞.
 #[derive(Clone, Copy, Debug, PartialEq)]
