@@ -143,8 +143,13 @@ impl Cluster {
             Ok(Reply::Loading { model, .. }) => Request::FinishLoad { model, uploaded: None },
             Ok(Reply::Model(model)) => {
                 let tolerance = Tolerance { absolute: 1e-3, ..Tolerance::default() };
-                let options =
-                    JobOptions { tolerance, time_limit_s: Some(0.5), status_share: None, method: Some(self.method), audit: false };
+                let options = JobOptions {
+                    tolerance,
+                    time_limit_s: Some(0.5),
+                    status_share: None,
+                    method: Some(self.method),
+                    audit: false,
+                };
                 Request::Submit(JobSpec {
                     key: "job".into(),
                     model: model.id,

@@ -18,6 +18,9 @@ use zarrs::{
 
 use crate::invalid;
 
+/// In one read, or in one chunk. A few bytes of description could otherwise claim all memory.
+const MOST_VALUES: usize = 1 << 30;
+
 pub(crate) struct Store {
     variables: BTreeMap<String, Variable>,
     /// Variables that only label the others, such as a map's projection.
@@ -106,15 +109,18 @@ impl Variable {
     /// Reads only the chunks that these ranges meet.
     pub fn read<const N: usize>(&self, axes: [(&str, Range<u64>); N]) -> Result<Field<N>> {
         self.check_axes(&axes.each_ref().map(|(name, _)| *name))?;
-        let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1);
+        let (mut ranges, mut strides, mut stride) = (Vec::new(), [0; N], 1_usize);
         for (dimension, &length) in self.dimensions.iter().zip(self.array.shape()).rev() {
             let axis = axes.iter().position(|(name, _)| name == dimension).expect("the axes were checked");
             let range = axes[axis].1.clone();
             if range.end > length {
                 return Err(invalid!("{} is shorter along {dimension} than the model", self.name));
             }
-            (strides[axis], stride) = (stride, stride * (range.end - range.start) as usize);
+            (strides[axis], stride) = (stride, stride.saturating_mul((range.end - range.start) as usize));
             ranges.insert(0, range);
+        }
+        if stride > MOST_VALUES || self.chunk_values() > MOST_VALUES {
+            return Err(invalid!("{} has too many values to read at once; use smaller chunks or blocks", self.name));
         }
         let mut values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
         let (missing, number) = (self.missing(), |name| self.attribute(name).and_then(Value::as_f64));
@@ -131,6 +137,11 @@ impl Variable {
     pub fn list(&self, dimension: &str, length: u64) -> Result<Vec<f64>> {
         let field = self.read([(dimension, 0..length)])?;
         Ok((0..length as usize).map(|at| field.at([at])).collect())
+    }
+
+    fn chunk_values(&self) -> usize {
+        let shape = self.array.chunk_shape(&vec![0; self.dimensions.len()]).unwrap_or_default();
+        shape.iter().fold(1, |values, side| values.saturating_mul(side.get() as usize))
     }
 
     fn numbers(&self, subset: &ArraySubset) -> Result<Vec<f64>> {
