@@ -54,7 +54,7 @@ converged jobs, and recomputed about 7,500 results and 2,100 reports. None showe
 | --- | --- | --- |
 | `a33cd39` | 247 | 1183: a SIGTERM during start-up killed the worker. **Fixed** in `f1fdaee`. |
 | `f1fdaee` | 245 | 1007: a job stepped down while two sites could not hear each other and the coordinator heard both. The silence was noted once, as an event; it now counts for as long as it lasts. **Fixed** in `29c434c`. 1143: the checker wanted sweeps during a stall in which no job existed. 1183: the signal came a millisecond after the launch, before the program ran. |
-| `1105c68` | 247 | 1019: one client deleted a model while another was submitting to it again, and the second was told, rightly, that there is no such model. The recorder's users race; the test is unchanged, and so can still fail this way. |
+| `1105c68` | 247 | 1019: one client deleted a model while another was submitting to it again, and the second was told, rightly, that there is no such model. The checker was wrong; see below. |
 
 The test was changed for 1143 and 1183. An independent review found both changes as strict as before, and asks for a least number of
 sweep counts compared, so that a run cannot pass for want of a job.
@@ -67,11 +67,15 @@ Fifteen virtual machines in three sites, 80 ms apart, at `30f62b6`. The checker 
 - Power lost on every machine at once, within a second of an acknowledgement, and again within 1.5 s of "converged".
 - A machine that held an etcd member destroyed just after an acknowledgement, and later another. Every earlier result was still there.
 
-## Tests that are weaker than they should be
+## Tests that were wrong, or weaker than they should be
 
-The same review found two, and neither is mended yet.
-
-- The simulator excuses a step down if the method also fails in any of 12 retrials without faults, and half of those are harder problems.
-  It should ask for the same method to fail for the same cause.
-- `a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work` was moved from a small basin to an easier system when it failed. On the basin it
-  now runs for minutes without finishing. Nobody has shown that the old test was wrong.
+- **Seed 1019.** The guarantees let a late `submit` make a new job, but none can be made on a model that is gone. The checker
+  now allows "not found" only if a request to delete that very model was sent before the answer came. Four forgeries
+  hold the edges: no deletion, another model, a later deletion, and another refusal.
+- **A stall with nothing to watch** passed. A run must now compare at least three counts of sweeps, and stalls again, up
+  to three times, if it has not.
+- **The simulator's excuse for a step down**: see [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md).
+- `a_guess_is_not_spoilt_and_neither_is_a_lost_blocks_work` had been moved from a small basin to an easier system, because
+  plain relaxation could not find the guess in time. The tiers find it now, and the basin passes with the old limits.
+- **The evenness of tiles** had been loosened from 1.1 to 1.2 when their edges were aligned. Aligned ones measure 1.106 at
+  worst and are held to 1.11; others are held to 1.1 again.

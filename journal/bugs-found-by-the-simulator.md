@@ -20,6 +20,21 @@ So each seed below failed on the code just before its fix, and may now take anot
 | 3029 | | A `submit` that could never succeed went unanswered for 80 s, not 8. Each refusal went to an earlier try whose client had given up, and the current try began a new draft. | A refusal goes to every waiting copy of the request. |
 | 9217 | | A worker could never finish draining. Every copy of its blocks' rows had rotted, so no new home could become ready. It had those rows in memory all along. | A blob that the disk has lost is written again from memory. Between jobs, a block with no rows moves at once. |
 | 5656 | | A deleted job came back and blocked the queue. A late copy of its `submit` was carried out again. | The coordinator remembers its replies for a minute. A client's *own* earlier try, or one that outlives the coordinator, can still do this. |
+| 15052 | 3 | The grid's tiers "stalled" at 1.6e-4 and the job stepped down. The first two guesses blamed the numerics, but the live residual was 1e-13. The snapshot had been frozen at about round 45; a copy was lost on its way, storing it took 1.5 s, and it was then judged as if it showed round 150. | A snapshot is judged as of its call. On the same frames the seed then certifies by the same method. |
+
+## In the rarer kinds of work
+
+Every tenth seed brings nonlinear systems, every kind of tolerance and the Krylov method. These were found within minutes
+of that, in the first 30,000 seeds. None gave a wrong certificate, or an error bound that did not hold.
+
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 2650, 10480 | A step of Newton's stood still until the watchdog. Both copies of a block of its origin were lost, so the successor took its slopes elsewhere than its neighbours had. | The step starts again whenever the origin's missing blocks change. |
+| 10180 | A job with `--reduction` hung. Its run began from a checkpoint whose record was lost with the coordinator, and the next one waited to measure a guess that had been deleted. | A run that needs its guess starts again if the record does not name it. |
+| 308, 522, 622 | The Krylov method stood still after a whole site had restarted, since nobody knew that its units were successors. | A unit that hears of a round two ahead knows. |
+| 550, 2420 | The Krylov method never made a step on a nonlinear system, even in peace. Two features had each taken channel 16. | Another number. |
+| 22010 | A job went back to its best vector every four seconds, for ever. In mid-step, Newton's true residual may be far above the origin's. | No going back in mid-step. |
+| 2880, 5820 | From a guess below every drain, no method could take the first step: the slopes were singular to 1e-10. | A boundary that is off keeps 1e-6 of its slope. Step-downs in 3,000 such seeds fell from 46 to 4. |
 
 ## In the methods
 
@@ -40,10 +55,8 @@ Each of these flagged a run in which no promise was broken.
 - A worker's rest was measured past the end of the job (1920).
 - "A job that steps down under faults must also do so in peace" first retried it from another guess than its own (699).
   It then missed that a good guess, or one lucky snapshot, can end a job before a bad method shows (4035, 5254). Half of
-  the retrials now start from zero and go one digit further.
-
-## Open
-
-Seeds 0 to 100,439 were clean at `f1fdaee`. At `29c434c` one of them fails: in seed 15052 the grid's tiers stall at 1.6e-4, three seconds
-after the last fault has healed, and the job steps down, although the same job certifies in every retrial. The cause is not known. It may be the
-slow convergence that some runs of the main job show ([layered-grids.md](layered-grids.md)).
+  the retrials then started from zero and went one digit further, and any failure in any of them was an excuse. An
+  independent review called that too lax. Now the same method must fail for the same cause, at the same tolerance.
+- The rest check saw only rests that ended. Its first mend also counted a worker whose job was over (14350), or whose
+  blocks had been moved away (17500). An open rest is now measured when the pause or the job ends.
+- A job that its user gave up on after a minute did not count as "stalled", which it was in all 12 retrials (9238).

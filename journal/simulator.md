@@ -7,6 +7,7 @@ minute and cannot be repeated exactly. We wanted a hundred thousand runs, each o
 
 ```sh
 cargo run --profile simulation -p freewheel-simulator -- --seeds 0..1000     # search
+cargo run --profile simulation -p freewheel-simulator -- --varied            # only every tenth seed
 cargo run --profile simulation -p freewheel-simulator -- --replay 41         # --level trace shows every notice
 bench/sabotage                                                               # the checks can fail
 make simulate                                                                # the long form of everything
@@ -21,6 +22,10 @@ eighteen kinds overlap. Half of them wait for a cue: a blob being written, a wri
 an election. Most are aimed at the coordinator, a lead or the host of an upper tier. A tenth of the seeds have one fault
 only, to check what is promised *while* it lasts: that the others keep stepping, and that a job with no copy left pauses.
 
+Every tenth seed is *varied*. It also brings decision processes and wetlands, the maximum norm, reductions, error bounds
+and the Krylov method, and at times an operator who restores the store from a backup. Keeping these apart leaves the
+other seeds their workloads, so one that once found a bug still tries the same thing.
+
 ## Decisions
 
 - **Our own event loop**, since the protocol does no I/O. Users and faults are `async` functions on a single-threaded
@@ -29,12 +34,13 @@ only, to check what is promised *while* it lasts: that the others keep stepping,
   allocation first at about an eighth. Both deadlocks that we found lay between the protocol and the units, where
   stand-ins would have hidden them.
 - **The auditor looks at the store and the disks as they change**, not only at what clients hear. It recomputes
-  residuals from the whole matrix with its own twenty lines.
+  residuals from the whole system with its own code, and checks an error bound against the error that it finds by
+  elimination or by value iteration. Only the groundwater equations are evaluated by the product's code.
 - **"On two machines" means since the request.** A receipt is always older than the news of it, so a copy that a fault
   took after the request counts. One that was taken before does not. The protocol failed this at first.
 - **A step down is judged by retrial.** "No fault makes a job step down" cannot be checked by forbidding it, since the
   bold methods do fail on some systems. So such a job is run again twelve times on the same fleet in peace, and it is a
-  breach if it never fails there. A fault that hurts a method which is marginal anyway goes unseen.
+  breach unless the same method fails there for the same cause, or did so before the first fault. A fault that hurts a method which is marginal anyway goes unseen.
 - **The watchdog counts as a failure.** A run that stands still is set up anew after 30 s, which would turn any deadlock
   into a mere delay. The auditor takes that as a breach, unless a fault has just lasted over ten seconds.
 - **Slow clean seeds are worth reading.** Three bugs broke no check at first, and showed only as long silences

@@ -45,6 +45,8 @@ def coverage(history):
     counts["sweep counts compared"] = len(list(live.sweeps_during_stalls(history)))
     counts["faults"] = len(history.notes["fault"])
     counts["faults with a job under way"] = sum(_under_way(history, note["at"]) for note in history.notes["fault"])
+    counts["faults aimed at an upper tier"] = sum(note.get("role") == "upper tier" for note in history.notes["fault"])
+    counts["faults in set-up"] = sum(note["cue"] == "set-up" for note in history.notes["fault"])
     return counts
 
 

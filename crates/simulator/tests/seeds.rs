@@ -22,7 +22,8 @@ fn assert_clean(seeds: Vec<u64>, having: &[&str]) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
-    assert_clean((0..160).collect(), &[&having[..], &["faults: Destroy", "faults: Rot"]].concat());
+    let aims = ["faults aimed at the host of an upper tier", "faults before a running job's first report"];
+    assert_clean((0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
 }
 
 #[test]
@@ -50,7 +51,7 @@ fn a_seed_replays_frame_for_frame() {
 fn the_seeds_that_once_found_bugs_are_clean() {
     for seed in [
         41, 123, 139, 173, 387, 444, 1196, 1358, 1392, 1487, 3029, 4493, 4757, 5656, 9217, 9505, 15052, 15639, 16569,
-        34718, 37844, 41357,
+        34718, 37844, 41357, 308, 522, 550, 622, 2420, 2650, 2880, 5820, 10180, 10480, 22010,
     ] {
         simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }

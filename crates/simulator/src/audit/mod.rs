@@ -119,6 +119,9 @@ impl Auditor {
     pub fn note_fault(&mut self, what: fmt::Arguments) {
         tracing::info!("FAULT {what}");
         self.has_seen_a_fault = true;
+        if self.catalog.jobs.values().any(|job| job.state == JobState::Running && job.report.is_none()) {
+            self.count("faults before a running job's first report");
+        }
     }
 
     pub fn count(&mut self, what: impl Into<String>) {

@@ -114,7 +114,10 @@ async fn hosts_of_upper_tiers(simulation: &Simulation, dice: &mut Dice) -> Resul
     else {
         return Ok(Vec::new());
     };
-    let hosts = workers.iter().filter(|worker| worker.units.iter().any(|unit| unit.tier > 0));
+    let mut hosts = workers.iter().filter(|worker| worker.units.iter().any(|unit| unit.tier > 0)).peekable();
+    if hosts.peek().is_some() {
+        simulation.auditor().count("faults aimed at the host of an upper tier");
+    }
     Ok(hosts.map(|worker| Node::of(worker.id)).collect())
 }
 
