@@ -101,7 +101,8 @@ fn sort(keys: &mut [Key]) {
     let mut starts = vec![0; CHUNK + 1];
     keys.iter().for_each(|&key| starts[row(key) + 1] += 1);
     (1..starts.len()).for_each(|row| starts[row] += starts[row - 1]);
-    for key in keys.to_vec() {
+    let unsorted = keys.to_vec();
+    for key in unsorted {
         keys[starts[row(key)]] = key;
         starts[row(key)] += 1;
     }
