@@ -15,6 +15,10 @@ use crate::{
     worker::Outputs,
 };
 
+/// A block that has done its part cannot know that its neighbours have undone it, so it looks again after this many rounds
+/// of its worker's other units.
+const MOST_ROUNDS_SAT_OUT: f64 = 8.0;
+
 impl Host {
     /// The work, and the unit that it is for.
     pub(super) fn choose(
@@ -135,9 +139,8 @@ impl Host {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
-            // A block that has done its part still gets a turn now and then, however much news the others have.
-            let ample_squared =
-                if is_neglected(now, resident.stepped_at) { 0.0 } else { self.briefing.work.ample_squared };
+            let is_due = claim.rounds_waited >= MOST_ROUNDS_SAT_OUT || is_neglected(now, resident.stepped_at);
+            let ample_squared = if is_due { 0.0 } else { self.briefing.work.ample_squared };
             let rank = match resident.readiness(ample_squared) {
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
