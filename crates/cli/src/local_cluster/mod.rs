@@ -81,7 +81,9 @@ impl Up {
         start_etcd(&folder, &plan.members, &credentials, &mut newcomers).await?;
         for worker in &plan.workers {
             let process = Process::new(&folder, &worker.machine);
-            newcomers.start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))?;
+            newcomers
+                .start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))
+                .await?;
         }
         wait_for_workers(&address, &plan, &newcomers.0, &steps).await?;
         newcomers.0.clear();
@@ -116,7 +118,7 @@ async fn start_etcd(
             process.kill();
             etcd::replace_member(credentials, members, member).await?;
         }
-        newcomers.start(&process, &program, member.arguments(members, &process.data(), credentials, joining))?;
+        newcomers.start(&process, &program, member.arguments(members, &process.data(), credentials, joining)).await?;
     }
     Ok(())
 }
@@ -125,8 +127,10 @@ async fn start_etcd(
 struct Newcomers(Vec<Process>);
 
 impl Newcomers {
-    fn start(&mut self, process: &Process, program: &Path, arguments: Vec<String>) -> Result<()> {
+    async fn start(&mut self, process: &Process, program: &Path, arguments: Vec<String>) -> Result<()> {
         if !process.is_running() {
+            // One that has just been killed may still hold its ports.
+            process.ended().await?;
             process.start(program, arguments)?;
             self.0.push(process.clone());
         }

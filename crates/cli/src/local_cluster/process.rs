@@ -53,9 +53,13 @@ impl Process {
 
     /// Returns once its last thread has gone, and with it the ports and the lock on the folder.
     pub async fn ended(&self) -> Result<()> {
-        let threads = || Some(fs::read_dir(format!("/proc/{}/task", self.recorded_id()?)).ok()?.count());
+        // A dying process has no command line. One that has is a stranger, which was given the id later.
+        let is_dying = |id| {
+            let is_nameless = fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|command| command.is_empty());
+            is_nameless && fs::read_dir(format!("/proc/{id}/task")).is_ok_and(|threads| threads.count() > 1)
+        };
         let ended = async {
-            while self.is_running() || threads().is_some_and(|threads| threads > 1) {
+            while self.is_running() || self.recorded_id().is_some_and(is_dying) {
                 sleep(Duration::from_millis(10)).await;
             }
         };
