@@ -60,6 +60,7 @@ def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, p
     assert page.locator("#blocks canvas").evaluate(COLOURS) > 4
     expect(page.locator("#heads")).to_contain_text("Only a certified result")
     expect(page.locator("#links")).to_contain_text("site0 → site1")
+    assert page.evaluate("document.documentElement.scrollWidth <= innerWidth"), "something sticks out of the page"
 
     rows = cluster.ask("POST", "/v1/uploads", {"model": str(job["model"]), "key": "to find the rows"})["rows"]
     for copy in cluster.ask("GET", f"/v1/datasets/{rows['dataset']}/sites/site1")[0]["copies"][:2]:

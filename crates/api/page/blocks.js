@@ -61,10 +61,13 @@ export class BlockMap {
     const shade = this.live.length > 0 && SHADES[byId("shade").value];
     const [pen, fill, missing] = [canvas.getContext("2d"), shade ? this.byFigure(shade) : this.bySite(), new Set(this.job?.missing_blocks)];
     const gap = width / Math.sqrt(this.rectangles.length) > 8 ? 1 : 0;
+    // Two blocks must agree on the edge between them, even if it falls halfway through a pixel.
+    const pixel = (place) => Math.round(place + 1e-6);
     this.rectangles.forEach(([left, top, across, down], id) => {
-      const [x, y] = [Math.round(left * width), Math.round(top * height)];
-      pen.fillStyle = missing.has(id) ? MISSING : fill(id);
-      pen.fillRect(x, y, Math.round((left + across) * width) - x - gap, Math.round((top + down) * height) - y - gap);
+      const [x, y] = [pixel(left * width), pixel(top * height)];
+      // Red is among the scale's colours too, so the other blocks fade.
+      [pen.fillStyle, pen.globalAlpha] = missing.has(id) ? [MISSING, 1] : [fill(id), missing.size ? 0.2 : 1];
+      pen.fillRect(x, y, pixel((left + across) * width) - x - gap, pixel((top + down) * height) - y - gap);
     });
     if (missing.size) this.frame.setCaption("No copy of the red blocks can be reached.");
   }

@@ -137,12 +137,13 @@ impl Descent {
 
         let dim = |text: String| style(text).for_stderr().dim().to_string();
         let sweeps = self.estimate.map(|estimate| estimate.sweeps).or(job.report.map(|report| report.sweeps));
+        let running_s = self.estimate.map_or(job.elapsed_s, |estimate| estimate.elapsed_s);
         let parts = [
             estimated.map(|residual| format!("≈ {residual:.1e}")),
             reported.map(|residual| format!("snapshot {residual:.1e}")),
             Some(dim(format!("→ {tolerance:.0e}"))),
             sweeps.map(|sweeps| dim(format!("{sweeps:.0} sweeps"))),
-            Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64()))),
+            Some(dim(format!("{:.1} s", self.bar.elapsed().as_secs_f64().max(running_s)))),
             self.seconds_left(tolerance).map(|left| dim(format!("≈ {} left", seconds(left.ceil())))),
         ];
         let events = job.events[job.events.len().saturating_sub(Self::EVENTS_SHOWN)..].iter();

@@ -143,3 +143,16 @@ fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_folder_of_another_format_is_refused_with_both_versions() {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), Hash([1; 32]));
+        Label::sealed(FORMAT + 1, authority, Hash([2; 32])).write(folder.path()).unwrap();
+        let refusal = Folder::open(folder.path(), authority).err().unwrap().to_string();
+        assert!(refusal.contains(&format!("has format {}, but this build reads {FORMAT}", FORMAT + 1)), "{refusal}");
+    }
+}
