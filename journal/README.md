@@ -35,6 +35,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
+| [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 
 | The checks | |
 | --- | --- |

@@ -42,7 +42,7 @@ sees a grid. On the first system of a 400 × 400 × 6 model with a lobed outline
 | MODFLOW's | 613,014 | `tiers` | 15 | 2.07 s (1.62 to 2.12) |
 
 The whole model took 11.7 s, of which five linear solves were 6.8 s and NumPy the rest, in 1 GB. At a kilobyte a cell, this road
-ends at some tens of millions of cells. Workers that assemble their own windows of a Zarr store would go further, and do not exist.
+ends at some tens of millions of cells. So a layered model is now [assembled by the workers](zarr-windows.md).
 
 ## FloPy is too forgiving to refuse for us
 
