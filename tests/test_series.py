@@ -1,8 +1,16 @@
 """Scenarios and time steps, judged by SciPy on systems that are edited here, whole."""
 
+import contextlib
+import itertools
 import json
+import random
+import shutil
 import subprocess
 import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -10,6 +18,7 @@ from scipy import sparse
 
 import freewheel
 from freewheel import BadInput, NotCertified, series
+from lab import wait_until
 from lab.build import ROOT
 from local_cluster import LocalCluster
 from support import aquifer, relative_residual
@@ -121,6 +130,77 @@ def test_edits_by_http_store_only_the_blocks_that_they_change_and_survive_a_mach
         expected = [*heads[30:170, 90:99, 2].ravel(), *heads[199, 0]]
         assert list(np.frombuffer(cluster.call("POST", f"/v1/jobs/{job['id']}/values", zones)[1])) == expected
         assert list(original.fetch_zones(job["id"], zones)) == expected
+
+
+def test_a_job_whose_edited_blocks_are_all_lost_resumes_when_its_advice_is_followed(tmp_path):
+    edits = [{"layer": 0, "add_diagonal": 1}, {"layer": 0, "add": 1}]
+    job = {"model": "basin", "edits": edits, "key": "edited", "method": "gauss-seidel", "rtol": 1e-30}
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+        cluster.run("load", "basin:side=96", "--blocks", 8).json()
+        number = cluster.ask("POST", "/v1/jobs", job)["id"]
+
+        def wait_to_be(state):
+            wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{number}")["state"] == state, f"a job that is {state}")
+
+        for machine in "worker2", "worker3":
+            cluster.kill(machine)
+            wait_until(lambda: not Path(f"/proc/{cluster.pid(machine)}/exe").exists(), f"{machine} to end")
+            shutil.rmtree(cluster.folder / machine / "data")
+        cluster.run("cluster", "up").json()
+        wait_to_be("paused")
+        cluster.run("load", "basin:side=96").json()
+        assert cluster.ask("POST", "/v1/jobs", job)["id"] == number
+        wait_to_be("running")
+
+
+@contextlib.contextmanager
+def one_worker_after_another_fails(cluster):
+    """In turn the coordinator, the worker that clients ask first, and any other: killed, or paused for a second."""
+
+    def strike():
+        dice = random.Random()
+        for turn in itertools.count():
+            view = cluster.run("workers").json()
+            first = next(it["machine"] for it in view["workers"] if it["api"] == cluster.apis[0])
+            victim = [view["coordinator_machine"] or first, first, dice.choice(view["workers"])["machine"]][turn % 3]
+            if over.wait(dice.uniform(0, 0.3)):
+                return turn
+            if turn % 2:
+                with cluster.paused(victim):
+                    time.sleep(1)
+            else:
+                cluster.kill(victim)
+                time.sleep(0.5)
+                cluster.run("cluster", "up").json()
+
+    over = threading.Event()
+    with ThreadPoolExecutor(1) as thread:
+        strikes = thread.submit(strike)
+        try:
+            yield
+        finally:
+            over.set()
+    assert strikes.result() >= 2
+
+
+def test_every_step_and_scenario_is_right_while_workers_fail(tmp_path):
+    a, b = aquifer(80)
+    durations, scales = [1, 1, 2, 2] * 6, np.linspace(-1, 2, 24)
+    with LocalCluster(tmp_path, "--workers=9") as cluster:
+        connected = freewheel.connect(cluster.apis, cluster.authority.parent)
+        model = connected.load("aquifer", a, b, blocks=12)
+        start = connected.watch(connected.submit(model))
+        before, options = connected.fetch(start), {"cluster": connected, "start": start, "fetch": True, "discard": True}
+        with one_worker_after_another_fails(cluster):
+            steps = series.steps(model, 0.5, durations, [[{"scale": scale}] for scale in scales], **options)
+            leaks = {str(row): [{"unknown": row, "add_diagonal": 9}, {"add": 1}] for row in range(0, 6400, 800)}
+            scenarios = series.scenarios(model, leaks, **options)
+    for step, duration, scale in zip(steps, durations, scales, strict=True):
+        rate = 0.5 / duration
+        assert relative_residual(a + rate * sparse.eye(6400), scale * b + rate * before, step.x) <= RTOL
+        before = step.x
+    for row, outcome in scenarios.items():
+        assert relative_residual(a + sparse.diags(9.0 * (np.arange(6400) == int(row))), b + 1, outcome.x) <= RTOL
 
 
 @pytest.mark.parametrize("mode", [[], ["--steps"]], ids=["scenarios", "steps"])

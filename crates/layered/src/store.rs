@@ -4,6 +4,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fs, io,
     ops::Range,
+    path::Path,
     sync::Arc,
 };
 
@@ -43,6 +44,11 @@ pub(crate) struct Field<const N: usize> {
 impl Store {
     pub fn open(path: &str) -> Result<Self> {
         let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {path} as Zarr: {why}");
+        if Path::new(path).is_file() {
+            return Err(unreadable(
+                &"it is a file; give NetCDF to `freewheel.layered.solve`, or save it with `to_zarr`",
+            ));
+        }
         let entries =
             fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(|why| unreadable(&why))?;
         let files = Arc::new(FilesystemStore::new(path).map_err(|why| unreadable(&why))?);

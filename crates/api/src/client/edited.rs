@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Call, Client, Progress, commission::Commission, upload::Reservation};
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
+    json::{BeginUpload, Job, JobState, Model, Recipe, Submission, Uploading},
 };
 
 impl Client {
@@ -38,15 +38,16 @@ impl Client {
         let hash = Hash::of(json!(recipe).to_string().as_bytes()).to_string();
         let name = format!("{}+{}", &original.name[..original.name.floor_char_boundary(150)], &hash[..16]);
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
-        match on(name.clone()).await {
-            Err(error) if error.kind == ErrorKind::NotFound => {
-                if self.model(&name).await.is_err() {
-                    self.store_made(&name, edited_layout, &recipe, &Progress::default()).await?;
-                }
-                on(name).await
-            }
-            outcome => outcome,
+        let must_be_made = match on(name.clone()).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
+            // Making it again restores any blocks that were lost.
+            Ok(Job { state: JobState::Paused, .. }) | Err(Error { kind: ErrorKind::Storage, .. }) => true,
+            outcome => return outcome,
+        };
+        if must_be_made {
+            self.store_made(&name, edited_layout, &recipe, &Progress::default()).await?;
         }
+        on(name).await
     }
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {

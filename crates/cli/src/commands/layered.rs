@@ -19,7 +19,7 @@ use crate::{
     exit::{Context, Exit, Failure, Result},
 };
 
-/// Solve a layered groundwater model in Zarr, steady or through its times, with its water budget
+/// Solve a layered groundwater model in Zarr, steady or through its times
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:

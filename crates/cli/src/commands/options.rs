@@ -74,7 +74,7 @@ impl InputOptions {
 
 /// Without a cluster, it is for workers on this machine.
 pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Client>) -> Result<Source> {
-    if input.extension().is_some_and(|extension| extension == "zarr") {
+    if input.extension().is_some_and(|extension| extension == "zarr" || extension == "nc") {
         let has_its_own = Failure::bad_input("a layered model has its own right-hand side");
         return if rhs.is_some() { Err(has_its_own) } else { open_layered(input, cluster).await.map(Source::Layered) };
     }

@@ -16,7 +16,7 @@ use crate::{
 
 /// One change to `A x = b` within a zone, such as `{"row": 40, "column": 7, "layer": 3, "add": -500}`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "Written")]
 pub struct Edit {
     #[serde(flatten)]
     pub zone: Zone,
@@ -24,7 +24,7 @@ pub struct Edit {
     pub change: Change,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
     /// Adds to `b`: a well, or recharge.
@@ -37,6 +37,35 @@ pub enum Change {
     AddDiagonal(f64),
     /// Multiplies the entries that couple two unknowns of the zone, and keeps each row's sum: another conductivity.
     ScaleCouplings(f64),
+}
+
+/// An edit field by field, so that a slip is answered with the names that there are.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Written {
+    row: Option<Span>,
+    column: Option<Span>,
+    layer: Option<Span>,
+    unknown: Option<Span>,
+    add: Option<f64>,
+    scale: Option<f64>,
+    set: Option<f64>,
+    add_diagonal: Option<f64>,
+    scale_couplings: Option<f64>,
+}
+
+impl TryFrom<Written> for Edit {
+    type Error = &'static str;
+
+    fn try_from(it: Written) -> Result<Self, Self::Error> {
+        let of_rhs = [it.add.map(Change::Add), it.scale.map(Change::Scale), it.set.map(Change::Set)];
+        let of_matrix = [it.add_diagonal.map(Change::AddDiagonal), it.scale_couplings.map(Change::ScaleCouplings)];
+        let zone = Zone { row: it.row, column: it.column, layer: it.layer, unknown: it.unknown };
+        match Vec::from_iter(of_rhs.into_iter().chain(of_matrix).flatten())[..] {
+            [change] => Ok(Self { zone, change }),
+            _ => Err("an edit has exactly one of add, scale, set, add_diagonal and scale_couplings"),
+        }
+    }
 }
 
 impl Edit {

@@ -11,7 +11,7 @@ use crate::{
 
 /// One index, or all from the first up to but not including the second. They count from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(untagged, expecting = "an index, or [start, end]")]
+#[serde(untagged, expecting = "give an index from 0, or [start, end]")]
 pub enum Span {
     One(u64),
     Between(u64, u64),

@@ -404,7 +404,7 @@ impl Coordinator {
 fn advice_on(missing: &[freewheel_model::BlockId]) -> String {
     format!(
         "no copy of {} can be reached. Start a worker that held one, or load the same model again under the same name \
-         (and, if the job had a right-hand side from a file, submit it again with the same key). The job then resumes",
+         (and, if the job had edits or a right-hand side from a file, submit it again with the same key). The job then resumes",
         name_blocks(missing)
     )
 }
