@@ -205,6 +205,22 @@ fn a_wide_link_is_kept_busy_although_both_its_ends_have_become_slow_to_look() {
 }
 
 #[test]
+fn a_connection_that_starts_slowly_is_not_taken_for_a_narrow_link() {
+    let mut wire = Wire::once_idle(0.4e6, Duration::ZERO);
+    (1..=100).for_each(|from| wire.write(from, Lane::Border, wavy(10_000, 1.0)));
+    // As in TCP's slow start, the rate doubles every round trip, also for what is queued already.
+    for _ in 0..14 {
+        wire.run(80);
+        let faster = (25e6 / wire.bytes_per_second).min(2.0);
+        let sooner = |leaves: Time| leaves.min(wire.now) + leaves.saturating_sub(wire.now).div_f64(faster);
+        wire.travelling[1].iter_mut().for_each(|(due, _)| *due = sooner(*due - DELAY) + DELAY);
+        (wire.free_at[0], wire.bytes_per_second) = (sooner(wire.free_at[0]), faster * wire.bytes_per_second);
+    }
+    wire.run(400);
+    assert_eq!(wire.received.len(), 100);
+}
+
+#[test]
 fn the_sender_knows_how_many_updates_were_replaced_and_how_old_the_rest_arrived() {
     let mut wire = Wire::new(25e6);
     (0..3).for_each(|_| wire.write(1, RING, wavy(100, 1.0)));
