@@ -39,5 +39,6 @@ One file for each design decision: the problem, what was tried, the numbers, and
 
 | The checks | |
 | --- | --- |
+| [forecast.md](forecast.md) | Three thousand machines on one, and how far to trust the figure |
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

@@ -3,13 +3,73 @@
 **The problem.** Blocks can write far more than a link carries. Updates must wait only where a newer one can replace
 them, and the link must still be kept busy. `bench/flood` tries that on real processes: 6 workers sweep a random graph of
 60,000 unknowns, in which nearly every row is on a border, behind links that drop from 200 to 4 Mbit/s as the job starts.
-A full set of 16 borders takes 70 ms, so the mark for age is 40 + 2 × 70 = 181 ms.
+A full set of 16 borders takes 70 to 90 ms, so the mark for age, 40 ms and twice that, is 180 to 220 ms.
 
 **Age** runs from when an update is handed to the link's queue until its last byte arrives. The sender computes it from
 acknowledgements, and `/v1/cluster` shows the histogram. It leaves out the hop within each site, which favours the relay.
 The stalest block is measured from end to end. Every figure is the worst of the six links.
 
-## Three ways
+## As it is
+
+@FLOODS@
+
+## From 28% busy to 85%
+
+**Our guess was wrong.** We had blamed a lead swamped by its own site. Its thread was 45 to 65% busy. A trace of every
+acknowledgement showed something else: on the worst link a window of 24 kB went out in one burst, whose first frame took
+41 ms and whose last took 80, and then the link was idle. With both directions full, acknowledgements wait behind the other
+side's burst and come in a bunch, which lets out the next burst. Each burst queued behind itself, the window read that as the
+link's limit, and it never grew. Zhang, Shenker and Clark described this in 1991.
+
+| In order | Fresh values | Age, 99th percentile | What was wrong |
+| --- | --- | --- | --- |
+| Before | 22 to 28% | 166 to 279 ms | |
+| Spread the window over the round trip; frames of 6 kB for 1.2; snapshots rest twice as long | 73% | 140 ms | A late lead still looked like a queue. |
+| Undo a cut that did not lessen the delay | never ended | 17 s | It judged by pings that were behind the old backlog, undid every cut, and grew to 16 MB. |
+| Judge only what is sent after the backlog (on a modelled link) | 91% | 235 ms at worst | A growing window raised the pace with it, until the bursts came back. |
+| **Let the pace govern, and the window only bound it** | **85%**, and 69% | 108 to 128 ms | In the second run nine snapshots, all meant as the last, took a quarter of the link. |
+| Rest after a failed snapshot by how far it missed; send nothing behind an overdue frame | 85% | 117 ms | |
+
+Rates are now taken on the receiver's clock, since bunched acknowledgements say nothing about the link. What is left of the link goes to
+headers, acknowledgements, pulses and snapshots. At 2 Mbit/s, with frames of 2.8 kB, fresh values had only 76%; frames are now at least 4 kB.
+
+**A fuller link did not make the flooded job quicker.** It takes 32 to 72 s, and took 38 to 47. A value's age only fell from about 100 ms
+to 76, and the job may end a whole rest, now 11 s or more, after it could have. Blocks were also being moved in most of these runs.
+
+## A cold link
+
+At full size the tops' sketches, 7.5 MB on the critical path, crossed at 3 to 5 MB/s of 25. The lab had hidden this, since its machines
+have large buffers and no slow start. With those settings removed, and BBR, a burst ran at 3 to 13 MB/s there too. While TCP starts slowly our
+frames queue in the socket, and that too was taken for the link's limit. We then paced at it, so TCP never learnt better. Now a rate that is still
+rising is no limit, a limit is forgotten after a second without pressure, and the window grows steeply once it is 8% clear of one. The same burst
+reached 19 to 20 MB/s in 0.6 s. These are single runs, on a machine at load 100 to 350.
+
+Giving the link that benefit of the doubt made a flood settle later: three runs had a 99th percentile of 235 to 664 ms. So a delay of
+over 400 ms is now believed at once.
+
+## What crosses a link at full size
+
+Between two neighbouring sites, one way, with 2 billion unknowns. Rings and borders are counted from the grid. The rest is from
+[the forecast](forecast.md).
+
+| | Bytes | How often | Class's weight |
+| --- | --- | --- | --- |
+| Rings, one byte a value | 0.2 MB | each sweep of the border's blocks | 8 |
+| A top's share, two bytes a value | 0.14 MB | each cycle, about 70 ms | 24, and 8 before |
+| Coarse values | none | each site has its own top | |
+| A snapshot's borders, exact | 1.0 MB | two or three times a job | 64 |
+| A top's sketch | 7.5 MB | once for a model | 64 |
+| Tallies, receipts, pulses | 1 MB a job | | 256 |
+
+That is about 5 MB/s of 25, and the median update arrives 49 ms old on a path of 40. So fewer bits would buy nothing, and we did not try them.
+A profile of three simulated leads of 336 workers put decoding, differences and encoding at under a tenth of a core each, and planning at 3%. The
+rest of a lead's time goes by the frame, in the kernel and the cipher. We therefore left the relay's copying alone.
+
+With 1,000 workers to a site, blocks swept every 40 ms and their rings did swamp the lead: the median age was 152 ms. At sites of over 400 workers a
+sender now keeps a relayed ring back until its last has been gone for a while, 96 ms at that size. The age went back to 49 ms, but in the same
+interval blocks learnt to rest, and we did not separate the two. This has run only in the forecast.
+
+## The first comparison, with the old window
 
 Commit b5f214e has all three, chosen by `FREEWHEEL_TRIAL`, and 63f05d7 removes the losers. These are single runs on a quiet
 machine unless a range is given, made at two earlier stages of the window. *Made* is updates written over updates carried.
@@ -25,14 +85,8 @@ machine unless a range is given, made at two earlier stages of the window. *Made
 | No relay | 102 | 88% | 77% | 140 ms | 8,933 ms | 7.0 s | 1,159 | 20 | 29 MB |
 | *As at b5f214e, shared machine* | | | | | | | | | |
 | Relay, floor from the best rate | 53 | 62% | 47% | 256 ms | 395 ms | 1.1 s | 673 | 32 | 31 MB |
-| *As kept (763d09f), shared machine* | | | | | | | | | |
-| **Relay, floor from a sustained rate** | **89** | **46%** | **28%** | **99 ms** | **166 ms** | **1.5 s** | **0** | **32** | **30 MB** |
-
-In that last run, the only one of the code as kept, the age meets its mark, queue and memory are flat, nobody was
-suspected, and the job made 5 reports and certified in 38.5 s with a checked residual of 8.4e-9. **The mark of 80% busy
-with fresh values is missed, by far.** The cause is not established. The worst link's rate is about what the least window
-gives (24 kB in 136 ms), so we suspect that a lead which is swamped by its own site delays every frame, and that this
-still reads as a queue.
+| *At 763d09f, shared machine* | | | | | | | | | |
+| Relay, floor from a sustained rate | 89 | 46% | 28% | 99 ms | 166 ms | 1.5 s | 0 | 32 | 30 MB |
 
 The first-in first-out queue still let snapshots and heartbeats pass it. Without a relay, each pair of workers has a
 window and a TCP connection of its own. Together they overfill the router, and the unlucky ones wait for seconds.
@@ -45,11 +99,11 @@ The main job, at side 866 with 12 workers and 48 blocks behind 22 Mbit/s, **on a
 | Relay, exact values | 3.48, 4.25 | 2.17, 3.36 | 59, 93 | 81 kB, 86 kB |
 | No relay | 3.07, 2.32 | 2.89, 1.54 | 98, 49 | 66 kB, 73 kB |
 
-**The relay stays, and it is no clear win.** Without it the small main job was as fast or faster in these few noisy
+**The relay stayed, and it was no clear win.** Without it the small main job was as fast or faster in these few noisy
 runs, and a flood kept the link busier. But its old values were 3 to 45 times older, it dropped a thousand packets, and
 its jobs made one report where the relay's made three to six. Its least window is also paid for each pair of workers,
 which at 1,000 workers is hundreds of pairs to a link; that was not measured. The relay's weakness is that the whole
-flood reaches the lead, in full precision, before most of it is thrown away. Holding it back at the senders is not built.
+flood reaches the lead, in full precision, before most of it is thrown away.
 
 ## Short differences
 
@@ -63,7 +117,7 @@ twice as slow in the fourth. That is weak evidence.
 
 1. **Snapshots took the link.** Their borders are exact, so one costs eight full sets, and they were spaced by compute
    alone. Worse, a block that outruns the link solves its own rows exactly, so the live residual said "done" at 0.78. They
-   ran back to back, and updates had 15% of the link (at 2 Mbit/s). They now rest for ten times as long as their borders
+   ran back to back, and updates had 15% of the link (at 2 Mbit/s). They were made to rest for ten times, and now twenty, as long as their borders
    took. Our first estimate of that time, from the window's size, was far too low; it is now measured. The price: a flooded
    job may end a whole rest, here 10 s or more, after it could have.
 2. **Sites suspected each other,** and the coordinator changed, because acknowledgements queued behind the first burst.

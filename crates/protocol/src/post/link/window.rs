@@ -24,6 +24,8 @@ const CLEAR_OF_THE_LIMIT: f64 = 1.08;
 const LIMIT_LASTS: Duration = Duration::from_secs(1);
 /// Behind a queue, a rate that has risen by this factor is TCP's slow start and not the link's.
 const RISING: f64 = 1.25;
+/// Neither that nor a busy machine delays every frame by this much.
+const BEYOND_DOUBT_S: f64 = 0.4;
 const TARGET_DELAY_S: f64 = 0.010;
 /// Far from any known limit, frames go in bursts, which queue behind themselves.
 const BURST_DELAY_S: f64 = 0.045;
@@ -74,7 +76,8 @@ struct Queue {
 struct Trial {
     /// When the window had room again.
     began: Option<Time>,
-    former_size: Size,
+    /// What to go back to if the delay turns out not to be ours.
+    former_size: Option<Size>,
     former_wait_s: f64,
     least_wait_s: f64,
 }
@@ -130,7 +133,7 @@ impl Window {
             self.continue_trial(now, ack.sent_at, wait_s, bytes_in_flight - bytes);
         } else if let Some(queue) = self.watch_queue(ack.arrived_at, bytes, wait_s) {
             if 4.0 * bytes_in_flight as f64 > self.size.bytes {
-                self.handle_standing_queue(&queue, ack.arrived_at);
+                self.handle_standing_queue(&queue, ack.arrived_at, wait_s);
             }
         } else if was_full && self.queue.is_none() {
             self.size.grow(bytes);
@@ -153,14 +156,15 @@ impl Window {
     }
 
     /// Behind a standing queue, frames are delivered at the link's own rate. That gives the limit in one step.
-    fn handle_standing_queue(&mut self, queue: &Queue, until: Time) {
+    fn handle_standing_queue(&mut self, queue: &Queue, until: Time, wait_s: f64) {
         let rate = queue.delivered_bytes as f64 / (until - queue.since).as_secs_f64();
-        if !self.size.is_paced() && rate > RISING * std::mem::replace(&mut self.earlier_bytes_per_s, rate) {
+        let is_in_doubt = !self.size.is_paced() && wait_s < BEYOND_DOUBT_S;
+        if is_in_doubt && rate > RISING * std::mem::replace(&mut self.earlier_bytes_per_s, rate) {
             self.size.bytes = self.size.bytes.max(4.0 * rate * self.paced_round_trip_s()).min(MOST_BYTES);
             return;
         }
         tracing::debug!(target: "timeline", "a link's queue stands at {:.0} MB/s", rate / 1e6);
-        let (former_size, former_wait_s) = (self.size, queue.least_wait_s);
+        let (former_size, former_wait_s) = (is_in_doubt.then_some(self.size), queue.least_wait_s);
         self.trial = Some(Trial { began: None, former_size, former_wait_s, least_wait_s: f64::INFINITY });
         let rate = rate.max(self.capacity.bytes_per_s());
         let limit_bytes = (rate * self.paced_round_trip_s()).clamp(LEAST_BYTES, MOST_BYTES);
@@ -186,8 +190,8 @@ impl Window {
         } else {
             self.lateness_s = trial.least_wait_s;
         }
-        if trial.least_wait_s > trial.former_wait_s / 2.0 && !trial.former_size.is_paced() {
-            self.size = trial.former_size;
+        if trial.least_wait_s > trial.former_wait_s / 2.0 {
+            self.size = trial.former_size.unwrap_or(self.size);
         }
     }
 
