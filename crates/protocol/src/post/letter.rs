@@ -1,5 +1,7 @@
 //! A value from one unit to another, stamped so that any two can be told apart by age wherever they meet.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use freewheel_iteration::{Channel, Payload, UnitId};
 use freewheel_model::Slab;
@@ -7,6 +9,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::Slot;
 use crate::{SetupId, notice::Tenure};
+
+/// A large site's quick blocks would write more rings than its lead can relay, and all would arrive late.
+const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(160);
+const MEMBERS_WITHOUT_A_GAP: u32 = 400;
+/// A large top would fill half the link with shares, most of which differ little from the last.
+const SHARE_GAP_PER_VALUE: Duration = Duration::from_nanos(1500);
+const VALUES_WITHOUT_A_GAP: usize = 10_000;
+const LONGEST_SHARE_GAP: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Letter {
@@ -35,6 +45,17 @@ pub(crate) struct Stamp {
 }
 
 impl Letter {
+    /// The least time between two letters of its slot that go to another site, from one of so many workers.
+    pub fn relay_gap(&self, members: u32) -> Duration {
+        match (self.lane, &self.payload) {
+            (Lane::Update(Channel::Ring), _) => RING_GAP_PER_MEMBER * members.saturating_sub(MEMBERS_WITHOUT_A_GAP),
+            (Lane::Update(Channel::Share), Payload::Values(values)) => {
+                LONGEST_SHARE_GAP.min(SHARE_GAP_PER_VALUE * values.len().saturating_sub(VALUES_WITHOUT_A_GAP) as u32)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     pub fn slot(&self) -> Slot {
         Slot::Letter { to: self.to, from: self.from, lane: self.lane }
     }

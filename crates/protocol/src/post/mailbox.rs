@@ -85,15 +85,17 @@ impl Mailbox {
     }
 
     /// Posts each letter that its next hop lacks. Only a relay passes on the letters of other workers. A letter
-    /// waits here, where it can be replaced, until its slot's last one has been gone for its `gap`.
+    /// waits here, where it can be replaced, until its slot's last one has been gone for its `gap`. Returns when the
+    /// first such letter is due.
     pub fn dispatch(
         &mut self,
         now: Time,
         post: &mut Post,
         relaying: bool,
         next_hop: impl Fn(&Letter) -> Option<WorkerId>,
-        gap: impl Fn(&Letter, WorkerId) -> Time,
-    ) {
+        gap: impl Fn(&Letter) -> Time,
+    ) -> Option<Time> {
+        let mut next_due = None;
         for (to, from, lane) in std::mem::take(&mut self.unsent) {
             let Some(kept) = self.letters.get_mut(&to).and_then(|letters| letters.get_mut(&(from, lane))) else {
                 continue;
@@ -103,7 +105,9 @@ impl Mailbox {
             if hop == kept.sent_to {
                 continue;
             }
-            if hop.is_some_and(|(hop, _)| now < kept.sent_at + gap(&kept.letter, hop)) {
+            let due = kept.sent_at + gap(&kept.letter);
+            if hop.is_some() && kept.written_here && now < due {
+                next_due = next_due.into_iter().chain([due]).min();
                 self.unsent.insert((to, from, lane));
                 continue;
             }
@@ -115,5 +119,6 @@ impl Mailbox {
                 post.send_letter(now, hop, kept.letter.clone());
             }
         }
+        next_due
     }
 }

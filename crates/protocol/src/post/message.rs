@@ -53,6 +53,7 @@ pub enum Class {
 impl Class {
     pub const ALL: [Class; 6] =
         [Self::Control, Self::Snapshot, Self::Setup, Self::UpperTiers, Self::Rings, Self::Interim];
+    pub(super) const IRREPLACEABLE: [Class; 3] = [Self::Control, Self::Snapshot, Self::Setup];
 
     pub fn weight(self) -> u64 {
         match self {

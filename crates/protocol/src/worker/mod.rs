@@ -22,7 +22,7 @@ use crate::{
     keys,
     lead::Lead,
     notice::{Bulletin, Routes},
-    post::{Class, Errand, Letter, Mailbox, Message, Post},
+    post::{Errand, Letter, Mailbox, Message, Post},
 };
 
 /// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
@@ -34,9 +34,6 @@ const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
 const LEAST_SILENT_BEATS: u32 = 10;
 /// ...nor before this many sweeps, which is about what a needless takeover would cost.
 const LEAST_SILENT_SWEEPS: u32 = 6;
-/// A large site's quick blocks would write more rings than its lead can relay, and all would arrive late.
-const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(160);
-const MEMBERS_WITHOUT_A_GAP: u32 = 400;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
@@ -84,6 +81,7 @@ struct Running {
     unanswered: Vec<(Time, Errand)>,
     beat: Duration,
     last_beat: Time,
+    letters_due: Option<Time>,
     /// Something has happened that the roles have not yet looked at.
     stirred: bool,
 }
@@ -190,6 +188,7 @@ impl Running {
             unanswered: Vec::new(),
             beat: BUSY_BEAT,
             last_beat: now,
+            letters_due: None,
             stirred: true,
             config,
         }
@@ -296,12 +295,12 @@ impl Running {
             })
         };
         let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
-        let ring_gap = RING_GAP_PER_MEMBER * members.saturating_sub(MEMBERS_WITHOUT_A_GAP);
-        let gap = |letter: &Letter, hop| {
-            let is_relayed_ring = Some(hop) == own_lead && letter.slot().class() == Class::Rings;
-            if is_relayed_ring { ring_gap } else { Duration::ZERO }
+        let gap = |letter: &Letter| {
+            let gap = letter.relay_gap(members);
+            let is_relayed = || self.routes.as_ref().is_some_and(|routes| !routes.hosts.contains_key(&letter.to));
+            if !gap.is_zero() && is_relayed() { gap } else { Duration::ZERO }
         };
-        self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
+        self.letters_due = self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
     }
 
     fn is_busy(&self) -> bool {
@@ -323,7 +322,12 @@ impl Running {
     }
 
     fn next_wake(&self) -> Time {
-        let roles = [self.post.next_wake, self.host.next_wake(), self.lead.as_ref().and_then(Lead::next_wake)];
+        let roles = [
+            self.post.next_wake,
+            self.letters_due,
+            self.host.next_wake(),
+            self.lead.as_ref().and_then(Lead::next_wake),
+        ];
         roles.into_iter().flatten().fold(self.last_beat + self.beat, Time::min)
     }
 }

@@ -34,8 +34,11 @@ use crate::{Incarnation, LinkView, Time};
 const NEAR_FRAME_BYTES: usize = 96 << 10;
 const FAR_FRAME_BYTES: std::ops::Range<usize> = 4000..15 << 10;
 const FAR_FRAMES_IN_WINDOW: usize = 16;
-/// Within a site the network is not the limit, and the window only bounds what a stalled peer is sent.
+/// Within a site the window only bounds what a stalled peer is sent.
 const NEAR_WINDOW_BYTES: usize = 2 << 20;
+/// Updates get a small part of it. An upper unit can write them faster than a busy machine carries them, and a
+/// snapshot's letters would then wait behind a window of old ones at every tier.
+const NEAR_UPDATE_BYTES: usize = 256 << 10;
 /// Control messages may pass a full window by this much.
 const CONTROL_RESERVE_BYTES: usize = 32 << 10;
 /// What a frame and a piece cost beyond their payload, generously.
@@ -124,6 +127,7 @@ impl Link {
         let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
             _ if self.broken => &[][..],
+            None if !self.far && self.bytes_in_flight >= NEAR_UPDATE_BYTES => &Class::IRREPLACEABLE,
             None if !self.is_backed_up(now) => &Class::ALL,
             None | Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
             Some(_) => &[],
@@ -141,7 +145,7 @@ impl Link {
         if ping || !pieces.is_empty() {
             self.asked_at = Some(now);
             self.unanswered_since.get_or_insert(now);
-        } else if !self.owes_acks() || (hold_acks && self.bytes_unacknowledged < NEAR_WINDOW_BYTES / 8) {
+        } else if !self.owes_acks() || (hold_acks && self.bytes_unacknowledged < NEAR_UPDATE_BYTES / 4) {
             return None;
         }
         self.frames_sent += 1;

@@ -221,6 +221,20 @@ fn a_connection_that_starts_slowly_is_not_taken_for_a_narrow_link() {
 }
 
 #[test]
+fn within_a_site_a_border_does_not_wait_long_behind_updates() {
+    let (mut wire, ring) = (Wire::new(2e6), wavy(5000, 1.0));
+    wire.ends.iter_mut().for_each(|end| end.far = false);
+    for tick in 0..1250 {
+        if tick == 1000 {
+            wire.write(99, Lane::Border, wavy(100, 1.0));
+        }
+        wire.write(1, RING, ring.clone());
+        wire.run(1);
+    }
+    assert!(wire.received.contains_key(&99));
+}
+
+#[test]
 fn the_sender_knows_how_many_updates_were_replaced_and_how_old_the_rest_arrived() {
     let mut wire = Wire::new(25e6);
     (0..3).for_each(|_| wire.write(1, RING, wavy(100, 1.0)));

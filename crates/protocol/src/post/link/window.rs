@@ -19,6 +19,7 @@ const LEAST_BYTES: f64 = 12e3;
 const MOST_BYTES: f64 = 16e6;
 /// Over one round trip, the window grows by a fraction of itself, which rises steeply once it is clear of the last limit.
 const GROWTH: std::ops::Range<f64> = 0.01..0.75;
+const WARY_GROWTH: f64 = 0.06;
 const CLEAR_OF_THE_LIMIT: f64 = 1.08;
 /// A limit that nothing has pressed against for this long may have been a passing one.
 const LIMIT_LASTS: Duration = Duration::from_secs(1);
@@ -61,6 +62,9 @@ struct Size {
     bytes: f64,
     /// What the link carried in one, behind the latest standing queue.
     limit_bytes: f64,
+    /// That queue, or an earlier one, was beyond doubt. TCP then takes seconds to mend its losses, and meanwhile the limit
+    /// seems lower than it is.
+    has_overflowed: bool,
 }
 
 /// Every frame since some moment has been delayed.
@@ -84,18 +88,23 @@ struct Trial {
 
 impl Default for Size {
     fn default() -> Self {
-        Self { bytes: FIRST_BYTES, limit_bytes: 0.0 }
+        Self { bytes: FIRST_BYTES, limit_bytes: 0.0, has_overflowed: false }
     }
 }
 
 impl Size {
     fn grow(&mut self, delivered_bytes: usize) {
         let growth = (2.0 * (self.bytes / self.limit_bytes - CLEAR_OF_THE_LIMIT)).clamp(GROWTH.start, GROWTH.end);
+        let growth = if self.is_wary() { growth.min(WARY_GROWTH) } else { growth };
         self.bytes = MOST_BYTES.min(self.bytes + growth * delivered_bytes as f64);
     }
 
     fn is_paced(self) -> bool {
-        self.bytes < 2.0 * self.limit_bytes
+        self.bytes < 2.0 * self.limit_bytes || self.is_wary()
+    }
+
+    fn is_wary(self) -> bool {
+        self.has_overflowed && self.bytes < FIRST_BYTES / 4.0
     }
 }
 
@@ -118,7 +127,7 @@ impl Window {
         if was_full || self.queue.is_some() || self.trial.is_some() {
             self.full_at = now;
         } else if now > self.full_at + LIMIT_LASTS {
-            self.size = Size { bytes: self.size.bytes.max(self.size.limit_bytes), limit_bytes: 0.0 };
+            self.size = Size { bytes: self.size.bytes.max(self.size.limit_bytes), ..Size::default() };
         }
         let round_trip = now.saturating_sub(ack.sent_at);
         let least_round_trip = self.least_round_trip.map_or(round_trip, |least| least.min(round_trip));
@@ -163,12 +172,12 @@ impl Window {
             self.size.bytes = self.size.bytes.max(4.0 * rate * self.paced_round_trip_s()).min(MOST_BYTES);
             return;
         }
-        tracing::debug!(target: "timeline", "a link's queue stands at {:.0} MB/s", rate / 1e6);
         let (former_size, former_wait_s) = (is_in_doubt.then_some(self.size), queue.least_wait_s);
         self.trial = Some(Trial { began: None, former_size, former_wait_s, least_wait_s: f64::INFINITY });
+        let has_overflowed = self.size.has_overflowed || wait_s >= BEYOND_DOUBT_S;
         let rate = rate.max(self.capacity.bytes_per_s());
         let limit_bytes = (rate * self.paced_round_trip_s()).clamp(LEAST_BYTES, MOST_BYTES);
-        self.size = Size { bytes: TRIAL_RATE * limit_bytes, limit_bytes };
+        self.size = Size { bytes: TRIAL_RATE * limit_bytes, limit_bytes, has_overflowed };
     }
 
     fn continue_trial(&mut self, now: Time, sent_at: Time, wait_s: f64, bytes_in_flight: usize) {
