@@ -11,7 +11,7 @@ The stalest block is measured from end to end. Every figure is the worst of the 
 
 ## As it is
 
-@FLOODS@
+See the tables below.
 
 ## From 28% busy to 85%
 
