@@ -228,7 +228,8 @@ impl Coordinator {
         let (patience, is_last_method) = (Patience::with_methods_left(methods_left), methods_left == 0);
         let supervisor = Supervisor::new(patience, layout.closed);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
-        let (progress, timing, vigil) = (Progress::of(order.run), Timing::new(now, bias), Vigil::new(now));
+        let (progress, timing, vigil) =
+            (Progress::of(order.run), Timing::new(now, bias, layout.blocks.len()), Vigil::new(now));
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.latest_run = Some(order);
         self.run =

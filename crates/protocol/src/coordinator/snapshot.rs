@@ -93,7 +93,7 @@ impl Coordinator {
             let number = SnapshotNumber(self.ledger.take_number());
             let noise = if is_of_iterate { run.noise(options.tolerance, target.norm) } else { 0.0 };
             let is_pressing = purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised();
-            let patience = 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (3.0 * run.progress.sweep_s).min(5.0));
+            let patience = 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (2.0 * run.progress.sweep_s).min(5.0));
             let order =
                 SnapshotOrder { number, keep: is_of_iterate && is_wanted, noise, is_pressing, patience, subject };
             tracing::debug!(target: "timeline", "called {number} for {purpose:?}");

@@ -24,8 +24,10 @@ const MOST_TRIMMED_FAILURES: u32 = 3;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
 /// has a larger residual than any block sees.
 const BIAS: std::ops::Range<f64> = 0.05..300.0;
-/// What to expect before any snapshot has shown it.
-const USUAL_BIAS: f64 = 3.0;
+/// What to expect before any snapshot has shown it, with up to so many blocks. With more it has been larger, and a miss
+/// costs more digits' worth of time, so it grows with the root of their number.
+const USUAL_BIAS: f64 = 5.0;
+const USUAL_BLOCKS: f64 = 100.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
 /// A snapshot that fails by this factor was not merely early.
@@ -61,8 +63,8 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time, learnt_bias: Option<f64>) -> Self {
-        let bias = learnt_bias.unwrap_or(USUAL_BIAS);
+    pub fn new(now: Time, learnt_bias: Option<f64>, blocks: usize) -> Self {
+        let bias = learnt_bias.unwrap_or(USUAL_BIAS * (blocks as f64 / USUAL_BLOCKS).max(1.0).sqrt());
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {

@@ -117,6 +117,14 @@ impl Resident {
         self.unit.as_mut().is_some_and(|unit| unit.seek_accord(snapshot.0))
     }
 
+    /// Whether it has been sitting out since before this time, with news. The coarse values have moved on meanwhile, and
+    /// what is only interpolated from them has a far larger residual than what has been swept.
+    pub fn owes_a_sweep(&self, since: Time, ample_squared: f64) -> bool {
+        self.stepped_at < since
+            && self.readiness(0.0) == Readiness::Fresh
+            && self.readiness(ample_squared) == Readiness::Stale
+    }
+
     /// Whether it is a block's successor that has yet to sweep.
     pub fn is_catching_up(&self) -> bool {
         self.duty.late && self.id.block().is_some() && self.progress.sweeps == 0

@@ -52,11 +52,14 @@ impl Host {
     ) -> Option<(UnitId, Work)> {
         let order @ SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
         self.snapshot_heard.take_if(|(heard, _)| *heard != number);
-        let is_overdue = now >= self.snapshot_heard.get_or_insert((number, now)).1 + order.patience;
+        let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
+        let (is_overdue, ample_squared) = (now >= heard_at + order.patience, self.briefing.work.ample_squared);
         let mut unfrozen = None;
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
-                let is_ready = subject != Subject::Iterate || resident.seek_accord(number, mailbox) || is_overdue;
+                let is_ready = subject != Subject::Iterate
+                    || resident.seek_accord(number, mailbox) && !resident.owes_a_sweep(heard_at, ample_squared)
+                    || is_overdue;
                 unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
             }
         }
@@ -135,13 +138,17 @@ impl Host {
 
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
         let (mut ready, turn, units) = (Vec::new(), self.turns + 1, self.residents.len());
+        let called = self.briefing.work.snapshot.filter(|order| order.subject == Subject::Iterate);
+        let heard = self.snapshot_heard.filter(|&(number, _)| called.is_some_and(|order| order.number == number));
         let is_resting = self.rest.lasts_until().is_some_and(|end| now < end);
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
             let is_due = claim.rounds_waited >= MOST_ROUNDS_SAT_OUT || is_neglected(now, resident.stepped_at);
             let ample_squared = if is_due { 0.0 } else { self.briefing.work.ample_squared };
+            let is_owing = heard.is_some_and(|(_, at)| resident.owes_a_sweep(at, self.briefing.work.ample_squared));
             let rank = match resident.readiness(ample_squared) {
+                _ if is_owing => Rank::Owed,
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
@@ -167,6 +174,7 @@ impl Host {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Rank {
     Urgent,
+    Owed,
     Fresh,
     OutOfCredit,
     Stale,
