@@ -50,4 +50,5 @@ Two things were not foreseen:
 The simulator restores a backup or an empty store under running, restarted and new workers, and later brings the true one
 back. `tests/test_keeping_data.py` does the same, and lets both copies rot in turn, on real processes.
 
-**Not done.** The records cannot be rebuilt from the workers. If the newer etcd is gone for good, so are its jobs.
+**Not done.** A blob that a worker was sent under the restored etcd stays on its disk until the true one reaches its number
+(seed 5990); the auditor allows that. The records cannot be rebuilt from the workers. If the newer etcd is gone for good, so are its jobs.

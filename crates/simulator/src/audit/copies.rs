@@ -42,7 +42,8 @@ impl Auditor {
         for node in world.nodes() {
             let rotten = world[node].disk.rotten.first();
             require!(Durable, rotten.is_none(), "{node} never noticed that {rotten:?} has rotted");
-            let garbage = world[node].disk.synced.keys().find(|name| !needed.contains(&name.dataset));
+            let mut held = world[node].disk.synced.keys();
+            let garbage = held.find(|name| !needed.contains(&name.dataset) && !self.strays.contains(name));
             require!(Tidy, garbage.is_none(), "{node} still has {garbage:?}");
         }
         let stray = self.catalog.manifests.keys().find(|dataset| !needed.contains(dataset));

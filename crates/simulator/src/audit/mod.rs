@@ -17,7 +17,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_iteration::Method;
-use freewheel_protocol::{Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
+use freewheel_protocol::{BlobName, Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
 pub use setbacks::{HOPELESS, Setback};
 
 use crate::{
@@ -85,6 +85,8 @@ pub(crate) struct Auditor {
     pub catalog: Catalog,
     pub counts: BTreeMap<String, u64>,
     pub longest_stall: Duration,
+    /// Blobs that workers were sent under a restored store. The true one has yet to reach their numbers and end them.
+    pub strays: BTreeSet<BlobName>,
     committed_at: Duration,
     has_seen_a_fault: bool,
     /// The jobs that stepped down or gave up, by key and the method that failed. That is right only if they would have without faults too.

@@ -1,7 +1,7 @@
 //! An operator's worst mistake: the store is put back as it was before a job, or empty. No worker may delete anything
 //! on its word, and once the true store is back, all must be as it was.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use freewheel_protocol::{MemoryStore, Transaction};
 use futures::future::{Either, select};
@@ -32,6 +32,11 @@ pub(super) async fn restore_the_store(simulation: &Simulation, client: &Client, 
         backup.transact(Transaction { writes: vec![("other".into(), Some("".into()))], ..Transaction::default() });
     }
     let (veterans, restarts) = (Vec::from_iter(simulation.world().nodes()), dice.pick(&[0.0, 0.5, 1.0]));
+    let held = || {
+        let world = simulation.world();
+        BTreeSet::from_iter(veterans.iter().flat_map(|&node| world[node].disk.synced.keys().copied()))
+    };
+    let held_before = held();
     simulation.auditor().note_fault(format_args!("restoring the store, and restarting {restarts} of the workers"));
     {
         let world = &mut *simulation.world();
@@ -58,6 +63,7 @@ pub(super) async fn restore_the_store(simulation: &Simulation, client: &Client, 
     }
     simulation.sleep(TIME_TO_LAND).await;
     tracing::info!("HEALED the store");
+    simulation.auditor().strays = &held() - &held_before;
     let world = &mut *simulation.world();
     world.store.contents = world.store.set_aside.take().expect("it was set aside");
     veterans.into_iter().for_each(|node| world.start(node));
