@@ -332,7 +332,7 @@ impl Host {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, blobs: self.shelf.on_disk().clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(profile)));
         if let Some(tallied) = self.tallied() {
-            post.tell(lead.worker, Notice::Tallied(tallied));
+            post.tell(lead.worker, Notice::Tallied(Arc::new(tallied)));
         }
         if beat {
             let mut progress = self.effort;

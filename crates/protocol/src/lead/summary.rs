@@ -28,7 +28,8 @@ impl Lead {
             return false;
         }
         let mut sum = Tallied::new(snapshot);
-        for (worker, Tallied { tally, islands, .. }) in tallies {
+        for (worker, tallied) in tallies {
+            let Tallied { tally, islands, .. } = &**tallied;
             let hosts =
                 |&block: &BlockId| self.cast.parts.get(&block.into()).is_some_and(|part| part.host == Some(worker));
             if tally.frozen().keys().all(hosts) {

@@ -73,7 +73,7 @@ notices! {
     Profile profile: Arc<Profile>,
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
-    Tallied tallied: Tallied,
+    Tallied tallied: Arc<Tallied>,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Progress,
 }
