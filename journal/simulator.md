@@ -86,6 +86,9 @@ The bugs are in [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md)
 | Blocks that wait for each snapshot | a worker standing still | 17 |
 | A job that never pauses | a job running with no copy of a block | 3 |
 | Garbage that is kept | a dead blob on a disk | 0 |
+| Blocks that rest until the last snapshot is stored | a worker standing still | 85 |
+| No scrub | a rotten blob that nobody noticed | 15 |
+| Any store's lineage is trusted | a needed blob deleted | 250 |
 
 The seeds are from the first run, and shift as the protocol changes.
 

@@ -53,3 +53,12 @@ protocol's beat and its acknowledgements, not the cipher or the copying.
 `connection` (hellos, frames and blobs behind TLS) ran 332,000 inputs and `etcd_answer` 2.1 million. `frames` rewrites the
 frames among four workers while they load and solve a basin; it ran 18,000 such jobs. None found a crash. The last is
 slow, and 18,000 is not many.
+
+A later pass of 1 to 5 minutes on each of the 14 targets, on a shared machine, found three things.
+
+- `frames` no longer compiled, and nobody had noticed. `make lint` now checks the targets.
+- `connection`: a blob's header could claim a gigabyte, which was filled before any of it came. Memory now grows with the bytes.
+- `zarr`: an absurd chunk size overflowed within the library. Sizes are now bounded before it sees them.
+
+After those all ran clean, from 983 inputs for `frames`, and 9,000 to 70,000 for `layout`, `nonlinear`, `zarr` and
+`connection`, to 0.2 to 2.6 million for the rest. The first five are shallow runs.

@@ -114,17 +114,17 @@ fn add_diagonal(matrix: &mut [Vec<f64>], kind: Kind, is_tame: bool, dice: &mut D
     let is_contraction = matches!(kind, Kind::FixedPoint | Kind::PageRank);
     // Drift away from a single leak makes a matrix singular to float64 within a few rows.
     let leaking = if is_contraction { 1.0 } else { dice.pick(&[if is_tame { 0.5 } else { 0.0 }, 0.5, 1.0]) };
-    for i in 0..matrix.len() {
-        let sum: f64 = matrix[i].iter().map(|entry| entry.abs()).sum();
+    for (i, row) in matrix.iter_mut().enumerate() {
+        let sum: f64 = row.iter().map(|entry| entry.abs()).sum();
         let leak = if i == 0 || dice.chance(leaking) { leak } else { 0.0 };
         let diagonal = match kind {
             _ if sum == 0.0 => dice.scale(0.5, 2.0),
             Kind::Arbitrary => sum * dice.between(0.2, 1.5),
             _ => sum * (1.0 + leak),
         };
-        matrix[i][i] = diagonal;
+        row[i] = diagonal;
         if is_contraction {
-            matrix[i].iter_mut().for_each(|entry| *entry /= diagonal);
+            row.iter_mut().for_each(|entry| *entry /= diagonal);
         }
     }
     if kind == Kind::PageRank {
