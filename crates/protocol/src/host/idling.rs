@@ -11,11 +11,7 @@ const PAUSE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(
 /// The pause is this part of the time since there was something new.
 const WAITED_PER_PAUSE: u32 = 4;
 /// A unit is stepped this often even if the others keep its worker from ever pausing for long.
-const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
-
-pub(super) fn is_neglected(now: Time, unit_stepped_at: Time) -> bool {
-    now >= unit_stepped_at + LONGEST_NEGLECT
-}
+pub(super) const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Idling {
@@ -39,7 +35,7 @@ impl Idling {
     }
 
     pub fn allows_step(&self, now: Time, unit_stepped_at: Time) -> bool {
-        now >= self.pause_ends() || is_neglected(now, unit_stepped_at)
+        now >= self.pause_ends() || now >= unit_stepped_at + LONGEST_NEGLECT
     }
 
     /// When to look again, if nothing can be done now.

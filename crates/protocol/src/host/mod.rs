@@ -279,7 +279,8 @@ impl Host {
                 }
                 None => {
                     let rested = self.rest.lasts_until().filter(|&end| now < end);
-                    self.wake = self.is_busy().then(|| rested.into_iter().fold(self.idling.next_wake(now), Time::min));
+                    let ends = rested.into_iter().chain(self.end_of_sitting_out(now));
+                    self.wake = self.is_busy().then(|| ends.fold(self.idling.next_wake(now), Time::min));
                 }
             }
         }

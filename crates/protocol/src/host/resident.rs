@@ -120,9 +120,7 @@ impl Resident {
     /// Whether it has been sitting out since before this time, with news. The coarse values have moved on meanwhile, and
     /// what is only interpolated from them has a far larger residual than what has been swept.
     pub fn owes_a_sweep(&self, since: Time, ample_squared: f64) -> bool {
-        self.stepped_at < since
-            && self.readiness(0.0) == Readiness::Fresh
-            && self.readiness(ample_squared) == Readiness::Stale
+        self.stepped_at < since && self.readiness() == Readiness::Fresh && self.has_done_its_part(ample_squared)
     }
 
     /// Whether it is a block's successor that has yet to sweep.
@@ -130,14 +128,14 @@ impl Resident {
         self.duty.late && self.id.block().is_some() && self.progress.sweeps == 0
     }
 
-    /// News does little for a block whose mean squared residual is already under `ample_squared`.
-    pub fn readiness(&self, ample_squared: f64) -> Readiness {
+    pub fn readiness(&self) -> Readiness {
+        self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
+    }
+
+    /// Whether it is a block whose mean squared residual is already under `ample_squared`. News then does little for it.
+    pub fn has_done_its_part(&self, ample_squared: f64) -> bool {
         let rows = self.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
-        let has_done_its_part = self.has_just_swept && self.progress.residual_squared < ample_squared * rows as f64;
-        match self.unit.as_ref().filter(|_| !self.progress.unsuited).map(|unit| unit.readiness()) {
-            Some(Readiness::Fresh) if has_done_its_part => Readiness::Stale,
-            readiness => readiness.unwrap_or(Readiness::Blocked),
-        }
+        self.has_just_swept && self.progress.residual_squared < ample_squared * rows as f64
     }
 
     /// On its host's `turn`-th step, which it shares among so many `units`.

@@ -1,10 +1,12 @@
 //! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for.
 
+use std::time::Duration;
+
 use freewheel_iteration::{Readiness, UnitId, next_turn};
 
 use super::{
     Host,
-    idling::is_neglected,
+    idling::LONGEST_NEGLECT,
     shelf::RETRY,
     task::{Beginning, BlockBlobs, Freezing, Work},
 };
@@ -16,8 +18,8 @@ use crate::{
 };
 
 /// A block that has done its part cannot know that its neighbours have undone it, so it looks again after this many rounds
-/// of its worker's other units.
-const MOST_ROUNDS_SAT_OUT: f64 = 8.0;
+/// of its worker.
+const ROUNDS_SAT_OUT: f64 = 5.0;
 
 impl Host {
     /// The work, and the unit that it is for.
@@ -136,36 +138,49 @@ impl Host {
         Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }
 
+    /// How long a block that has done its part waits between sweeps.
+    fn sitting_out(&self) -> Duration {
+        let round_s: f64 = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
+        Duration::from_secs_f64(ROUNDS_SAT_OUT * round_s).min(LONGEST_NEGLECT)
+    }
+
+    /// When the next such block is due.
+    pub(super) fn end_of_sitting_out(&self, now: Time) -> Option<Time> {
+        let (ample_squared, sitting_out) = (self.briefing.work.ample_squared, self.sitting_out());
+        let sitting = self.residents.values().filter(|resident| resident.has_done_its_part(ample_squared));
+        sitting.map(|resident| resident.stepped_at + sitting_out).filter(|&end| now < end).min()
+    }
+
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
         let (mut ready, turn, units) = (Vec::new(), self.turns + 1, self.residents.len());
         let called = self.briefing.work.snapshot.filter(|order| order.subject == Subject::Iterate);
         let heard = self.snapshot_heard.filter(|&(number, _)| called.is_some_and(|order| order.number == number));
+        let (ample_squared, sitting_out) = (self.briefing.work.ample_squared, self.sitting_out());
         let is_resting = self.rest.lasts_until().is_some_and(|end| now < end);
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
-            let is_due = claim.rounds_waited >= MOST_ROUNDS_SAT_OUT || is_neglected(now, resident.stepped_at);
-            let ample_squared = if is_due { 0.0 } else { self.briefing.work.ample_squared };
-            let is_owing = heard.is_some_and(|(_, at)| resident.owes_a_sweep(at, self.briefing.work.ample_squared));
-            let rank = match resident.readiness(ample_squared) {
+            let is_owing = heard.is_some_and(|(_, at)| resident.owes_a_sweep(at, ample_squared));
+            let sits_out = resident.has_done_its_part(ample_squared) && now < resident.stepped_at + sitting_out;
+            let rank = match resident.readiness() {
                 _ if is_owing => Rank::Owed,
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
-                Readiness::Fresh => Rank::Fresh,
+                Readiness::Fresh if !sits_out => Rank::Fresh,
                 Readiness::Urgent => Rank::OutOfCredit,
-                Readiness::Stale if self.idling.allows_step(now, resident.stepped_at) => Rank::Stale,
-                Readiness::Stale | Readiness::Blocked => continue,
+                Readiness::Fresh | Readiness::Stale if self.idling.allows_step(now, resident.stepped_at) => Rank::Stale,
+                Readiness::Fresh | Readiness::Stale | Readiness::Blocked => continue,
             };
             claim.residual_squared.take_if(|_| rank != Rank::Fresh);
             ready.push((rank, (resident.id, claim)));
         }
         let first = ready.iter().map(|&(rank, _)| rank).min()?;
-        if first != Rank::Stale {
-            self.idling.handle_news(now);
-        }
         let claims = ready.into_iter().filter(|&(rank, _)| rank == first).map(|(_, claim)| claim);
         let resident = self.residents.get_mut(&next_turn(&Vec::from_iter(claims))?)?;
+        if first != Rank::Stale && !resident.has_done_its_part(ample_squared) {
+            self.idling.handle_news(now);
+        }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);
         Some((resident.id, Work::Step(resident.unit.take()?)))
     }

@@ -12,12 +12,14 @@ mod dead_band;
 mod interior;
 mod sketch;
 mod solver;
+mod turnover;
 mod union;
 
 use accord::Accord;
 use assembly::{Assembly, Built};
 use freewheel_model::{Layout, Slab};
 use solver::{Solver, Summit};
+use turnover::Turnover;
 
 use super::{
     Tree,
@@ -48,6 +50,7 @@ struct Run {
     /// The share and the squared residual from the first half of a cycle, while the second is to come.
     descent: Option<(Slab<f64>, f64)>,
     has_cycled: bool,
+    turnover: Turnover,
     accord: Accord,
 }
 
@@ -158,8 +161,9 @@ impl UpperUnit {
         let solver = self.solver.as_mut().expect("the unit is set up");
         let is_news = children.iter().any(|child| child.run.is_fresh);
         if self.run.descent.is_none() || is_settling || is_news {
+            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh));
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
-            if is_news || is_settling || !self.run.has_cycled {
+            if is_worth_telling || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
                 self.run.accord.share = Some(share.clone());
             }
@@ -177,7 +181,11 @@ impl UpperUnit {
             }
             None => solver.ascend_within(&share, &heard.next().expect("the parent has spoken")),
         }
-        children.iter_mut().enumerate().for_each(|(k, child)| child.say(solver.children.select(k, &solver.u)));
+        for (k, (child, is_due)) in children.iter_mut().zip(self.run.turnover.answer()).enumerate() {
+            if is_due || is_settling {
+                child.say(solver.children.select(k, &solver.u));
+            }
+        }
         self.run.has_cycled = true;
         let may_join = children.iter().all(|child| child.run.standing == Some(Standing::UnderWay));
         self.circle.note_sweep(residual_squared, may_join);

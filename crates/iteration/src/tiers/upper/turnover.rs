@@ -1,0 +1,58 @@
+//! Whom a cycle's results are worth sending to.
+//!
+//! A unit cycles as often as its liveliest child asks, which may be twenty times for each sweep of the others. Telling
+//! everybody each time cost a middle block 40 MB/s. So a child that has spoken is answered at once, and the rest, like
+//! those above, are told when enough news has come in to matter.
+
+/// All the children are told this many times while each of them speaks once...
+const TELLINGS_DOWN: usize = 4;
+/// ...and those above, so many.
+const TELLINGS_UP: usize = 8;
+
+#[derive(Default)]
+pub(super) struct Turnover {
+    /// Which children have spoken since they were last answered.
+    unanswered: Vec<bool>,
+    /// How many shares have come since all the children were told, and since those above were.
+    untold_below: usize,
+    untold_above: usize,
+}
+
+impl Turnover {
+    /// Notes which children have news. Returns whether those above should now hear of it.
+    pub fn hear(&mut self, have_news: impl ExactSizeIterator<Item = bool>) -> bool {
+        self.unanswered.resize(have_news.len(), false);
+        let mut news = 0;
+        for (unanswered, _) in self.unanswered.iter_mut().zip(have_news).filter(|&(_, has_news)| has_news) {
+            (*unanswered, news) = (true, news + 1);
+        }
+        self.untold_below += news;
+        self.untold_above += news;
+        let is_due = news > 0 && self.untold_above * TELLINGS_UP >= self.unanswered.len();
+        self.untold_above *= usize::from(!is_due);
+        is_due
+    }
+
+    /// For each child, whether to answer it now.
+    pub fn answer(&mut self) -> impl Iterator<Item = bool> {
+        // A unit with few children hears too little to go by, and has little to send.
+        let tells_all = (self.untold_below + 1) * TELLINGS_DOWN > self.unanswered.len();
+        self.untold_below *= usize::from(!tells_all);
+        self.unanswered.iter_mut().map(move |unanswered| std::mem::take(unanswered) || tells_all)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_lively_child_is_always_answered_and_the_others_are_told_now_and_then() {
+        let (mut turnover, mut told, mut told_above) = (Turnover::default(), [0; 64], 0);
+        for _ in 0..160 {
+            told_above += usize::from(turnover.hear((0..64).map(|child| child == 0)));
+            told.iter_mut().zip(turnover.answer()).for_each(|(told, is_told)| *told += usize::from(is_told));
+        }
+        assert_eq!((told[0], told[1], told_above), (160, 10, 20));
+    }
+}
