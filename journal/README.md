@@ -12,6 +12,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | The numerics | |
 | --- | --- |
 | [layered-grids.md](layered-grids.md) | Structured multigrid, the main job's path |
+| [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
 | [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |

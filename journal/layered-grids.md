@@ -5,7 +5,7 @@ crossings of the slow link to agree on. A groundwater model is nearly always a l
 black-box multigrid (Dendy), coarsening only sideways, would set up in 30 to 50 ns and sweep in 5 to 10 with no exchange.
 The risk was that coarse lines, which know nothing of geology, would stall on channels and faults.
 
-**The outcome.** After four additions it took 14 to 31 lockstep sweeps on the seeds used to build it. Two
+**The outcome.** After four additions it took 14 to 31 lockstep sweeps on the seeds used to build it. Some
 later seeds were much slower (see the end). The guess at its
 speed was wrong by a factor of three: a block of 250,000 unknowns sets up in 23 to 27 ms on memory that is already
 mapped (about 100 ns an unknown), and sweeps in 20 to 35 ns. It cannot solve lenses and islands, and says so in set-up.
@@ -127,16 +127,11 @@ which keeps its memory, small pages took 3.26 and 2.77 s and huge ones 4.47 and 
 mostly blocks that moved. A machine with no small pieces to spare will still be slow. Touching the memory before the job
 would cure that, and was refused: it moves a cost off the clock.
 
-**Two slow seeds, not understood.** The [final runs](../docs/results.md), at c5dee2f on three new seeds, took 8.11, 3.07 and
-5.83 s, so the 3 s above was not typical. In the slow runs the residual falls raggedly, by a digit in 0.6 to 0.8 s. Seed 53 was
-slow even on the ideal fleet (66 sweeps), so the cause is probably a place in its geology. Seed 51 was slow on both nights
-in two clusters and took about 3.3 s in three others, which points at where its units were placed. I suspected that the
-stretched correction (1.25) and the softened coarse matrix (0.85) overshoot together. For seed 51 rehearsal says no: 44
-sweeps as they are, 50 without the first, 49 without the second, 53 without both. The same rehearsals of seed 53 ran out
-of time, so nothing was changed. **This is the first thing to look at next.**
+**Two slow seeds.** Three new seeds, at c5dee2f, took 8.11, 3.07 and 5.83 s, so the 3 s above was not typical. We suspected
+that the stretched correction and the softened coarse matrix overshoot together, and rehearsal said no: 44 sweeps as they
+were, 50 without the first, 49 without the second. The cause is in [slow-places.md](slow-places.md).
 
 Charging every worker 7% of the fastest one's speed for messages, to keep blocks off the slow ones, was slower in three of
 four pairs of runs on a busy machine (2.9, 3.8, 3.8, 9.9 s without; 4.1, 9.6, 5.1, 6.1 with), and was dropped.
 
-Not tried: a ring at half a spacing; storing a grid's patch as stencils, which would spare the copy; agreeing on `u`
-along the seam before a snapshot.
+Not tried: a ring at half a spacing; storing a grid's patch as stencils, which would spare the copy.

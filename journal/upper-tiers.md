@@ -112,8 +112,39 @@ These blocks have an eighth of the coarse points of Riverbend's, which flatters 
 their steps charged at their whole weight, 95 ms at the top against a sweep of 25, the run of 8,100 blocks of width 32 stood at 2e-2
 after 84 sweeps. The upper units must be on quick workers, and a fleet whose sweep is much shorter than the trip up and down the tree gains nothing more.
 
-Letting a middle block cycle on its children's news without waiting for its parent's answer took five times the cycles and 45.8
-sweeps for 41.2. So it waits. Its blocks do not.
+## At full size: lighter tiers, and a shorter way round
+
+On 63 machines the tops took 2.5 s to set up and 20 to 84 ms a cycle, and the [slow places](slow-places.md) gained a digit
+in 1.3 s although their blocks swept 25 times a second. Each step on them went up to the top and back.
+
+**A middle block now solves within its borders.** We had once let it cycle without its parent's answer, and seen no gain. That
+held *all* its kept points, one in fifteen, and so could only smooth. Holding just the shared ones, and cycling on its own
+sketch for the rest, is what a top does with the other sites.
+
+| Seconds of iteration; side 1732, two middle blocks under a top that takes 80 ms | 53 | 51 | 103 | 113 | 152 | 2 | 3 | 7 | 101 | 108 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| It waits for the top | 2.99 | 3.39 | 3.31 | 3.92 | 2.80 | 3.64 | 3.22 | 3.63 | 4.84 | 3.35 |
+| **It solves within its borders** | 2.47 | 3.17 | 3.14 | 2.45 | 2.55 | 2.97 | 2.60 | 3.06 | 3.36 | 2.62 |
+
+The price showed only on real machines: middle blocks cycled 80 times a second and told all 64 children each time, 40 MB/s
+apiece. Now a child that has spoken is answered at once, and the others four times a round.
+
+**Thinner borders lost.** A border is three coarse lines thick up here, because each side's ring reads one line of the
+other's. Letting the rings follow their own tile's border (d281fbf) would have cut the tiers to a third. It took 36, 30 and
+39 lockstep sweeps for 19, 20 and 22: a ring that misses the coarse gradient tilts its whole tile.
+
+**Thinner rows won.** A sketch had 18 to 26 entries a row, most of them weak. No threshold can drop those, since the weak links
+through a clay are all that holds the aquifer under it. So a link goes only if its flow has a detour.
+
+| Side 900, 1,800 blocks, three tiers above them | Entries a row | Set-up bytes on a link | Set-up | Sweeps |
+| --- | --- | --- | --- | --- |
+| Galerkin | 18, 24, 26 | 927 kB | 0.42 s | 32.4 |
+| **A detour 8 times as strong** | 7, 7, 7 | 357 kB | 0.28 s | 33.6 |
+| 3 times | 6, 6, 6 | 337 kB | 0.34 s | 32.9 |
+
+On eight basins, the mesh, the cube, `contrast`, `ragged` and Norne the sweeps changed by at most two. Two of the smallest real
+systems took 13% longer. Keeping a quarter as many free points as shared ones, not half, cost nothing either. At full size
+a top's set-up went from 0.9 to 1.8 s to 0.5 s, and its cycle to between 13 and 32 ms.
 
 ## Against lockstep
 
