@@ -40,6 +40,7 @@ test-processes: compile tools python
 simulate:
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
+	FREEWHEEL_SEEDS=0..20000 cargo test --release -p freewheel-simulator --test exact -- --nocapture
 	bench/sabotage
 
 # So that the fuzz targets meet the very libraries that the product has.

@@ -6,10 +6,12 @@ import sys
 
 import numpy as np
 import pytest
+from scipy.sparse.linalg import spsolve
 
 from basin import Basin
 from lab import Cluster, Fleet, Lab, wait_until
 from lab.build import ROOT
+from support import aquifer, save_system
 
 
 def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resumes(tmp_path):
@@ -71,3 +73,20 @@ def test_a_job_certifies_without_help_after_a_fault_halfway(tmp_path, fault, vic
     assert (figures["fault"][recorded] == figures["coordinator"]) == (victim == "coordinator")
     assert figures["fault"]["at_seconds"] < figures["seconds"]
     assert figures["checked"] and max(figures["checked_residuals"]) <= 1e-8
+
+
+@pytest.mark.parametrize("victim", ["worker", "coordinator"])
+def test_an_error_is_bounded_after_a_kill_in_the_search_for_its_witness(tmp_path, victim):
+    with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client, (a, b) = cluster.client, aquifer(40)
+        client("load", save_system(tmp_path / "aquifer", a, b), "--blocks", 9)
+        coordinator = cluster.coordinator()
+        doomed = coordinator if victim == "coordinator" else next(w for w in lab.workers[2:] if w is not coordinator)
+        # Without a coarse level the witness takes many crossings.
+        job = client("submit", "aquifer", "--max-error", 1e-3, "--method", "plain")
+        wait_until(lambda: "witness" in str(client("status", job["id"])["events"]), "the search to begin", seconds=60)
+        doomed.kill()
+        job = client("watch", job["id"])
+        client("fetch", job["id"], "--out", tmp_path / "x.npy")
+    assert abs(np.load(tmp_path / "x.npy") - spsolve(a.tocsc(), b)).max() <= job["error_bound"] <= 1e-3

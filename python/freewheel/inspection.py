@@ -39,7 +39,7 @@ class Inspection:
     @classmethod
     def from_json(cls, json: dict[str, Any]) -> Self:
         findings = {name: Finding(**json[name]) for name in ("convergence", "error_bound")}
-        known = json | findings | {"json": json}
+        known: dict[str, Any] = json | findings | {"json": json}
         return cls(**{name: known[name] for name in cls.__dataclass_fields__})
 
 

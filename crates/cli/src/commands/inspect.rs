@@ -19,7 +19,7 @@ pub struct Inspect {
     #[command(flatten)]
     input: InputOptions,
     /// The input is the name or number of a model on the cluster
-    #[arg(long, conflicts_with_all = ["rhs", "blocks", "overlap"])]
+    #[arg(long, conflicts_with_all = ["rhs", "fixed_point", "pagerank", "blocks", "overlap"])]
     model: bool,
     #[command(flatten)]
     connection: Connection,

@@ -60,7 +60,8 @@ impl InputOptions {
 
     /// The same, but a matrix file needs no right-hand side.
     pub async fn open_matrix(&self) -> Result<Source> {
-        if self.rhs.is_some() || !self.input.is_file() {
+        let has_form = self.fixed_point || self.pagerank || self.damping.is_some();
+        if has_form || self.rhs.is_some() || !self.input.is_file() {
             return self.open(None).await;
         }
         let input = self.input.clone();

@@ -87,7 +87,7 @@ impl Diagnosis {
             }
             _ => format!(
                 "the likely cause is a matrix that is indefinite or far from diagonally dominant: the rest of one row \
-                 is {row_ratio:.3} times its diagonal entry"
+                 is {row_ratio:.3} times its diagonal entry (`--method krylov` would go on for longer)"
             ),
         })
     }

@@ -228,7 +228,7 @@ impl Run {
         self.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &self.progress);
         self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
         if self.job.diagnosis.is_unpromising(self.is_last_method) {
-            self.supervisor.hurry();
+            self.supervisor.hurry(self.order.method);
         }
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };

@@ -7,6 +7,7 @@
 //! A snapshot shows the moment at which it was called. It may be judged much later, once it is stored.
 
 use freewheel_certificate::{Demand, Residual};
+use freewheel_iteration::Method;
 
 use super::hopeless;
 
@@ -22,6 +23,7 @@ const RUNAWAY_ROUNDING: f64 = 1e-2;
 const STANDSTILL: f64 = 1.0 / 8.0;
 /// It stands still if this many snapshots show it to move at less than half the least rate that would do.
 const STILL_SNAPSHOTS: u32 = 3;
+const SHORT_PATIENCE: u64 = 100;
 
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Verdict {
@@ -104,9 +106,11 @@ impl Supervisor {
         (self.upset, self.call.upset_since) = (true, true);
     }
 
-    /// For a system that most likely has no solution, or none that this method will find: some 650 rounds a digit.
-    pub fn hurry(&mut self) {
-        self.patience = Patience { rounds: self.patience.rounds.min(100), factor: self.patience.factor.min(0.7) };
+    /// For a system that most likely has no solution, or none that this method will find.
+    pub fn hurry(&mut self, method: Method) {
+        // A round of the Krylov method is five of its steps, and each costs more than a sweep.
+        let rounds = if method == Method::Krylov { 30 } else { 100 };
+        self.patience = Patience { rounds: self.patience.rounds.min(rounds), factor: self.patience.factor.min(0.7) };
     }
 
     pub fn handle_call(&mut self, rounds: u64) {
@@ -170,6 +174,6 @@ impl Supervisor {
         let still = self.standstill.get_or_insert(Standstill { since: here, worst_row, snapshots: 0 });
         still.snapshots += 1;
         let lasted = here.rounds.saturating_sub(still.since.rounds) as f64;
-        factor > 0.8 && still.snapshots >= STILL_SNAPSHOTS && lasted >= STANDSTILL * rounds as f64
+        rounds >= SHORT_PATIENCE && still.snapshots >= STILL_SNAPSHOTS && lasted >= STANDSTILL * rounds as f64
     }
 }

@@ -17,25 +17,18 @@ use specimens::Specimen;
 const JOBS: usize = 4;
 const LONGEST_JOB: Duration = Duration::from_secs(90);
 
+/// `FREEWHEEL_SEEDS=0..20000` tries more, and `17..18` replays one with its trace.
 #[test]
 fn a_few_hundred_systems() {
-    examine_all(0..300);
-}
-
-#[test]
-#[ignore = "takes some minutes"]
-fn twenty_thousand_systems() {
-    examine_all(0..20_000);
-}
-
-/// `FREEWHEEL_SEED=17` replays one seed with its trace.
-fn examine_all(seeds: Range<u64>) {
-    if let Ok(seed) = std::env::var("FREEWHEEL_SEED") {
+    let seeds = std::env::var("FREEWHEEL_SEEDS").unwrap_or("0..300".into());
+    let seeds = seeds.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
+    let seeds: Range<u64> = seeds.expect("a range such as 0..1000");
+    if seeds.end == seeds.start + 1 {
         freewheel_simulator::print_trace(tracing::Level::INFO);
-        return drop(examine(seed.parse().unwrap()).unwrap());
+        return drop(examine(seeds.start).unwrap());
     }
     let (seeds, total, breaches) = (Mutex::new(seeds), Mutex::new(Statistics::default()), Mutex::new(Vec::new()));
-    let next = || seeds.lock().unwrap().next().filter(|_| breaches.lock().unwrap().len() < 20);
+    let next = || seeds.lock().unwrap().next().filter(|_| breaches.lock().unwrap().len() < 5);
     let work = || {
         while let Some(seed) = next() {
             match examine(seed) {
@@ -49,7 +42,8 @@ fn examine_all(seeds: Range<u64>) {
 
     let (counts, breaches) = (total.into_inner().unwrap().counts, breaches.into_inner().unwrap());
     counts.iter().for_each(|(what, count)| println!("{count:>8} {what}"));
-    assert!(breaches.is_empty(), "\n{}", breaches.join("\n"));
+    breaches.iter().for_each(|breach| println!("{breach}"));
+    assert!(breaches.is_empty());
     // A solver that certified nothing would claim nothing false.
     assert!(2 * (counts["tame jobs certified"] + counts["wild jobs certified"]) > counts["jobs"]);
     assert!(3 * counts["wild jobs certified"] > counts["jobs"] - counts["tame jobs certified"]);
