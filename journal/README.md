@@ -24,6 +24,8 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | --- | --- |
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
+| [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
+| [giving-up.md](giving-up.md) | Ending soon, and saying why |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |

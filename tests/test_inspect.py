@@ -60,6 +60,12 @@ def test_dominant_columns_bound_the_error_at_no_cost():
     assert not found.symmetric and found.error_bound and "no cost" in found.error_bound.reason
 
 
+def test_other_forms_are_inspected_as_they_would_be_solved():
+    ring = np.column_stack([np.arange(50), (np.arange(50) + 1) % 50])
+    assert freewheel.inspect(freewheel.PageRank(ring, 0.5)).json["columns"]["worst_ratio"] == 0.5
+    assert freewheel.inspect(freewheel.FixedPoint(0.25 * sparse.eye(9, k=1)), np.ones(9)).nonzeros == 17
+
+
 def test_nothing_is_guaranteed_of_a_matrix_that_is_not_dominant():
     a = sparse.csr_matrix(A @ A)
     found = freewheel.inspect(a, blocks=4)

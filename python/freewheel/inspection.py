@@ -3,8 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Any, Self
 
-from . import command
-from .files import Matrix, temporary_files
+from . import command, forms
+from .files import Matrix, Values, temporary_files
 
 
 @dataclass(frozen=True)
@@ -43,7 +43,8 @@ class Inspection:
         return cls(**{name: known[name] for name in cls.__dataclass_fields__})
 
 
-def inspect(A: Matrix, *, blocks: int | None = None) -> Inspection:
-    """Looks over a matrix, given as to `solve`, on this machine. `Cluster.inspect` does so for a stored model."""
+def inspect(A: Matrix, b: Values | None = None, *, blocks: int | None = None) -> Inspection:
+    """Looks over a system, given as to `solve`, on this machine. A plain matrix needs no `b`."""
     with temporary_files() as files:
-        return Inspection.from_json(command.run("inspect", files.matrix(A), blocks=blocks))
+        answer = command.run("inspect", files.matrix(A), rhs=files.vector("b", b), blocks=blocks, **forms.flags(A))
+    return Inspection.from_json(answer)
