@@ -41,3 +41,8 @@ pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
     };
     Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
 }
+
+/// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.
+pub(super) fn has_met_the_floor(residual: &Residual) -> bool {
+    residual.is_finite() && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound && residual.relative() < 1e-6
+}

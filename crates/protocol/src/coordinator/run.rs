@@ -224,9 +224,11 @@ impl Coordinator {
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, mut job: JobSoFar) {
         job.newton.handle_run();
-        let methods_left = self.methods_after(order, &layout).len();
-        let (patience, is_last_method) = (Patience::with_methods_left(methods_left), methods_left == 0);
-        let supervisor = Supervisor::new(patience, layout.closed);
+        let later = self.methods_after(order, &layout);
+        let can_be_polished =
+            later.contains(&Method::Plain) && order.aim == Aim::Solution && layout.nonlinear.is_none();
+        let (patience, is_last_method) = (Patience::with_methods_left(later.len()), later.is_empty());
+        let supervisor = Supervisor::new(patience, layout.closed, can_be_polished);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
             (Progress::of(order.run), Timing::new(now, bias, layout.blocks.len()), Vigil::new(now));
@@ -305,6 +307,10 @@ impl Coordinator {
             (Verdict::Rewind, _) => {
                 run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
                 self.restart(now, None, false);
+            }
+            (Verdict::Rough, _) => {
+                run.note(now, format!("the {method} method left some rows rough, so the job stepped down to plain"));
+                self.restart(now, Some(Method::Plain), false);
             }
             (Verdict::Stalled, _) => {
                 if run.is_linearised() && run.job.newton.forgives_stall() {

@@ -62,7 +62,8 @@ impl Coordinator {
         if target.is_known && run.order.method.lets_blocks_rest() {
             run.timing.aim_at(target.norm, run.layout.unknowns);
         }
-        let status_share = options.status_share.or(run.job.has_failed.then_some(TROUBLED_STATUS_SHARE));
+        let is_in_doubt = run.job.has_failed || run.supervisor.is_at_the_floor();
+        let status_share = options.status_share.or(is_in_doubt.then_some(TROUBLED_STATUS_SHARE));
         // A job that runs out of time should have a recent vector to offer.
         let share_of_limit = options.time_limit_s.and_then(|limit| Duration::try_from_secs_f64(limit / 4.0).ok());
         let checkpoint_interval =
@@ -233,8 +234,11 @@ impl Run {
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm);
-        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind);
-        if self.layout.nonlinear.is_none() && (!is_going_well || self.supervisor.is_worried(self.progress.rounds)) {
+        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough);
+        if self.layout.nonlinear.is_none()
+            && !hopeless::has_met_the_floor(residual)
+            && (!is_going_well || self.supervisor.is_worried(self.progress.rounds))
+        {
             self.job.diagnosis.handle_trouble();
         }
         Some((snapshot, self.job.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)))

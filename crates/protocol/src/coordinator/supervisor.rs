@@ -6,7 +6,7 @@
 //!
 //! A snapshot shows the moment at which it was called. It may be judged much later, once it is stored.
 
-use freewheel_certificate::{Demand, Residual};
+use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 use freewheel_iteration::Method;
 
 use super::hopeless;
@@ -15,6 +15,7 @@ use super::hopeless;
 const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
+const ROUNDS_TO_STAY_ROUGH: u64 = 6;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
 const RUNAWAY_ROUNDING: f64 = 1e-2;
@@ -32,6 +33,8 @@ pub(super) enum Verdict {
     Rewind,
     /// It has stopped getting better.
     Stalled,
+    /// The 2-norm can fall no further, and the worst rows have stopped falling too.
+    Rough,
     /// This method will not do it.
     Failed(&'static str),
     /// No method will.
@@ -60,9 +63,13 @@ pub(super) struct Supervisor {
     patience: Patience,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
+    /// The method has a coarse level, and plain relaxation may follow it.
+    can_be_polished: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
     standstill: Option<Standstill>,
+    /// By what factor the latest snapshot missed a demand on the worst rows, if its 2-norm had met the floor.
+    roughness: Option<Anchor>,
     /// The round since which every snapshot has shown ruinous growth.
     grown_at: Option<u64>,
     /// Since the last snapshot that was judged was called.
@@ -90,16 +97,22 @@ struct Standstill {
 }
 
 impl Supervisor {
-    pub fn new(patience: Patience, is_closed: bool) -> Self {
+    pub fn new(patience: Patience, is_closed: bool, can_be_polished: bool) -> Self {
         Self {
             patience,
             is_closed,
+            can_be_polished,
             anchor: None,
             standstill: None,
+            roughness: None,
             grown_at: None,
             upset: false,
             call: Call::default(),
         }
+    }
+
+    pub fn is_at_the_floor(&self) -> bool {
+        self.roughness.is_some()
     }
 
     pub fn handle_upset(&mut self) {
@@ -120,7 +133,9 @@ impl Supervisor {
     /// Whether a verdict may be near, so that there had better be a vector to go on from.
     pub fn is_worried(&self, rounds: u64) -> bool {
         let is_nearly_still = self.standstill.as_ref().is_some_and(|still| still.snapshots + 1 >= STILL_SNAPSHOTS);
-        is_nearly_still || self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
+        is_nearly_still
+            || self.roughness.is_some()
+            || self.anchor.is_some_and(|anchor| rounds >= anchor.rounds + self.patience.rounds / 3)
     }
 
     /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
@@ -131,7 +146,7 @@ impl Supervisor {
         let Call { rounds, upset_since } = self.call;
         let here = Anchor { norm, rounds };
         if std::mem::replace(&mut self.upset, upset_since) {
-            (self.grown_at, self.standstill) = (None, None);
+            (self.grown_at, self.standstill, self.roughness) = (None, None, None);
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
         }
@@ -145,6 +160,9 @@ impl Supervisor {
             let has_run_away =
                 residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm;
             return if has_run_away { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
+        }
+        if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
+            return Verdict::Rough;
         }
         if self.stands_still(here, residual.worst_row) {
             return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
@@ -163,6 +181,15 @@ impl Supervisor {
             return if norm > JITTER * anchor.norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
         }
         Verdict::CarryOn
+    }
+
+    /// A coarse level leaves its rounding at its coarse points, where a row with a small diagonal makes much of it.
+    fn stays_rough(&mut self, residual: &Residual, demands: &[Demand], rounds: u64) -> bool {
+        let of_worst_rows = demands.iter().filter(|demand| demand.on != Quantity::Residual(Norm::Two));
+        let miss = of_worst_rows.map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);
+        let is_rough = miss > 1.0 && hopeless::has_met_the_floor(residual);
+        self.roughness.take_if(|former| !is_rough || miss < former.norm / 2.0);
+        is_rough && rounds >= self.roughness.get_or_insert(Anchor { norm: miss, rounds }).rounds + ROUNDS_TO_STAY_ROUGH
     }
 
     /// A front that is being swept downstream keeps its norm too, but not its place. A short patience needs no cutting.
