@@ -226,7 +226,7 @@ impl Coordinator {
         job.newton.handle_run();
         let later = self.methods_after(order, &layout);
         let can_be_polished =
-            later.contains(&Method::Plain) && order.aim == Aim::Solution && layout.nonlinear.is_none();
+            later.contains(&Method::GaussSeidel) && order.aim == Aim::Solution && layout.nonlinear.is_none();
         let (patience, is_last_method) = (Patience::with_methods_left(later.len()), later.is_empty());
         let supervisor = Supervisor::new(patience, layout.closed, can_be_polished);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
@@ -309,8 +309,11 @@ impl Coordinator {
                 self.restart(now, None, false);
             }
             (Verdict::Rough, _) => {
-                run.note(now, format!("the {method} method left some rows rough, so the job stepped down to plain"));
-                self.restart(now, Some(Method::Plain), false);
+                run.note(
+                    now,
+                    format!("the {method} method left some rows rough, so the job stepped down to gauss-seidel"),
+                );
+                self.restart(now, Some(Method::GaussSeidel), false);
             }
             (Verdict::Stalled, _) => {
                 if run.is_linearised() && run.job.newton.forgives_stall() {

@@ -63,7 +63,7 @@ pub(super) struct Supervisor {
     patience: Patience,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
-    /// The method has a coarse level, and plain relaxation may follow it.
+    /// Gauss-Seidel sweeps may follow this method.
     can_be_polished: bool,
     /// Where the stretch being judged began.
     anchor: Option<Anchor>,
@@ -183,7 +183,7 @@ impl Supervisor {
         Verdict::CarryOn
     }
 
-    /// A coarse level leaves its rounding at its coarse points, where a row with a small diagonal makes much of it.
+    /// Multigrid spreads the rounding of large rows over small ones, which a few sweeps of Gauss-Seidel put right.
     fn stays_rough(&mut self, residual: &Residual, demands: &[Demand], rounds: u64) -> bool {
         let of_worst_rows = demands.iter().filter(|demand| demand.on != Quantity::Residual(Norm::Two));
         let miss = of_worst_rows.map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);

@@ -22,7 +22,9 @@ pub(super) struct Target {
 impl Target {
     pub fn shown_by(residual: &Residual, demands: &[Demand]) -> Option<Self> {
         let to_gain = demands.iter().map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);
-        Some(Self { norm: residual.norm / to_gain, is_known: true }).filter(|target| target.norm.is_finite())
+        // No estimate is sure to fall below its rounding, though the worst rows may yet.
+        let norm = (residual.norm / to_gain).max(residual.rounding_bound).min(residual.norm / to_gain.min(2.0));
+        Some(Self { norm, is_known: true }).filter(|target| target.norm.is_finite())
     }
 }
 
