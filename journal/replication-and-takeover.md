@@ -49,3 +49,24 @@ write and reads the truth in one step, so there is no code for "find out whether
 
 Suspicion starts at 250 ms within a site and stays three times the slowest answer seen lately. When several machines
 fall silent together the lead waits that many times longer, and time for which it was itself asleep is not counted.
+
+## What a loss costs
+
+Side 1732 on a quiet machine, struck at a live residual of 1e-4. Each column is three seeds, one run each, trusting the
+certificate. The iteration also became quicker between the two, and the seeds differ.
+
+| | Before | After |
+| --- | --- | --- |
+| Undisturbed, s | 3.41, 3.17, 2.60 | 2.76, 2.43, 2.12 |
+| A worker killed, times that | 1.20, 1.22, 1.36 | 0.96, 1.05, 1.32 |
+| The coordinator killed | 1.16, 1.18, 1.37 | 1.45, 1.17, 1.35 |
+| A worker stalled for good | 1.38, **1.52, 1.57** | 1.12, 1.14, 1.44 |
+| From a dead coordinator to its blocks' successors being named, s | 0.46 to 0.48 | 0.30 to 0.32 |
+| From a successor's first step to the last one's joining, s | 0.50 to 1.42, median 0.90 | 0.40 to 0.66, median 0.57 |
+
+- A killed worker is noticed in 0.05 s, and a stalled one in 0.25, or 0.45 to 0.55 if it was the lead. Silence used to be allowed ten
+  sweeps. Four, which "before" already has, wrongly suspected a worker on a busy machine in our first try, so it is six.
+- A new lead waited 0.2 s for TCP and TLS across the slow link. A site's first heir now keeps those connections open.
+- The rest was [settling](successors-guesses-and-rounding.md). Reading and checking the rows still takes 0.1 s, and set-up 0.06.
+
+In the worst run, the 1.45, both snapshots had a large residual for their estimate, and some blocks froze only at the timeout. We did not find out why.

@@ -54,7 +54,18 @@ It is only a hint. A block that hears of no accord in time freezes on what it ha
 | Four more with middle blocks | 0.3 to 43 |
 
 In the tests' rehearsal, at one moment, values on the accord had 5 to 20 times less residual than the live ones. It adds about 70 ms
-to a snapshot. The calibrating snapshot is gone: we expect a factor of 3, a miss corrects it, and the next job believes half of that.
+to a snapshot. The calibrating snapshot is gone: we expect a factor of 5, a miss corrects it, and the next job believes half of that.
+
+**At full size it did worse at first.** The factor was 39 to 110, a snapshot missed, and the last block froze up to 2.2 s after the call.
+The late ones had waited in vain for their accord. We guessed that the burst of copies had made the network drop packets, and wrote code to
+hold the copies back; the logs showed instead [queues of coarse values](pacing.md) within a site, and that code was dropped. As for the factor, the true
+residual was about what the estimate had been a second earlier. Blocks that have done their part sit out, `u` moves under them, and an
+interpolated change has a far larger residual than a swept one. Such a block now sweeps once while the accord is on its way, and the
+factor expected grows with the root of the number of blocks. With that, at side 1732 on a quiet machine, it was 1.5 to 18 (median 5) in the seven snapshots of six jobs,
+of which one missed. From the last call to the end took 0.29 to 0.35 s.
+
+Sitting out had a second fault. On `norne`, in 12 blocks on 4 busy workers, five blocks sat out for a second on estimates that were
+hundreds of times too small, and 31 runs of 40 took 75 to 226 sweeps. A block now looks again after eight rounds of its worker, and all 40 took 16 to 37.
 
 ## Supervision
 
