@@ -18,6 +18,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
+| [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
 
 | The protocol | |

@@ -22,7 +22,8 @@ The price is paid by many tiny solves: a model of 800 cells spends about a secon
 
 ## The outer loop solves for a correction
 
-The solver is linear, so water tables, drains and rivers are a Picard loop. It could solve `A h = b` from the last heads. But then
+(The solver has since [taken this over](nonlinear.md).) It was linear, so water tables, drains and rivers were a Picard loop.
+It could solve `A h = b` from the last heads. But then
 `‖b‖` holds conductances times fixed heads, and a relative residual would mean less the higher a model lies above the sea. So each
 iteration solves for a correction, from a residual summed from flows, to a mild 1e-6, and the loop ends on that residual against
 the flows through the boundaries. The certificates are therefore of corrections, and the documents say so.

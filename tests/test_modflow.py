@@ -40,8 +40,8 @@ def heads(simulation, **options):
     return modflow.run(simulation.sim_path, rtol=1e-11, **options).heads.ravel()
 
 
-# Freyberg's closure is 1e-8 between iterations, which leaves MODFLOW's heads 4e-8 from the exact solution of its
-# own last linear system. The other two limits are the models' OUTER_DVCLOSE.
+# Freyberg's closure is 1e-8 between iterations, which leaves MODFLOW's heads 5.1e-8 from the exact solution
+# (journal/nonlinear.md). The other two limits are the models' OUTER_DVCLOSE.
 @pytest.mark.parametrize(("name", "closure_error"), [("nested_disu", 1e-8), ("freyberg", 1e-7), ("twri_hfb", 1e-3)])
 def test_the_head_file_matches_modflows_own_heads(shared, tmp_path, name, closure_error):
     folder = shared / "real/modflow6" / name

@@ -161,6 +161,9 @@ impl Unit for PlainBlock {
         let settling = run.sweeps_to_settle > 0 && !self.lacks_a_guess();
         if run.start.rhs.is_none() {
             Readiness::Blocked
+        } else if settling && self.sweep == Sweep::FrozenSlopes {
+            // Such a job is some tens of long sweeps, so a successor that took turns would all but repeat it.
+            Readiness::Urgent
         } else if run.sweeps_on_this_ring < SWEEPS_ON_ONE_RING || run.peers.is_empty() || settling {
             Readiness::Fresh
         } else {
