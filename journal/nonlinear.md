@@ -85,7 +85,10 @@ Each was fetched, and its residual recomputed by `bench/residuals.py`, which is 
 | wetland, 8 | the coordinator killed at 5 s | 16.7 | 4.6e-9 | |
 | fishery, 7 | | 23.2 | 5.3e-9 | 3.2e-5 |
 | fishery, 8 | a worker killed at 8 s | 60.6 | 2.4e-10 | 1.5e-6 |
-FISHROWS
+| fishery, 8 | the same, once a successor's sweeps went first | 42.9 | not checked | 1.7e-6 |
+
+A kill costs the fishery dearly. Its sweeps are long, and snapshots are spaced by sweeps, so it has no checkpoint and the
+successor starts from nothing. In the slower run a later move threw two more blocks back too, so the two runs are not a fair pair.
 
 ## Random problems
 

@@ -28,6 +28,7 @@ def saved(model, folder):
         ("wetland:side=40", "grid-tiers"),
         ("wetland:side=24", "tiers"),
         ("wetland:side=16", "plain"),
+        ("wetland:side=12", "krylov"),
         ("fishery:side=40,horizon=30", "gauss-seidel"),
         ("fishery:side=60", "plain"),
         ("fishery:side=12,horizon=30", "tiers"),
