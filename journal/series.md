@@ -41,6 +41,7 @@ workers did not have their cores to themselves. The clock stops between rounds o
 | Run | Certified | Seconds | An hour | Of which a job was running | Worst checked residual |
 | --- | --- | --- | --- | --- | --- |
 | 100 scenarios, seed 21, a worker killed in the 46th | 100 | 186 | **1,939** | 94% | 9.1e-9 |
+| 100 scenarios, seed 31, likewise, in rounds of 20, at 471f5f4 | 100 | 186 | **1,940** | 96% | 9.9e-9 |
 | 20 scenarios, seed 11, a worker killed in the 10th | 20 | 34 | 2,130 | 87% | 9.3e-9 |
 | 12 monthly steps, seed 22, a worker killed, load up to 300 | 12 | 36 | 1,191 | 41% | 6.9e-9 |
 
@@ -52,7 +53,7 @@ workers did not have their cores to themselves. The clock stops between rounds o
 | Conductivity changed in a zone, with a new set-up | 15 | 1.84 s (2.17) | 29 |
 
 Three scenarios are in flight at once, so editing hides behind the solve before. **Time steps cannot hide it: each waits about
-1.8 s between one job's end and the next one's start**, for some fifteen trips between sites, most of them reads of etcd and new
+1.8 s between one job's end and the next one's start**, for what we count as fifteen trips between sites, most of them reads of etcd and new
 connections. It was about as long on a basin of 74,000 unknowns. Reserving the next step's dataset while the last one runs
 would hide about a third of those trips, and a step made by the protocol nearly all. Neither is built.
 
