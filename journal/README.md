@@ -45,4 +45,5 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | --- | --- |
 | [forecast.md](forecast.md) | Three thousand machines on one, and how far to trust the figure |
 | [simulator.md](simulator.md) | The simulator, the model check and the deliberate bugs |
+| [test-suite.md](test-suite.md) | What makes the tests slow to build and run |
 | [bugs-found-by-the-simulator.md](bugs-found-by-the-simulator.md), [bugs-found-by-the-fault-runs.md](bugs-found-by-the-fault-runs.md) | What they caught |

@@ -1,0 +1,30 @@
+# The time that `make test` takes
+
+**The problem.** It must pass on 2 cores, and stay under 15 minutes on 32. It had never been run to its end on 2.
+
+All figures are single cold runs on a shared machine whose load was between 20 and 300, so only the large differences
+mean anything. The tree gained Zarr and half as many tests again between the two runs on 2 cores.
+
+| Minutes | Before, 2 cores | After, 2 cores |
+| --- | --- | --- |
+| Lint | 3.5 | stopped early, at a lint since mended |
+| Compiling the tests | 11.5 | 18.9, with the programs |
+| Compiling the programs again | 6 | 0 |
+| Rust's tests | 1.8 | 2.5, stopped at a failure since mended |
+| Tests on real processes | 9.8, for 237 | 16.7, for 348 |
+
+On 24 shared cores the 348 took 4.9 minutes, four at a time. Of that, 3.4 were one test's compiling; see the last point.
+
+- **Compiling is most of it.** Tests cannot be built with `panic = "abort"`, so every library was compiled twice. The
+  programs now abort from a hook.
+- **One feature is enough to undo that.** The tests' own libraries turned on features of `getrandom` and `rustix`, which lie
+  under all our crates. The command's manifest now asks for the same ones.
+- **The tests on processes mostly wait**, so they run side by side, one on every five cores.
+- **The first run on 2 cores failed**, and not for want of cores. It was started in the background, where a shell ignores
+  Ctrl-C for all its children, and two tests send one. The suite now restores the signal.
+- The same run left 8.6 GB of etcd's logs. Folders are now kept only for tests that fail.
+- It happened again within the hour, with `num-rational`: the test of `pip install` then compiled for 259 s where it had
+  taken 49. That was mended after the second run. If it is slow again, compare `cargo tree -f '{p} {f}'` for the command
+  with that for the workspace and its tests.
+
+Not tried: a lower level of optimisation for the tests, since then they would not test the program that is shipped.
