@@ -9,7 +9,7 @@
 
 mod cycle;
 
-use std::sync::Arc;
+use std::{mem::replace, sync::Arc};
 
 use cycle::Cycle;
 use freewheel_model::{Patch, Slab};
@@ -28,8 +28,10 @@ const ANSWER: Channel = Channel::Start(2);
 
 /// How many sweeps are worth making on the same ring.
 const SWEEPS_ON_ONE_RING: u32 = 2;
-/// How many sweeps a successor makes before its neighbours hear from it.
+/// How many sweeps a successor makes before its neighbours hear from it...
 const SWEEPS_TO_SETTLE: u32 = 16;
+/// ...and it goes on while each leaves less than this of the squared residual, or it would set them all back.
+const CATCHING_UP: f64 = 0.8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sweep {
@@ -54,6 +56,8 @@ struct Run {
     peers: Vec<Peer>,
     sweeps_on_this_ring: u32,
     sweeps_to_settle: u32,
+    /// The squared residual that the last of those met.
+    last_squared: f64,
 }
 
 /// What a neighbour has said.
@@ -179,7 +183,9 @@ impl Unit for PlainBlock {
         let residual_squared = self.relax();
         self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
         if self.run.sweeps_to_settle > 0 {
-            self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
+            let is_catching_up = residual_squared < CATCHING_UP * replace(&mut self.run.last_squared, residual_squared);
+            let stays = self.lacks_a_guess() || self.run.sweeps_to_settle == 1 && is_catching_up;
+            self.run.sweeps_to_settle -= u32::from(!stays);
             return Step::Preparing;
         }
         for neighbour in &self.patch.neighbours {

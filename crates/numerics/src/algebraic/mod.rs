@@ -7,6 +7,7 @@ mod accumulator;
 mod coarsen;
 mod dense;
 mod dominance;
+mod flows;
 mod interpolation;
 mod level;
 mod multigrid;
@@ -18,6 +19,7 @@ mod weights;
 
 pub use coarsen::coarsen;
 pub use dominance::dominating_scales;
+pub use flows::Flows;
 pub use interpolation::Interpolation;
 pub use level::Level;
 pub use multigrid::Multigrid;

@@ -131,11 +131,14 @@ impl Descent {
             *outer = transfer.galerkin(outer.view());
         }
         self.keep(transfer.interpolation.points());
-        match self.finest {
-            None => self.finest = Some(Finest::new(&self.rows, transfer, &inner)),
-            Some(_) => self.lower.push(transfer),
+        let former = self.inner.replace(inner);
+        match &mut self.finest {
+            None => self.finest = Some(Finest::new(&self.rows, transfer)),
+            Some(finest) => {
+                finest.inner = finest.inner.take().or(former);
+                self.lower.push(transfer);
+            }
         }
-        self.inner = Some(inner);
         Some(())
     }
 

@@ -16,19 +16,20 @@ pub(super) struct Finest {
     pub transfer: Transfer,
     /// Each row whose interpolation fades, with the weight that it has lost for each unit of its tie to the ring.
     pub faded: Vec<(u32, f64)>,
-    /// The coarse matrix of the patch, tied to the ring.
-    pub coarse_matrix: Csr,
+    /// The coarse matrix of the patch, tied to the ring, is the sum of these. The couplings between own rows never fade,
+    /// so theirs is the descent's, which hands it over when it has done with it.
+    pub outer: Csr,
+    pub inner: Option<Csr>,
 }
 
 impl Finest {
-    /// `inner` is the coarse matrix of the couplings between own rows, which never fade.
-    pub fn new(rows: &Rows, mut transfer: Transfer, inner: &Csr) -> Self {
+    pub fn new(rows: &Rows, mut transfer: Transfer) -> Self {
         let faded = fade(&mut transfer.interpolation, rows, rows.ties());
         if let Some(restriction) = &mut transfer.restriction {
             fade(restriction, rows, rows.column_ties());
         }
-        let coarse_matrix = inner.view().sum(transfer.galerkin(rows.outer(&[]).view()).view());
-        Self { transfer, faded, coarse_matrix }
+        let outer = transfer.galerkin(rows.outer(&[]).view());
+        Self { transfer, faded, outer, inner: None }
     }
 }
 

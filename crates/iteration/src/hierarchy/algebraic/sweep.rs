@@ -9,7 +9,7 @@
 use freewheel_model::Slab;
 use freewheel_numerics::{
     Csr,
-    algebraic::{Level, Multigrid, Transfer},
+    algebraic::{Flows, Level, Multigrid, Transfer},
 };
 
 use super::{border::Border, descent::Descent, finest::Finest, rows::Rows};
@@ -22,7 +22,7 @@ pub(super) struct Sweeper {
     finest: Level,
     faded: Vec<(u32, f64)>,
     /// The matrix of the cycle's second level, and the cycle from there down.
-    second: Csr,
+    second: Flows,
     cycle: Multigrid,
     /// The rest of `P`, from the second level down.
     lower: Vec<Transfer>,
@@ -46,22 +46,27 @@ pub(super) struct Sweeper {
 
 impl Sweeper {
     pub fn new(descent: Descent, border: Border) -> Self {
-        let Descent { rows, finest, lower, points: coarse_points, .. } = descent;
-        let Finest { transfer, faded, coarse_matrix: second } = finest.expect("there is at least one level");
+        let Descent { rows, finest, lower, points: coarse_points, inner: last, .. } = { descent };
+        let Finest { transfer, faded, outer, inner } = finest.expect("there is at least one level");
+        let second = inner.or(last).expect("that level has its matrix").view().sum(outer.view());
         let (a, own, outward_rows) = (rows.view(), rows.patch.own_rows(), rows.border());
         let mut outward = Csr::new(a.width);
         for &i in &outward_rows {
             a.entries(i as usize).filter(|&(j, _)| j >= own).for_each(|(j, value)| outward.push(j as u32, value));
             outward.end_row();
         }
+        let is_symmetric = transfer.restriction.is_none();
+        let cycle = Multigrid::knowing(second.view(), is_symmetric);
+        let flows = Flows::new(second.view(), is_symmetric);
+        drop(second);
         Self {
-            cycle: Multigrid::knowing(second.view(), transfer.restriction.is_none()),
+            cycle,
             finest: Level::new(a, transfer, SWEEPS),
             x: vec![0.0; a.width],
             ring: vec![0.0; a.width - a.height()],
             rows,
             faded,
-            second,
+            second: flows,
             lower,
             border,
             coarse_points,
@@ -141,7 +146,7 @@ impl Hierarchy for Sweeper {
 
         let mut correction = self.news(u);
         restricted.truncate(correction.len());
-        restricted.iter_mut().enumerate().for_each(|(i, r)| *r -= self.second.view().dot(i, &correction));
+        self.second.subtract(&correction, &mut restricted);
         self.cycle.correct(&restricted, &mut correction);
         Level::correct(std::slice::from_mut(&mut self.finest), &correction, &mut self.x[..a.height()]);
         residual_squared
