@@ -19,6 +19,9 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
+| [flows.md](flows.md) | Transport, where the tiers lose to plain relaxation |
+| [pagerank.md](pagerank.md) | Graphs with no short cuts, against the power iteration |
+| [krylov.md](krylov.md) | A step down for indefinite systems |
 | [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
 
 | The protocol | |

@@ -73,6 +73,6 @@ eight rounds. The test's smaller lenses do not show this floor. Across sites not
 One unknown, a diagonal, `b = 0`, disconnected parts, a chain, anisotropy of 1,000 and convection all certified. A tolerance of
 1e-18 ends within 0.5 s, and names one that can be met.
 
-Indefinite systems end by themselves, in 4 to 6 s in two blocks. Nearly all of that is plain relaxation's 200 rounds of patience, which grow with the
+Until [the Krylov step](krylov.md), indefinite systems ended by themselves, in 4 to 6 s in two blocks. Nearly all of that is plain relaxation's 200 rounds of patience, which grow with the
 system. And the rounding bound is a worst case: on an aquifer with scaled rows and an unscaled `b` we advise 3e-6, where a direct solve
 reaches 6e-8.

@@ -38,8 +38,10 @@ a matrix that is not symmetric to the last bit pays for look-ups. That is why a 
 
 A matrix whose entries lie at no more than three distances from the diagonal, and never wrap round an edge, is a grid and is
 cut into tiles of whole columns. If its short axis is not the fastest, as in MODFLOW's order, the tiles go through the
-short axis but the layout claims no grid, because multigrid on grids assumes that a column's cells are consecutive.
-Such a matrix gets equally good cuts and the algebraic hierarchy. Renumbering it would be faster still, and is not done.
+short axis, but multigrid on grids assumes that a column's cells are consecutive. Renumbering the stored model would have cost nothing at
+solve time, but every upload, window, edit and reported row would have had to translate. So the stored rows keep the user's numbers, and each
+block makes an upright copy of its own patch. A grid whose short axis is the middle one, or whose inactive cells have been removed, goes to the graph
+partitioner and the algebraic hierarchy.
 
 ## Any other matrix: METIS on clusters
 

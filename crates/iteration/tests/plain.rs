@@ -57,6 +57,13 @@ fn the_krylov_method_solves_an_indefinite_system_across_sites_and_through_middle
 }
 
 #[test]
+fn the_krylov_method_keeps_its_answer_however_long_it_goes_on() {
+    let mut rehearsal = Rehearsal::new(&line(144, 4), Method::Krylov, Fleet { delay_s: 1e-4, ..Fleet::default() });
+    rehearsal.solve(1e-12, 1.0);
+    assert!(rehearsal.worst_residual_over(0.5) < 1e-11);
+}
+
+#[test]
 fn every_method_is_known_by_its_name() {
     Method::ALL.into_iter().for_each(|method| assert_eq!(method.to_string().parse(), Ok(method)));
     assert!("jacobi".parse::<Method>().unwrap_err().contains("gauss-seidel"));

@@ -13,6 +13,9 @@ const LITTLE: f64 = 0.2;
 const SHRUNKEN: f64 = 0.5;
 /// If this little is left, it is the rounding of the projection, and no longer the image of its direction.
 const VANISHED: f64 = 1e-14;
+/// Once the squared residual has fallen this far, rounding has left it mostly in the span of the old images. New
+/// directions would be differences of old ones, each magnifying the errors of the last.
+const EXHAUSTED: f64 = 1e-20;
 
 /// `x` and directions have a value for each own row. Residuals and images may go on, over an overlap.
 pub struct Subspace {
@@ -22,6 +25,8 @@ pub struct Subspace {
     /// Their images are orthonormal, and orthogonal to the residual. The first few are folded ones.
     directions: Vec<Direction>,
     folded: usize,
+    /// The squared residual of all the blocks when there were no directions.
+    first_squared: f64,
     /// With the squared size that its image had, if that has been projected once.
     candidate: Option<(Direction, Option<f64>)>,
     is_stagnant: bool,
@@ -38,7 +43,16 @@ struct Direction {
 impl Subspace {
     /// Every block must have the same `capacity`, which is how many directions it may hold.
     pub fn new(x: Vec<f64>, residual: Vec<f64>, capacity: usize) -> Self {
-        Self { x, residual, capacity, directions: Vec::new(), folded: 0, candidate: None, is_stagnant: false }
+        Self {
+            x,
+            residual,
+            capacity,
+            directions: Vec::new(),
+            folded: 0,
+            first_squared: 0.0,
+            candidate: None,
+            is_stagnant: false,
+        }
     }
 
     pub fn x(&self) -> &[f64] {
@@ -76,6 +90,9 @@ impl Subspace {
     pub fn absorb(&mut self, sums: &[f64]) -> Option<Vec<f64>> {
         let ((mut new, first_size), (&[residual_squared, size, gain], overlaps)) =
             (self.candidate.take()?, sums.split_first_chunk()?);
+        if self.directions.is_empty() {
+            self.first_squared = residual_squared;
+        }
         for (old, overlap) in self.directions.iter().zip(overlaps) {
             new.add(-overlap, old);
         }
@@ -85,7 +102,9 @@ impl Subspace {
             self.candidate = Some((new, Some(size)));
             return Some(products);
         }
-        if !(left > VANISHED * first_size.unwrap_or(size) && left.is_normal()) {
+        if !(left > VANISHED * first_size.unwrap_or(size) && left.is_normal())
+            || residual_squared < EXHAUSTED * self.first_squared
+        {
             // Only a fresh start can find another.
             (self.directions, self.folded) = (Vec::new(), 0);
             return None;

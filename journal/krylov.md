@@ -1,0 +1,26 @@
+# A Krylov method as a step down
+
+Indefinite systems went down the whole ladder and ended with nothing. Every method on it was a relaxation, and those diverge there.
+
+## Not over past snapshots
+
+Minimising the residual over the last few snapshots of the live iteration would have kept every block free-running. But that iteration diverges
+on just these systems, so its snapshots soon hold nothing but the fastest-growing error. That is an argument, and was not measured. What was built takes its own
+cuts, of *directions*.
+
+Conjugate gradients and MINRES need symmetry, and a preconditioner that is the same at every step, which ours in single precision is not. So it is conjugate
+residuals, with the two cures in `subspace.rs`, around a cycle for the matrix with its positive entries dropped and its diagonal made dominant.
+
+## What went wrong
+
+- **It stood still for a pause.** The first version's blocks simply waited, which the simulator reported against promise 3. Now a block that has been idle for
+  four moments relaxes asynchronously toward its next direction. That keeps the promise, but buys only one better direction for each pause.
+- **The residual grew**, which it cannot. With one row a block and an overlap of 8, the preconditioner is singular. Projection left only rounding, and that was scaled up
+  and taken for a direction. An image that shrinks by 1e-7 is now dropped.
+- **It blew up after converging**, on an easy matrix, before a snapshot had come to end it. What is left of the residual then lies among the old
+  images, and each new direction magnifies the last one's rounding. It now forgets them all after ten digits.
+- **Central differences at a Péclet number of 40** were meant to be the example. Plain relaxation certified them by itself.
+
+## What only it certifies
+
+@RESULT@
