@@ -8,7 +8,7 @@ use crate::{
     grid::Stencil,
     matrix::Matrix,
     parallel,
-    partition::{GridCut, Groups, Owners, is_small_world, overlap, sited},
+    partition::{GridCut, Groups, Owners, is_small_world, overlap, sited, small_world_blocks},
     patch::{GrownPoints, Partitioned, Ranges, TilePoints, layer_by_layer},
     remedy::{Prescription, is_advective},
 };
@@ -53,6 +53,7 @@ impl System {
         match self.survey.grid.map(|grid| GridCut::choose(grid, blocks)) {
             Some(Some(cut)) => self.cut_into_tiles(cut, sites, blocks, overlap),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
+                let blocks = cutting.blocks.map_or_else(|| small_world_blocks(self.unknowns(), workers), |_| blocks);
                 self.cut_into_ranges(sites, blocks, threads)
             }
             _ => {

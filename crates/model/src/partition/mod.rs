@@ -15,7 +15,7 @@ pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
 pub use shares::SiteShare;
 use shares::blocks_by_site;
-pub(crate) use small_world::is_small_world;
+pub(crate) use small_world::{is_small_world, small_world_blocks};
 pub(crate) use tiles::tiles;
 
 use crate::{Grid, Layout, Result, matrix::Matrix, parallel};

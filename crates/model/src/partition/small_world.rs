@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{hash::mix, matrix::Matrix, parallel};
+use crate::{default_blocks, hash::mix, matrix::Matrix, parallel};
 
 const SEEDS: u64 = 32;
 /// From this distance on, a shell of a mesh in three dimensions is less than twice the one before...
@@ -21,6 +21,13 @@ pub(crate) fn is_small_world(matrix: &Matrix, threads: usize) -> bool {
     let verdicts = parallel::map(threads.min(matrix.rows() / parallel::CHUNK), seeds, |seed| explodes(matrix, seed));
     // In a directed graph many rows lead nowhere.
     verdicts.into_iter().filter(|&explodes| explodes).count() as u64 >= SEEDS / 4
+}
+
+/// More than for a mesh: a block reads its values at random, so they should fit in a core's own cache.
+pub(crate) fn small_world_blocks(unknowns: u64, workers: usize) -> u32 {
+    /// Every block writes to every other, so the letters grow as the square of this.
+    const MOST_FOR_THE_CACHE: u32 = 128;
+    default_blocks(unknowns, workers).max(default_blocks(3 * unknowns, workers).min(MOST_FOR_THE_CACHE))
 }
 
 fn explodes(matrix: &Matrix, seed: u32) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Rows of uneven length defeat the processor's guesses, so sweeps run on a rough copy of the matrix in [`Slices`]. They
 //! improve a correction to a *base*, whose residual is exact, and every few sweeps the base catches up: iterative
-//! refinement (Wilkinson, 1963).
+//! refinement (Wilkinson, 1963). A ring costs more to exchange than the rows do to relax, so a sweep makes two passes.
 //!
 //! The errors that outlast the rest are those of one sign, which creep toward zero. So a row that is about to step the
 //! same way as last time is over-relaxed, and any other is not: the rule of signs of Jacobs (1988). Round a cycle even
@@ -16,7 +16,7 @@ use crate::CsrView;
 
 const OVER_RELAXATION: f32 = 1.4;
 /// In this many sweeps the residual falls by less than the copy's rounding would allow.
-const SWEEPS_ON_ONE_BASE: u32 = 8;
+const SWEEPS_ON_ONE_BASE: u32 = 6;
 /// A correction this many times the largest step from its base has been moved from outside, and needs a new one.
 const FAR: f32 = 1e4;
 
@@ -50,17 +50,17 @@ impl Relaxation {
         }
         self.sweeps_left -= 1;
         self.watches.resize(self.slices.windows(), Watch::default());
-        let mut total = 0.0;
         for (window, watch) in self.watches.iter_mut().enumerate() {
-            let factor = if watch.is_under { OVER_RELAXATION } else { 1.0 };
-            let residual_squared = self.slices.sweep(window, factor, &mut self.correction) * self.unit * self.unit;
-            watch.note(residual_squared);
-            total += if window * Slices::WINDOW < counted { residual_squared } else { 0.0 };
+            watch.first_squared = self.slices.pass(window, watch.factor(), &mut self.correction);
+        }
+        for (window, watch) in self.watches.iter_mut().enumerate() {
+            watch.judge(self.slices.pass(window, watch.factor(), &mut self.correction));
         }
         for ((x, base), &z) in x[..a.height()].iter_mut().zip(&self.base).zip(&self.correction) {
             *x = base + self.unit * f64::from(z);
         }
-        total
+        let counted = self.watches.iter().take(counted.div_ceil(Slices::WINDOW));
+        counted.map(|watch| watch.first_squared).sum::<f64>() * self.unit * self.unit
     }
 
     /// Takes in whatever others have changed in `x`. False if that is far from the base.
@@ -84,30 +84,26 @@ impl Relaxation {
     }
 }
 
-/// A window is over-relaxed only while its squared residual is under a ceiling, which never rises.
-#[derive(Clone, Copy)]
+/// Each time that a window's residual grows between two passes on the same ring, it goes twice as long without
+/// over-relaxing. From one sweep to the next it may grow for no worse reason than late news.
+#[derive(Clone, Copy, Default)]
 struct Watch {
-    ceiling: f64,
-    is_under: bool,
-}
-
-impl Default for Watch {
-    fn default() -> Self {
-        Self { ceiling: f64::INFINITY, is_under: false }
-    }
+    first_squared: f64,
+    strikes: u32,
+    plain_sweeps: u32,
 }
 
 impl Watch {
-    /// The ceiling is at most this many times the least squared residual so far...
-    const HEADROOM: f64 = 30.0;
-    /// ...and sinks by this factor with each bold sweep, and by this one when it is hit.
-    const SINKING: f64 = 0.99;
-    const PENALTY: f64 = 0.01;
+    fn factor(&self) -> f32 {
+        if self.plain_sweeps == 0 { OVER_RELAXATION } else { 1.0 }
+    }
 
-    fn note(&mut self, residual_squared: f64) {
-        if std::mem::replace(&mut self.is_under, residual_squared < self.ceiling) {
-            self.ceiling *= if self.is_under { Self::SINKING } else { Self::PENALTY };
+    fn judge(&mut self, second_squared: f64) {
+        if self.plain_sweeps > 0 {
+            self.plain_sweeps -= 1;
+        } else if second_squared > self.first_squared {
+            self.strikes += 1;
+            self.plain_sweeps = 2u32.saturating_pow(self.strikes);
         }
-        self.ceiling = self.ceiling.min(Self::HEADROOM * residual_squared);
     }
 }

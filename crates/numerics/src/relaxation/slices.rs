@@ -129,9 +129,9 @@ impl Slices {
     }
 
     /// Relaxes one window's rows, by `factor` those that keep their sign. Returns their squared residual.
-    pub fn sweep(&mut self, window: usize, factor: f32, z: &mut [f32]) -> f64 {
+    pub fn pass(&mut self, window: usize, factor: f32, z: &mut [f32]) -> f64 {
         let ((first, words), (end, _)) = (self.firsts[window], self.firsts[window + 1]);
-        sweep(&mut self.slices[first..end], &self.words[words..], self.column_mask, factor, z)
+        pass(&mut self.slices[first..end], &self.words[words..], self.column_mask, factor, z)
     }
 }
 
@@ -169,7 +169,7 @@ impl Flow {
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
-fn sweep(slices: &mut [Slice], mut words: &[[i32; LANES]], mask: u32, factor: f32, z: &mut [f32]) -> f64 {
+fn pass(slices: &mut [Slice], mut words: &[[i32; LANES]], mask: u32, factor: f32, z: &mut [f32]) -> f64 {
     // Cut to the mask, the vector needs no further checks of bounds.
     let (z, mut squares) = (&mut z[..=mask as usize], [0.0f32; LANES]);
     for slice in slices {
