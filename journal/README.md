@@ -15,6 +15,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
 | [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |
+| [algebraic-cost.md](algebraic-cost.md) | Where that path's time and memory go |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |

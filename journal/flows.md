@@ -35,4 +35,8 @@ Fewer blocks mean fewer borders, so their default number is now the multiple of 
 
 Checking each cycle with conjugate residuals doubles a sweep's passes over the matrix. Trusting seven sweeps in eight saved nothing: they rose from 41 to 53.
 
-@RESULT@
+## The mark is missed
+
+At ten million unknowns on 32 quiet cores we now take 8.4 s in 53 sweeps, and PETSc 5.7 s in 20 iterations: medians of three. The wider overlap has not shown a gain there:
+one run with an overlap of 8, on another seed, took 7.5 s. On 2.5 million unknowns and a shared machine it took 33 sweeps against 62, and 19 processor seconds against 27, so it stayed.
+I suspect eddies that straddle a border of setting the number of sweeps, and have not looked. On the riverbend fleet the same system takes 11 s, with or without a worker killed.

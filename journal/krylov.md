@@ -23,4 +23,12 @@ residuals, with the two cures in `subspace.rs`, around a cycle for the matrix wi
 
 ## What only it certifies
 
-@RESULT@
+The Laplacian of a square, less a shift, with a random right-hand side, in four blocks on a shared machine. Both tiers and plain relaxation diverge on each, and are left within 0.7 and 8 s.
+Gauss-Seidel, tried on the first, diverges too.
+
+| Side | Shift | Negative eigenvalues | Outcome |
+| --- | --- | --- | --- |
+| 200 | 0.02 | 56 | certified in 165 steps, 8.6 s |
+| 1,000 | 0.0002 | 13 | 5e-8 after 950 steps, when my limit of 150 s ended it |
+
+The second keeps only 30 directions and has no coarse level. It has not been run at ten million unknowns.

@@ -39,17 +39,37 @@ add for graphs without locality, where it should cut the sweeps, and so the link
 
 The first over-relaxation diverged on a directed cycle, in both directions. With the sweep, each row passes on 1.4 × 0.85 of its step, and a
 wave grows within one sweep; such rows are now never over-relaxed. Against it, the growth is from sweep to sweep, and a ceiling on each
-window's residual stops it. With both guards the real thing takes 40 to 45 sweeps on one worker.
+window's residual stopped it. With both guards the real thing took 40 to 45 sweeps on one worker.
 
 ## The kernel was bound by branches
 
 Plain rows in double precision (f21a1f8) cost 70 ns each on a shared machine, and the power iteration's 55, though it reads a third of
 the bytes. Both mispredict the end of nearly every row. Rows sorted by length, sixteen abreast, in four bytes an entry, cost 18 ns, and the
-exact residual that they need at every eighth sweep adds 4.
+exact residual that they need at every eighth pass adds 4.
 
-Ten million pages on 32 quiet cores, in seconds from the list of links to the answer:
+## And then it was slower
 
-@TABLE@
+Ten million pages on 32 quiet cores, from the list of links to the answer. The first two rows are single runs.
+
+| | Seconds | Of which reading and cutting | Sweeps |
+| --- | --- | --- | --- |
+| Plain rows, 64 blocks | 6.4 | 3.7 | 61 |
+| Plain rows, 32 blocks | 5.3 | 1.5 | 72 |
+| Sixteen abreast, 32 blocks (98cb7cb) | 7.0 | 1.1 | 124 |
+| The power iteration | 2.5 | 0.1 | 100 |
+
+I had tuned the kernel on one thread. On 32, a sweep took 48 ms against 53. By my count it moves some 500 bytes a row, mostly for the rings, so memory is the limit. And the
+sweeps nearly doubled: presumably quick blocks repeat themselves on old rings, and late news trips the ceiling. So, with 2.5 million pages on 8 workers of a shared machine, single runs:
+
+| Passes a sweep | Blocks | Guard | Sweeps | Processor seconds |
+| --- | --- | --- | --- | --- |
+| 1 | 8 | ceiling | 69 | 13.5 |
+| 1 | 32 | ceiling | 59 | 9.4 |
+| 3 | 32 | ceiling | 40 | 12.7 |
+| 2, 3, 5 | 32 | none | 35, 32, 38 | 10.9, 12.5, 14.6 |
+| **2** | **32** | **growth between the two passes** | 47 | 8.2 |
+
+Side by side there, we take 7.1 s and the power iteration 5.1. **The mark is missed**, and by far more where no link is local: see [the results](../docs/other-systems.md). The last row has not been timed on quiet cores.
 
 Scratch arrays over 256 MB went to temporary files, whose pages one thread fills. They now stay in memory up to a thirty-second of what is free.
 Huge pages for them took a third of all the processor time on our shared virtual machine, and were dropped.
@@ -59,4 +79,14 @@ gets it down to 0.998.
 
 ## On the slow links
 
-@LAB@
+Ten million pages on the riverbend fleet, in single runs on a shared machine:
+
+| | Seconds |
+| --- | --- |
+| 48 blocks, one pass a sweep | 10.3 |
+| The same with a worker killed | 37 |
+| 120 blocks and two passes, without and with a kill | 24, 31 |
+| **48 blocks and two passes, with a kill** | **14.6** |
+
+Small blocks suit the cache but not the link, since each gets its own copy of a value, so they are used only within one site. A successor used to join after 16 sweeps, which here
+leaves it at about 1e-3 and sets everybody back. It now goes on for as long as it gains. Each of these runs also had blocks moved, 2 to 22 of them, which blurs the comparison.

@@ -30,6 +30,7 @@ def saved(model, folder):
         ("wetland:side=16", "plain"),
         ("wetland:side=12", "krylov"),
         ("fishery:side=40,horizon=30", "gauss-seidel"),
+        ("fishery:side=12,horizon=30", "krylov"),
         ("fishery:side=60", "plain"),
         ("fishery:side=12,horizon=30", "tiers"),
     ],

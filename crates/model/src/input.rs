@@ -53,7 +53,9 @@ impl System {
         match self.survey.grid.map(|grid| GridCut::choose(grid, blocks)) {
             Some(Some(cut)) => self.cut_into_tiles(cut, sites, blocks, overlap),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
-                let blocks = cutting.blocks.map_or_else(|| small_world_blocks(self.unknowns(), workers), |_| blocks);
+                // Between sites the link is the limit, and each block that uses a value gets its own copy.
+                let suits_the_cache = cutting.blocks.is_none() && sites.len() == 1;
+                let blocks = if suits_the_cache { small_world_blocks(self.unknowns(), workers) } else { blocks };
                 self.cut_into_ranges(sites, blocks, threads)
             }
             _ => {

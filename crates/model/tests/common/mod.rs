@@ -71,10 +71,11 @@ pub fn assert_faithful(parts: &Parts, system: &System) {
 /// Every row's distance from a block, as far as its patch reaches.
 fn distances(layout: &Layout, patch: &Patch, system: &System) -> Vec<usize> {
     let rows = 0..system.unknowns();
-    if let Some(grid) = layout.grid {
+    if let Some(grid) = layout.grid.or(layout.by_layers) {
         let tile = layout.block(patch.block).tile.clone().unwrap();
         let gap = |range: std::ops::Range<u32>, at: u64| range.map(|inside| at.abs_diff(inside.into())).min().unwrap();
-        let (places, width) = (rows.map(|row| row / u64::from(grid.layers)), u64::from(grid.columns));
+        let place = |row| if layout.grid.is_some() { row / u64::from(grid.layers) } else { row % grid.whole().area() };
+        let (places, width) = (rows.map(place), u64::from(grid.columns));
         return places
             .map(|at| gap(tile.rows.clone(), at / width).max(gap(tile.columns.clone(), at % width)) as usize)
             .collect();
