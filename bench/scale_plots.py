@@ -47,7 +47,9 @@ def draw_residuals(jobs, axes):
 def draw_phases(jobs, axes):
     """The median job of each fleet, in its parts, and the others as dots."""
     groups = {}
-    for job in sorted(jobs, key=lambda job: (job["kind"], job["workers"] * job["cores_a_machine"] / job["workers_a_machine"])):
+    for job in sorted(
+        jobs, key=lambda job: (job["kind"], job["workers"] * job["cores_a_machine"] / job["workers_a_machine"])
+    ):
         groups.setdefault(f"{fleet_of(job)}, {job['kind']}", []).append(job)
     for place, group in enumerate(groups.values()):
         job = sorted(group, key=lambda job: job["seconds"])[len(group) // 2]
@@ -72,7 +74,13 @@ def draw_growth(jobs, axes, figure, label):
         middles = sorted((size, statistics.median(values)) for size, values in sizes.items())
         axes.plot(*zip(*middles), label=kind, **style)
         for size, values in sizes.items():
-            axes.plot([size] * len(values), values, "o", color=style["color"], fillstyle="full" if kind == "measured" else "none")
+            axes.plot(
+                [size] * len(values),
+                values,
+                "o",
+                color=style["color"],
+                fillstyle="full" if kind == "measured" else "none",
+            )
     axes.set(xscale="log", xlabel="unknowns, 4 million to a core", ylabel=label, ylim=(0, None))
 
 
