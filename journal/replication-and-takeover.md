@@ -64,7 +64,7 @@ certificate. The iteration also became quicker between the two, and the seeds di
 | From a dead coordinator to its blocks' successors being named, s | 0.46 to 0.48 | 0.30 to 0.32 |
 | From a successor's first step to the last one's joining, s | 0.50 to 1.42, median 0.90 | 0.40 to 0.66, median 0.57 |
 
-- A killed worker is noticed in 0.05 s, and a stalled one in 0.25, or 0.45 to 0.55 if it was the lead. Silence used to be allowed ten
+- A killed worker is noticed in 0.05 s, and a stalled one in 0.25. A stalled lead is replaced in 0.43 to 0.57. Silence used to be allowed ten
   sweeps. Four, which "before" already has, wrongly suspected a worker on a busy machine in our first try, so it is six.
 - A new lead waited 0.2 s for TCP and TLS across the slow link. A site's first heir now keeps those connections open.
 - The rest was [settling](successors-guesses-and-rounding.md). Reading and checking the rows still takes 0.1 s, and set-up 0.06.
