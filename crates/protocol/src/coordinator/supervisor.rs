@@ -122,8 +122,8 @@ impl Supervisor {
     /// For a system that most likely has no solution, or none that this method will find.
     pub fn hurry(&mut self, method: Method) {
         // A round of the Krylov method is five of its steps, and each costs more than a sweep.
-        let rounds = if method == Method::Krylov { 30 } else { 100 };
-        self.patience = Patience { rounds: self.patience.rounds.min(rounds), factor: self.patience.factor.min(0.7) };
+        let (rounds, factor) = if method == Method::Krylov { (20, 0.5) } else { (100, 0.7) };
+        self.patience = Patience { rounds: self.patience.rounds.min(rounds), factor: self.patience.factor.min(factor) };
     }
 
     pub fn handle_call(&mut self, rounds: u64) {
