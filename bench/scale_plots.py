@@ -63,7 +63,7 @@ def draw_phases(jobs, axes):
         axes.text(max([job["seconds"], *others]), place, f"  {job['seconds']:.1f}", va="center")
     axes.set_yticks(range(len(groups)), groups)
     axes.set(xlabel="seconds", ylim=(len(groups) - 0.5, -0.5))
-    axes.margins(x=0.12)
+    axes.margins(x=0.16)
 
 
 def draw_growth(jobs, axes, figure, label):
@@ -81,7 +81,8 @@ def draw_growth(jobs, axes, figure, label):
                 color=style["color"],
                 fillstyle="full" if kind == "measured" else "none",
             )
-    axes.set(xscale="log", xlabel="unknowns, 4 million to a core", ylabel=label, ylim=(0, None))
+    axes.set(xscale="log", xlabel="unknowns, 4 million to a core", ylabel=label)
+    axes.set_ylim(0, 1.1 * max(job[figure] for job in jobs))
 
 
 def draw(folder):

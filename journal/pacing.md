@@ -2,8 +2,8 @@
 
 **The problem.** Blocks can write far more than a link carries. Updates must wait only where a newer one can replace
 them, and the link must still be kept busy. `bench/flood` tries that on real processes: 6 workers sweep a random graph of
-60,000 unknowns, in which nearly every row is on a border, behind links that drop from 200 to 4 Mbit/s as the job starts.
-A full set of 16 borders takes 70 to 90 ms, so the mark for age, 40 ms and twice that, is 180 to 220 ms.
+60,000 unknowns, in which nearly every row is on a border, behind links that drop from 200 to a few Mbit/s as the job starts.
+At 4, a full set of 16 borders takes 70 to 90 ms, so the mark for age, 40 ms and twice that, is 180 to 220 ms.
 
 **Age** runs from when an update is handed to the link's queue until its last byte arrives. The sender computes it from
 acknowledgements, and `/v1/cluster` shows the histogram. It leaves out the hop within each site, which favours the relay.
@@ -11,7 +11,36 @@ The stalest block is measured from end to end. Every figure is the worst of the 
 
 ## As it is
 
-See the tables below.
+All on a machine at load 50 to 300, from 8 s into the job, at 4 Mbit/s unless said. *Made* is updates that reached the link's queue over updates carried.
+
+| | Made | Link busy | Fresh values | Age, median | 99th percentile | Over its mark | Stalest block | Dropped packets | Queue | Memory |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| *As kept (0aef812)* | | | | | | | | | | |
+| Relay, seed 5 | 50 | 98% | 86% | 76 ms | 117 ms | 0.53 | 0.8 s | 2 | 34 | 48 MB |
+| Relay, seed 6 | 41 | 97% | 84% | 83 ms | 166 ms | 0.74 | 0.9 s | 6 | 31 | 44 MB |
+| Relay, seed 7 | 56 | 94% | 83% | 83 ms | 332 ms | 1.49 | 0.8 s | 7 | 28 | 42 MB |
+| Relay, seed 8 | 36 | 98% | 87% | 76 ms | 108 ms | 0.49 | 0.4 s | 0 | 26 | 44 MB |
+| Relay, seed 9 | 62 | 98% | 84% | 76 ms | 128 ms | 0.58 | 0.9 s | 1 | 38 | 46 MB |
+| Relay, seed 10 | 98 | 98% | 87% | 70 ms | 108 ms | 0.49 | 0.6 s | 0 | 34 | 42 MB |
+| Relay, seed 11 | 32 | 98% | 84% | 76 ms | 108 ms | 0.49 | 0.9 s | 0 | 28 | 43 MB |
+| Relay, seed 12 | 44 | 97% | 84% | 83 ms | 197 ms | 0.89 | 0.8 s | 22 | 31 | 45 MB |
+| At 2.5 Mbit/s, seed 13 | 123 | 96% | 82% | 91 ms | 304 ms | 0.92 | 1.4 s | 19 | 31 | 41 MB |
+| At 2.5 Mbit/s, seed 14 | 158 | 99% | 84% | 91 ms | 128 ms | 0.39 | 1.3 s | 0 | 31 | 42 MB |
+| *The trials (b600c9e; removed in 3b51093)* | | | | | | | | | | |
+| Relay, seed 1 | 54 | 98% | 86% | 76 ms | 128 ms | 0.58 | 0.8 s | 4 | 37 | 45 MB |
+| Relay, seed 2 | 85 | 98% | 86% | 70 ms | 117 ms | 0.53 | 0.6 s | 0 | 26 | 44 MB |
+| No relay, seed 1 | 20 | 96% | 85% | 108 ms | 279 ms | 1.25 | 0.8 s | 133 | 30 | 45 MB |
+| No relay, seed 2 | 118 | 95% | 47% | 140 ms | 21 s | 96.03 | 32.1 s | 2,736 | 32 | 43 MB |
+| First in first out, seed 1 | 27 | 86% | 80% | 18 s | 25 s | 113.97 | 0.7 s | 15 | 102,124 | 4,898 MB |
+
+Every job but the last certified, with a checked residual and three to five reports, and nobody was suspected. Queues and memory were flat. **Fresh values had over 80% of
+the link in all ten runs as kept, and the age met its mark in nine.** In the other, one link had not yet settled at 8 s. Those first seconds are still bad, with
+a 99th percentile of 1.6 s: the first window is sized for a fast link, overflows the router, and TCP takes seconds to mend that.
+
+Now that the link carries three times as much, a shared machine's blocks often write less than 50 times that. So the benchmark's link is now 2.5 Mbit/s by default.
+
+**The relay stays, and now wins.** Without it each pair of workers paces itself by its own acknowledgements. Together they overfill the router, and in one run of two an
+edge starved for 32 s. First in first out was stopped at 25 s, with a residual of 0.77.
 
 ## From 28% busy to 85%
 
@@ -33,7 +62,7 @@ link's limit, and it never grew. Zhang, Shenker and Clark described this in 1991
 Rates are now taken on the receiver's clock, since bunched acknowledgements say nothing about the link. What is left of the link goes to
 headers, acknowledgements, pulses and snapshots. At 2 Mbit/s, with frames of 2.8 kB, fresh values had only 76%; frames are now at least 4 kB.
 
-**A fuller link did not make the flooded job quicker.** It takes 32 to 72 s, and took 38 to 47. A value's age only fell from about 100 ms
+**A fuller link did not make the flooded job quicker.** It takes 32 to 77 s, and took 38 to 47. A value's age only fell from about 100 ms
 to 76, and the job may end a whole rest, now 11 s or more, after it could have. Blocks were also being moved in most of these runs.
 
 ## A cold link
@@ -45,7 +74,7 @@ rising is no limit, a limit is forgotten after a second without pressure, and th
 reached 19 to 20 MB/s in 0.6 s. These are single runs, on a machine at load 100 to 350.
 
 Giving the link that benefit of the doubt made a flood settle later: three runs had a 99th percentile of 235 to 664 ms. So a delay of
-over 400 ms is now believed at once.
+over 400 ms is now believed at once. That was not enough (279 and 470 ms), and after such a queue the window also grows by at most 6% a round trip.
 
 ## What crosses a link at full size
 
@@ -58,7 +87,7 @@ Between two neighbouring sites, one way, with 2 billion unknowns. Rings and bord
 | A top's share, two bytes a value | 0.14 MB | each cycle, about 70 ms | 24, and 8 before |
 | Coarse values | none | each site has its own top | |
 | A snapshot's borders, exact | 1.0 MB | two or three times a job | 64 |
-| A top's sketch | 7.5 MB | once for a model | 64 |
+| A top's sketch | 7.5 MB, and 3 since it was thinned | once for a model | 64 |
 | Tallies, receipts, pulses | 1 MB a job | | 256 |
 
 That is about 5 MB/s of 25, and the median update arrives 49 ms old on a path of 40. So fewer bits would buy nothing, and we did not try them.
