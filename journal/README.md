@@ -7,7 +7,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [the-job-and-the-target.md](the-job-and-the-target.md) | What is timed, the rivals, and the baseline |
 | [lab.md](lab.md) | Three sites on one computer |
 | [full-size.md](full-size.md) | Two billion unknowns: each bottleneck in the order found |
-| [a-thousand-processes.md](a-thousand-processes.md) | What stops a thousand workers on one machine |
+| [a-thousand-processes.md](a-thousand-processes.md) | What stopped a thousand workers on one machine |
 
 | The numerics | |
 | --- | --- |
@@ -36,7 +36,7 @@ One file for each design decision: the problem, what was tried, the numbers, and
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
-| [placement.md](placement.md) | By measured speed, and then left alone |
+| [placement.md](placement.md) | Runs of neighbours, by speed, and one rule for moving them |
 
 | The runtime and the fronts | |
 | --- | --- |

@@ -41,13 +41,12 @@ The rate is the best pass of a small kernel that is bound by latency, since a bu
 look different. Nine full-speed workers measured 1.53 to 1.68, and three with 1 ms in every 5 measured 0.32 to 0.33. It says
 nothing of memory bandwidth or vector width, so it flatters an old machine.
 
-The share is the whole process's CPU time over wall time while there is work, read by the protocol's thread so that a long
-task does not hide it. Six workers throttled in mid-job each showed a fall after 0.04 to 0.14 s, and were within 20% of the
-right figure after 0.13 to 0.2 s.
+The share is the whole process's CPU time over wall time, in a probe of 60 ms when the worker is idle. We once also watched it
+during work, but there it depends on the placement that it was meant to decide; [the lead now goes by sweeps](placement.md).
 
-At a load of 90 on 32 cores, speeds swung tenfold and the leads chased them. Now each change of direction doubles the time
-over which the share is averaged, up to 3 s, and each steady reading halves it. An idle worker probes for 60 ms, at random
-moments and ever more rarely, so that one which was slow can earn work again.
+Workers that share a core spoil each other's probes. With the better of the last two readings, 1,000 workers on 32 cores had
+deciles from 0.51 to 1.07 among those at full speed. Chance can only lower a reading, so the best of the last four counts, and a
+worker that has had a whole processor does not probe again for about two minutes.
 
 ## Threads
 
