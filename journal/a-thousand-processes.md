@@ -1,20 +1,18 @@
 # A thousand processes on one machine
 
-`bench/nightly --workers 1000 --blocks 8000 --idle 8` puts 37 workers on each core. **It has not certified.** It was
-tried three times on a quiet 32-core virtual machine, and what stopped it is below in the order found. The last mending
-was not tried at that size. A thousand workers on 63 machines do certify; this page is about one machine.
+`bench/nightly --workers 1000 --blocks 8000 --idle 8 --kill worker` puts 37 workers on each core of a quiet 32-core virtual
+machine. **It certifies, slowly and with stumbles.** This is its one run with the final rule for moves:
 
 | Mark | Measured at 1,000 workers | |
 | --- | --- | --- |
-| Certifies, and survives a kill | no report within 70 s, so the kill never struck | missed |
-| An idle worker under 20 MB | 14.6 MB resident, 2.1 MB of it private; 30 MB at most, on a lead | met, but for leads |
-| An idle worker under 0.2% of a core | median 0.023%, 99th percentile 0.75%, most 3.4%, over 8 s | met by the median |
-| Connections go with neighbours | idle: median 9 sockets, 99th percentile 18, a lead 677. After a job on 200 workers: median 144 | bounded, but many |
+| Certifies, and survives a kill | 98.6 s with a worker killed at 17 s; the re-solve 29.0 s; both answers checked | met |
+| An idle worker under 20 MB | 3.1 MB of its own; 20.8 MB resident with the program's code, which all share; a lead 37.5 | met only by its own memory |
+| An idle worker under 0.2% of a core | median 0.43% in the 8 s after joining, when workers still probe their speed. IDLE | |
+| Connections go with neighbours | idle: median 9 sockets. After two jobs: median 55, 99th percentile 89, a lead 688 | met, but for leads |
 
 A lead has two connections to each worker of its site, and hears from each for every snapshot: from 333, not from 1,000.
-The 99th percentile of processor time is probably those who measured their speed in those 8 s, which takes 60 ms.
 
-## What stopped it
+## What stopped it, in the order found
 
 **1. Blocks were moved all the time.** At 150 workers and 1,200 blocks, on a heavily shared machine, the job certified in
 12.8 s, but made 49 rounds of moves and every block had swept only at 8 s. On a shared core a worker's speed is one over
@@ -45,9 +43,23 @@ needless move. They swept twice a second, and one snapshot took 12 s.
 **5. Placement knows nothing of neighbours.** After the run of 200, the median worker had 144 sockets, at a site of 67:
 it talked to nearly everyone. Each block goes to whoever would finish soonest, so a worker's 8 blocks lie scattered and
 have up to 64 neighbours, on as many workers. That is bounded whatever the fleet's size, but a compact group would need
-about 8 peers, and far fewer frames. This is not mended, and may be much of what is left.
+about 8 peers, and far fewer frames. Workers now get [runs of neighbours](placement.md).
 
-## What to do next
+**6. Idle steps starved the set-up.** With that mended and no move at all, the first job still made no sweep in 45 s, while 27
+cores were busy: 670 s in the protocol's threads and 532 s computing. Our guess had been moves; it was wrong. Every block with nothing
+to do was stepped each 25 ms, 8,000 of them, and after a second those steps sent rings. The few upper units that everyone
+awaited got a thirty-seventh of a core each, and after 30 s the job was taken for stuck and set up anew. Now a *worker* takes
+such a step only after 25 to 150 ms of idling (`host/idling.rs`). Every worker then swept within 17 s.
 
-Give each worker a run of neighbouring blocks, and run it again with `--keep`. If moves still come, judge a move by the sweeps that workers are seen to make and not by the
-speeds that they report, which on a shared core depend on the placement itself.
+**7. A worker that was wrongly suspected lost its top for good.** The residual stood at 2e-7 for 22 s. By the timeline, a top was
+being prepared again until the end. Only blocks were given back to a worker that returned; now upper units are too, and in the
+final run three of four wrong suspicions were undone in a second.
+
+## What is left
+
+- **Stumbles.** The 98.6 s had four wrong suspicions, etcd timing out, and three changes of coordinator, and storing the result took
+  16.6 s. The re-solve had a quiet run: 21.4 s to the last snapshot, 3.4 s to tally it and 3.8 s to store it. We suspect the one disk,
+  which etcd shares with 16,000 small files for each stored snapshot, but did not prove it. One file for each worker would be the cure.
+- **Messages cost more than sweeps.** A block has 3,000 unknowns here. In a profile the protocol's threads had 56% of the machine and
+  computing 35%. On a smaller throng about half of the former was in the kernel. Holding a worker's letters until it has swept all its
+  blocks would save most frames. We did not try it, since no sensible cut has such small blocks.

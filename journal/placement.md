@@ -56,7 +56,16 @@ right took five tries:
 The price at a small site, a sweep and a half, is far below what a move takes. That is a bet that slowness which shows in five
 sweeps of blocks out of six will last. A wrong bet doubles the price.
 
-SLOWDOWN
+`bench/nightly --slow-down 2` on a quiet machine, one run each, with the mark at 1.4 times:
+
+| Seed | Undisturbed | Two workers slowed | Ratio | Moved after |
+| --- | --- | --- | --- | --- |
+| 51 | 2.83 s | 4.26 s | **1.51** | 0.5 and 0.8 s |
+| 52 | 2.74 s | 3.19 s | 1.16 | 0.4 s |
+| 53 | 5.21 s | 6.35 s | 1.22 | 0.6 and 1.0 s |
+
+No undisturbed run moved anything. Seed 51 misses. Its two victims were early in the lines of neighbouring sites, so their blocks
+probably faced each other across the link.
 
 ## What it does not do
 
