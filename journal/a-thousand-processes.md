@@ -7,7 +7,7 @@ machine. **It certifies, slowly and with stumbles.** This is its one run with th
 | --- | --- | --- |
 | Certifies, and survives a kill | 98.6 s with a worker killed at 17 s; the re-solve 29.0 s; both answers checked | met |
 | An idle worker under 20 MB | 3.1 MB of its own; 20.8 MB resident with the program's code, which all share; a lead 37.5 | met only by its own memory |
-| An idle worker under 0.2% of a core | median 0.43% in the 8 s after joining, when workers still probe their speed. IDLE | |
+| An idle worker under 0.2% of a core | median 0.022%, 99th percentile 0.16%, a lead 3.5%, in another run, 12 s after joining. In the first 8 s, while they probe their speed, the median is 0.43% | met, but for leads |
 | Connections go with neighbours | idle: median 9 sockets. After two jobs: median 55, 99th percentile 89, a lead 688 | met, but for leads |
 
 A lead has two connections to each worker of its site, and hears from each for every snapshot: from 333, not from 1,000.
