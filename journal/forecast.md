@@ -30,7 +30,10 @@ real run lacked. So some of the gap may be real progress. Each is a single run, 
 | Sweeps | 32 | 21 | −34% |
 | Another night | 11.8 s | 6.8 s | **−42%** |
 
-Most of the error is at the end. The real job's first try at a last snapshot failed, and each try took about 3 s, where the simulated one passed in 1.9 s.
+Against the three later runs, whose code is nearly that of the forecast, it is 30% too short for the solve (13.3 s) and 38% for the re-solve (10.9 s).
+The real fleet's slowest machines sweep three times slower than its mean, and its slowest places are worse than a miniature's.
+
+In the table most of the error is at the end. The real job's first try at a last snapshot failed, and each try took about 3 s, where the simulated one passed in 1.9 s.
 The real re-solve also stood still for 3 s. Earlier, on prices from a run of 21.4 s that lost 5 to 7 s to moves, the forecast was 13.7 s.
 
 | Simulated | First solve | Another night | Sweeps |

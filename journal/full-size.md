@@ -33,11 +33,34 @@ now never less than the best rate seen times the least round trip. Tallies then 
 a factor of 4,000. The live residual has a floor of 2e-12, so it could never predict a pass, and the job waited 17 s for a routine
 snapshot. The factor is now capped at 300, and an estimate that has levelled off calls for a snapshot too.
 
+At ba48971 three seeds then took 35.5, 43.8 and 30.9 s, in 181 to 254 sweeps. We blamed the latency of the middle tier. The next three runs, all of
+seed 61, asked every block for its residual and its age once a second, and logged every step.
+
+**5. A few slow places, and moves: 21.4 s**, re-solve 20.0. With [sweeps by residual](slow-places.md), compact placement and packed vectors, the median block
+was done after 30 sweeps and a few were four digits behind. The re-solve's estimate stood at 4e-10 after 10.9 s. Then ten rounds of moves, each meant to even out
+machines that differed harmlessly, threw one place after another back by four digits. A move now needs a worker that [holds the job up](placement.md).
+
+**6. The way through the top: 19.6 s**, re-solve 15.5. The tops took 2 to 4 s to set up, and each step on a slow place went up to them and back.
+[Thinner sketches, and middle blocks that solve within their borders](upper-tiers.md), brought the estimate under 1e-8 at 9.3 s, from 14.
+
+**7. The upper tiers flooded their own site: 16.5 s**, re-solve 11.8. Freed from waiting, middle blocks answered all their children 80 times a second.
+Single workers heard nothing from their parent for 2 s, the last snapshot's letters queued at every tier, and its first try failed, since resting
+blocks were frozen on coarse values that they had not swept. We first blamed the pacing of near links, which are not paced. Parents now say less,
+updates get a small part of a near link's window, and a resting block sweeps before it freezes. That gave the [final runs](../docs/scale.md): **12.9 to 14.6 s**.
+
+## A machine destroyed: 23.9 s
+
+The machine happened to host the middle site's top, with three other upper units and 119 blocks. Its loss was noticed in 1.3 s, and all the successors
+had set up 2 s later. But units that are lost together settle in step, and a round took 0.3 to 0.5 s for as long as their hosts were also sending new second copies of their
+rows, and 0.07 s afterwards. The top joined at 17.4 s, and the site, which had had no coarse values meanwhile, needed 4 s more.
+
+Letting them settle each at its own pace changed nothing in rehearsal (7.11 and 7.54 s either way), which has no copying in it, so it was not kept. Putting the
+copies off would be quicker, and would leave 119 blocks on one machine for longer. A standby top, set up in advance, is the untried cure.
+
 ## What is left
 
-- **Sweeps.** A job makes 145 to 255 where 96 blocks make 35 to 45. Many are made on old coarse values: a digit takes about 2 s, or 13
-  sweeps. Rehearsals point to the delay through the middle tier, whose units share cores with blocks. That is not proved.
-- **The last snapshot** takes 5 to 9 s, of which storing 16 GB twice is 2 to 7. The blocks go on iterating meanwhile, and take the
-  processor from it.
-- **A re-solve is little quicker** than a solve, because set-up is only 5 s, and making and storing the new right-hand side takes as long.
-- **A lead has a connection to every worker of its site.** The busiest process had 685 sockets, and the busiest on a typical machine 200.
+- **Machines that are slow only under load.** Their sweeps take 9 to 31 ms, and their idle probes are alike. The last digits now wait for blocks that sweep twice a second.
+- **Set-up** takes 3 to 6 s, much of it the first touch of memory that the host has taken back.
+- **The last snapshot** takes 2 s, of which the disks alone need one.
+- **A re-solve saves only the set-up.** Starting from last night's heads was measured to gain nothing.
+- **A lead has a connection to every worker of its site.** Each had about 690 sockets, and the busiest process on a typical machine 65.
