@@ -89,4 +89,4 @@ Ten million pages on the riverbend fleet, in single runs on a shared machine:
 | **48 blocks and two passes, with a kill** | **14.6** |
 
 Small blocks suit the cache but not the link, since each gets its own copy of a value, so they are used only within one site. A successor used to join after 16 sweeps, which here
-leaves it at about 1e-3 and sets everybody back. It now goes on for as long as it gains. Each of these runs also had blocks moved, 2 to 22 of them, which blurs the comparison.
+leaves it at about 1e-3 and sets everybody back. It now goes on while it gains, for up to 24 more, and only with this kernel. The runs above had neither limit, and without them the simulator (seed 475) found four slow successors that were silent until the job was taken for stuck. Each of these runs also had blocks moved, 2 to 22 of them, which blurs the comparison.

@@ -30,8 +30,11 @@ const ANSWER: Channel = Channel::Start(2);
 const SWEEPS_ON_ONE_RING: u32 = 2;
 /// How many sweeps a successor makes before its neighbours hear from it...
 const SWEEPS_TO_SETTLE: u32 = 16;
-/// ...and it goes on while each leaves less than this of the squared residual, or it would set them all back.
+/// ...and where sweeps are cheap and each gains little, it goes on while each leaves less than this of the squared
+/// residual, or it would set them all back.
 const CATCHING_UP: f64 = 0.8;
+/// But for no more than this many, or the job would be taken for stuck.
+const SWEEPS_TO_CATCH_UP: u32 = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Sweep {
@@ -136,7 +139,7 @@ impl PlainBlock {
 
 impl Unit for PlainBlock {
     fn begin(&mut self, start: Start) {
-        let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE } else { 0 };
+        let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE + SWEEPS_TO_CATCH_UP } else { 0 };
         self.cycle.iter_mut().for_each(Cycle::begin);
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
         self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
@@ -184,8 +187,11 @@ impl Unit for PlainBlock {
         self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
         if self.run.sweeps_to_settle > 0 {
             let is_catching_up = residual_squared < CATCHING_UP * replace(&mut self.run.last_squared, residual_squared);
-            let stays = self.lacks_a_guess() || self.run.sweeps_to_settle == 1 && is_catching_up;
-            self.run.sweeps_to_settle -= u32::from(!stays);
+            self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
+            let goes_on = is_catching_up && matches!(self.cycle, Some(Cycle::Relaxation(_)));
+            if self.run.sweeps_to_settle <= SWEEPS_TO_CATCH_UP && !goes_on {
+                self.run.sweeps_to_settle = 0;
+            }
             return Step::Preparing;
         }
         for neighbour in &self.patch.neighbours {
