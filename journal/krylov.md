@@ -19,6 +19,8 @@ residuals, with the two cures in `subspace.rs`, around a cycle for the matrix wi
   and taken for a direction. An image that shrinks by 1e-7 is now dropped.
 - **It blew up after converging**, on an easy matrix, before a snapshot had come to end it. What is left of the residual then lies among the old
   images, and each new direction magnifies the last one's rounding. It now forgets them all after ten digits.
+- **Looking ahead at every step**, when a fault made every wait long, left the true residual at 0.14 while the recurred one converged (seed 3070 of the simulator).
+  At most one direction in 21 now comes from a wait.
 - **Central differences at a Péclet number of 40** were meant to be the example. Plain relaxation certified them by itself.
 
 ## What only it certifies

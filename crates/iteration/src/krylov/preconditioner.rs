@@ -16,6 +16,9 @@ use crate::{
 
 /// A wait of this many idle moments is only a crossing or a slower block's turn.
 const PATIENCE: u32 = 4;
+/// A direction from a wait is of the same residual as the one before it, and may differ from that by little more than
+/// rounding. Several in a row would magnify each other's errors, so this many ordinary ones must come between.
+const STEPS_BETWEEN: u32 = 20;
 
 pub(super) struct Preconditioner {
     given: Arc<Patch>,
@@ -23,11 +26,12 @@ pub(super) struct Preconditioner {
     /// Made at the first long wait.
     relaxation: Option<PlainBlock>,
     idle_moments: u32,
+    ordinary_steps_due: u32,
 }
 
 impl Preconditioner {
     pub fn new(given: Arc<Patch>) -> Self {
-        Self { given, cycle: None, relaxation: None, idle_moments: 0 }
+        Self { given, cycle: None, relaxation: None, idle_moments: 0, ordinary_steps_due: 0 }
     }
 
     /// The step has moved on, so the next wait is a new one unless this one has begun a direction.
@@ -38,7 +42,7 @@ impl Preconditioner {
     }
 
     pub fn forget(&mut self) {
-        self.idle_moments = 0;
+        (self.idle_moments, self.ordinary_steps_due) = (0, 0);
     }
 
     pub fn receive(&mut self, ring: Update) {
@@ -65,7 +69,9 @@ impl Preconditioner {
 
     /// Writes a direction into `z`, which holds zeros. Only its own rows count.
     pub fn direct(&mut self, source: &[f64], z: &mut [f64]) {
-        let has_looked_ahead = std::mem::take(&mut self.idle_moments) > PATIENCE;
+        let has_looked_ahead = std::mem::take(&mut self.idle_moments) > PATIENCE && self.ordinary_steps_due == 0;
+        self.ordinary_steps_due =
+            if has_looked_ahead { STEPS_BETWEEN } else { self.ordinary_steps_due.saturating_sub(1) };
         match self.relaxation.as_mut().filter(|_| has_looked_ahead) {
             Some(block) => z[..self.given.own_rows()].copy_from_slice(&block.values()),
             None => self
