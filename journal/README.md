@@ -1,6 +1,10 @@
 # The journal
 
-One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses.
+One file for each design decision: the problem, what was tried, the numbers, and the wrong guesses. A figure is of the code as it
+was then; [docs/](../docs/README.md) describes it as it is, and [explains the words](../docs/architecture.md#words).
+*The design* means the plan on paper that we started from, with its small numerical model.
+
+If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapshots.md), [the upper tiers](upper-tiers.md) and [full size](full-size.md).
 
 | The job | |
 | --- | --- |

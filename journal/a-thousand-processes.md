@@ -14,6 +14,8 @@ A lead has two connections to each worker of its site, and hears from each for e
 
 ## What stopped it, in the order found
 
+The brakes on moves in 1 and 4 have since given way to [one rule](placement.md#one-rule).
+
 **1. Blocks were moved all the time.** At 150 workers and 1,200 blocks, on a heavily shared machine, the job certified in
 12.8 s, but made 49 rounds of moves and every block had swept only at 8 s. On a shared core a worker's speed is one over
 the number of its busy neighbours. All fall thirtyfold when a job starts, and those that have yet to say so look fast.

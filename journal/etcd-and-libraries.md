@@ -15,7 +15,7 @@ Another shows that both of etcd's ports refuse a caller with no certificate, or 
 - A write whose outcome is unknown is never sent again. One that never left the process goes to the next member.
 - Every transaction also compares a random identity key, so an emptied etcd stops the workers instead of being believed.
 - An answer from an earlier revision than one already seen is ignored. That does not protect a worker which starts after
-  etcd was restored from an old backup: it will delete the data of the models and jobs that the backup lacks.
+  etcd was restored from an old backup; [keeping-data.md](keeping-data.md) tells what does.
 
 ## Where the leader is
 

@@ -20,13 +20,13 @@ hedging, retries and checks of hashes. We did not build the extension, but measu
 That is about a tenth, for starting a process, writing the matrix uncompressed, which the command maps in place, and reading `x`.
 The price is paid by many tiny solves: a model of 800 cells spends about a second on twelve.
 
-## The outer loop solves for a correction
+## The outer loop that Python once had
 
-(The solver has since [taken this over](nonlinear.md).) It was linear, so water tables, drains and rivers were a Picard loop.
+This is history: the solver now [certifies the nonlinear equations itself](nonlinear.md). It used to be linear, so water tables, drains and rivers were a Picard loop.
 It could solve `A h = b` from the last heads. But then
 `‖b‖` holds conductances times fixed heads, and a relative residual would mean less the higher a model lies above the sea. So each
-iteration solves for a correction, from a residual summed from flows, to a mild 1e-6, and the loop ends on that residual against
-the flows through the boundaries. The certificates are therefore of corrections, and the documents say so.
+iteration solved for a correction, from a residual summed from flows, to a mild 1e-6, and the loop ended on that residual against
+the flows through the boundaries. The certificates were therefore only of corrections.
 
 A tighter tolerance took Freyberg's model *further* from MODFLOW's heads: 2.2e-8 at 1e-8, and 5.1e-8 at 1e-11, where our last
 iteration moved them by 2.5e-10. MODFLOW stops when a change is below 1e-8, and its heads are 4e-8 from the solution of its own last

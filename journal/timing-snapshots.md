@@ -65,7 +65,7 @@ factor expected grows with the root of the number of blocks. With that, at side 
 of which one missed. From the last call to the end took 0.29 to 0.35 s.
 
 Sitting out had a second fault. On `norne`, in 12 blocks on 4 busy workers, five blocks sat out for a second on estimates that were
-hundreds of times too small, and 31 runs of 40 took 75 to 226 sweeps. A block now looks again after eight rounds of its worker, and all 40 took 16 to 37.
+hundreds of times too small, and 31 runs of 40 took 75 to 226 sweeps. When a block looked again after eight rounds of its worker, all 40 took 16 to 37. It is [now five](slow-places.md).
 
 ## Supervision
 

@@ -87,8 +87,8 @@ error that it removes.
 
 At any moment it is nearly all at the borders between sites, whose coarse values are a crossing apart. Side 769, mid-run:
 interior rows 3.1e-7, borders within a site 1.3e-7, borders between sites 1.8e-5, the blocks' own hints 5.7e-8. The
-ratio of truth to hint stayed between 120 and 360 for the whole run, so one early snapshot can calibrate it. Smoothing that
-jump away at the freeze would gain a digit, about 80 ms. It is untried.
+ratio of truth to hint stayed between 120 and 360 for the whole run, so one early snapshot could calibrate it. [The accord](timing-snapshots.md#the-accord)
+has since removed the jump at the freeze, and that snapshot with it.
 
 ## Scaling
 
