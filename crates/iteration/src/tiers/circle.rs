@@ -27,6 +27,8 @@ const FLAT_SWEEPS: u32 = 3;
 /// ...this fraction of the least so far. It has then reached the level of its surroundings.
 const PROGRESS: f64 = 0.8;
 const MOST_SWEEPS_TO_SETTLE: u32 = 80;
+/// Between sweeps that count it may make so many more. Without a limit it could starve the very unit that it waits for.
+const MOST_SWEEPS_AHEAD: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Standing {
@@ -119,6 +121,7 @@ pub(super) struct Circle {
 struct Settling {
     sweeps: u32,
     flat_sweeps: u32,
+    sweeps_ahead: u32,
     least_residual_squared: f64,
     /// The largest mean square change seen in the ring of a neighbour that is under way.
     stir: f64,
@@ -133,8 +136,13 @@ impl Circle {
     pub fn begin(&mut self, late: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
         (self.standing, self.announced) = (Standing::Waiting, None);
-        self.settling =
-            late.then_some(Settling { sweeps: 0, flat_sweeps: 0, least_residual_squared: f64::INFINITY, stir: 0.0 });
+        self.settling = late.then_some(Settling {
+            sweeps: 0,
+            flat_sweeps: 0,
+            sweeps_ahead: 0,
+            least_residual_squared: f64::INFINITY,
+            stir: 0.0,
+        });
     }
 
     pub fn position(&self, unit: UnitId) -> Option<usize> {
@@ -184,10 +192,17 @@ impl Circle {
         self.contacts.iter().all(is_ready)
     }
 
+    pub fn may_run_ahead(&self) -> bool {
+        self.settling.as_ref().is_some_and(|settling| settling.sweeps_ahead < MOST_SWEEPS_AHEAD)
+    }
+
     /// Notes a sweep, after which a unit that is not settling is under way. A successor that `may_join` is too, if it has
     /// settled.
     pub fn note_sweep(&mut self, residual_squared: f64, may_join: bool) {
         let counts = self.sweep_would_count();
+        if let Some(settling) = &mut self.settling {
+            settling.sweeps_ahead = if counts { 0 } else { settling.sweeps_ahead.saturating_add(1) };
+        }
         if let Some(settling) = self.settling.as_mut().filter(|_| counts) {
             let readers = self.contacts.iter_mut().filter(|contact| carries_values(contact.outbound));
             let change = readers.map(Contact::change).reduce(f64::max);

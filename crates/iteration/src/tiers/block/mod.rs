@@ -184,7 +184,8 @@ impl TieredBlock {
     fn sweep_readiness(&self) -> Readiness {
         if self.circle.is_settling() {
             // The whole job waits for a successor.
-            return if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
+            let is_answered = self.parent().is_waiting() && self.parent().run.is_fresh && self.circle.may_run_ahead();
+            return if is_answered || self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale };
         }
         let is_news = self.circle.contacts.iter().any(|contact| contact.run.is_fresh);
         let is_useful = self.parent().run.is_fresh || is_news && self.run.sweeps_on_this_u < SWEEPS_ON_ONE_U;

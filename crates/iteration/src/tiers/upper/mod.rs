@@ -182,7 +182,8 @@ impl UpperUnit {
             None => solver.ascend_within(&share, &heard.next().expect("the parent has spoken")),
         }
         for (k, (child, is_due)) in children.iter_mut().zip(self.run.turnover.answer()).enumerate() {
-            if is_due || is_settling {
+            // What a successor says to those under way is held until it joins, and must be the latest then.
+            if is_due || is_settling && !child.is_waiting() {
                 child.say(solver.children.select(k, &solver.u));
             }
         }
@@ -199,7 +200,9 @@ impl UpperUnit {
         if !self.run.has_cycled && (self.run.descent.is_none() || self.can_ascend()) {
             Readiness::Urgent
         } else if self.circle.is_settling() && self.can_ascend() {
-            if self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
+            // Units that were lost together settle at their own paces, and not all at that of the slowest.
+            let is_asked = children.iter().any(|child| child.is_waiting() && child.run.is_fresh);
+            if is_asked || self.circle.sweep_would_count() { Readiness::Urgent } else { Readiness::Stale }
         } else if news as f64 >= URGENT_NEWS * children.len() as f64 || is_answered && !self.is_top {
             Readiness::Urgent
         } else if news > 0 || is_answered {
