@@ -23,8 +23,10 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
         task: Duration::from_millis(2),
         ..Fleet::draw(&mut dice)
     };
-    let couplings = (1..16).flat_map(|i| [(i, i - 1, -1.0), (i - 1, i, -1.0)]);
-    let entries = Vec::from_iter((0..16).map(|i| (i, i, 2.1)).chain(couplings));
+    // Only the link between the halves is strong, so that any relaxation solves a half in a sweep or two.
+    let link = |i| if i == 8 { -1.0 } else { -1e-4 };
+    let couplings = (1..16).flat_map(|i| [(i, i - 1, link(i)), (i - 1, i, link(i))]);
+    let entries = Vec::from_iter((0..16).map(|i| (i, i, 1.4)).chain(couplings));
     let chain = System::from_triplets(&entries, vec![1.0; 16]).unwrap();
     let problem = Rc::new(Problem::in_strips("chain", &chain, 2, 0, &fleet.shares()));
     // Under audit, the residual of every report is recomputed from the frozen vector.
