@@ -272,10 +272,8 @@ impl Coordinator {
         if observation.upset {
             run.supervisor.handle_upset();
         }
-        for event in observation.events {
-            run.note(now, event);
-            run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful = true);
-        }
+        run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful |= observation.is_unsettled);
+        observation.events.into_iter().for_each(|event| run.note(now, event));
     }
 
     /// Starts the next step of Newton's method from the checkpoint, whose residual has this norm.

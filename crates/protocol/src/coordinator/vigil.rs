@@ -13,9 +13,13 @@ const WORTH_TELLING: Duration = Duration::from_secs(2);
 pub(super) const STUCK: Duration = Duration::from_secs(30);
 /// The coordinator looks at every beat. After a gap this long it was itself paused, and has seen nothing.
 const LAPSE: Duration = Duration::from_secs(2);
+/// A site that says the same again within this time is telling of the same event.
+const ONE_EVENT: Duration = Duration::from_secs(10);
 
 pub(super) struct Vigil {
     upsets: BTreeMap<String, (Term, u64)>,
+    /// What each site last said had upset it, and when.
+    said: BTreeMap<String, (String, Time)>,
     rounds: u64,
     /// When a round was last made, and when anything last gave a reason not to expect one.
     round_at: Time,
@@ -33,6 +37,8 @@ pub(super) enum HoldUp {
 #[derive(Default)]
 pub(super) struct Observation {
     /// Units have moved or lost touch, so the snapshot under way may never be completed.
+    pub is_unsettled: bool,
+    /// What of that is news.
     pub events: Vec<String>,
     /// The residual may be rising for reasons that are no fault of the method's.
     pub upset: bool,
@@ -40,7 +46,8 @@ pub(super) struct Observation {
 
 impl Vigil {
     pub fn new(now: Time) -> Self {
-        Self { upsets: BTreeMap::new(), rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None }
+        let (upsets, said) = Default::default();
+        Self { upsets, said, rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None }
     }
 
     pub fn observe(
@@ -51,14 +58,18 @@ impl Vigil {
         progress: &Progress,
         hold_up: Option<HoldUp>,
     ) -> Observation {
-        let mut events = Vec::new();
+        let mut happenings = Vec::new();
         for (site, state) in layout.sites.iter().filter_map(|site| Some((site, sites.state(site)?))) {
             match self.upsets.insert(site.clone(), (state.term, state.upsets)) {
-                Some((term, _)) if term != state.term => events.push(format!("site {site} has a new lead")),
-                Some((_, upsets)) if upsets != state.upsets => events.extend(state.latest_upset.clone()),
+                Some((term, _)) if term != state.term => happenings.push((site, format!("site {site} has a new lead"))),
+                Some((_, upsets)) if upsets != state.upsets => {
+                    happenings.extend(state.latest_upset.clone().map(|what| (site, what)))
+                }
                 _ => {}
             }
         }
+        let is_unsettled = !happenings.is_empty();
+        let events = happenings.into_iter().filter_map(|(site, what)| self.news(now, site, what)).collect();
         if progress.blocks as usize == layout.blocks.len() && progress.rounds != self.rounds {
             (self.rounds, self.round_at) = (progress.rounds, now);
         }
@@ -67,7 +78,7 @@ impl Vigil {
         let is_absent = is_cut_off || unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
         let hold_up = unreachable.or(hold_up);
         let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;
-        if hold_up.is_some() || has_lapsed || !events.is_empty() {
+        if hold_up.is_some() || has_lapsed || is_unsettled {
             self.excused_at = now;
         }
         if hold_up.as_ref() != self.hold_up.as_ref().map(|(hold_up, _)| hold_up) {
@@ -75,7 +86,13 @@ impl Vigil {
         }
         let rounds_have_stopped =
             self.rounds > 0 && (now - self.round_at).as_secs_f64() > 1.0 + 20.0 * progress.sweep_s;
-        Observation { upset: is_absent || rounds_have_stopped || !events.is_empty(), events }
+        Observation { upset: is_absent || rounds_have_stopped || is_unsettled, is_unsettled, events }
+    }
+
+    /// A job's record keeps few events, and repeats would push out those that matter.
+    fn news(&mut self, now: Time, site: &str, what: String) -> Option<String> {
+        let last = self.said.insert(site.into(), (what.clone(), now));
+        last.is_none_or(|(said, at)| said != what || now > at + ONE_EVENT).then_some(what)
     }
 
     pub fn lasting_hold_up(&self, now: Time) -> Option<&HoldUp> {
@@ -89,5 +106,20 @@ impl Vigil {
 
     pub fn is_stuck(&self, now: Time, patience: Duration) -> bool {
         self.has_waited(now, self.round_at, patience)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_site_that_repeats_itself_makes_one_event() {
+        let mut vigil = Vigil::new(Time::ZERO);
+        let mut is_told = |second, site, what: &str| vigil.news(Time::from_secs(second), site, what.into()).is_some();
+        assert!(is_told(0, "north", "moved") && is_told(0, "south", "moved"));
+        assert!((1..30).all(|second| !is_told(second, "north", "moved") && !is_told(second, "south", "moved")));
+        assert!(is_told(30, "north", "lost a worker") && is_told(30, "north", "moved"));
+        assert!(is_told(60, "south", "moved"));
     }
 }

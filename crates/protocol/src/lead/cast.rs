@@ -134,11 +134,12 @@ impl Lead {
             plan.of(host).duties.insert(unit, Duty { tenure: part.tenure, late, rows, rhs, guess, mirror });
         }
         if moved > 0 && orders.work.running {
-            let cause = self
-                .lately_lost
-                .take()
-                .map_or("to even out the load".into(), |lost| format!("after losing worker {lost}"));
-            self.upset(format!("moved {moved} of site {}'s units {cause}", self.site));
+            let news = match self.lately_lost.take() {
+                Some(lost) => format!("moved {moved} of site {}'s units after losing worker {lost}", self.site),
+                // These go one by one as their rows arrive. Said in the same words each time, they make one event.
+                None => format!("moved some of site {}'s units to even out the load", self.site),
+            };
+            self.upset(news);
         }
     }
 }
