@@ -14,6 +14,16 @@ fn multigrid_blocks_solve_a_small_basin() {
 }
 
 #[test]
+fn blocks_that_overlap_agree_to_the_last_digits() {
+    // With ordinary residuals the steps at the seams keep this near 2e-11.
+    let fleet = Fleet { delay_s: 0.001, row_s: Some(1e-5), ..Fleet::default() };
+    let mut rehearsal = Rehearsal::new(&basin(7, 6), Method::Plain, fleet);
+    rehearsal.run_for(1.0);
+    let worst = rehearsal.worst_residual_over(0.5);
+    assert!(worst < 1e-12, "{worst:e}");
+}
+
+#[test]
 fn gauss_seidel_converges_whatever_the_delays() {
     for delay_s in [0.0, 0.04, 3.0] {
         let fleet = Fleet { delay_s, row_s: Some(1e-3), ..Fleet::default() };

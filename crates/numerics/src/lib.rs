@@ -1,11 +1,13 @@
 //! Sparse kernels and multigrid. Nothing here knows of blocks, messages or time.
 
 pub mod algebraic;
+mod compensated;
 mod csr;
 pub mod grid;
 mod krylov;
 mod relaxation;
 
+pub use compensated::compensated_residual;
 pub use csr::{Csr, CsrView, Real};
 pub use krylov::{ConjugateResiduals, Subspace};
 pub use relaxation::Relaxation;

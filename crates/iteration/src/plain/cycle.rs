@@ -3,6 +3,7 @@
 use freewheel_numerics::{
     ConjugateResiduals, CsrView, Relaxation,
     algebraic::{Multigrid, is_dominant, is_dominant_by},
+    compensated_residual,
 };
 
 /// A sweep cycles until the patch's residual has shrunk this much. One cycle does that on an easy matrix...
@@ -11,6 +12,8 @@ const REDUCTION: f64 = 0.3;
 const MOST_CYCLES: usize = 10;
 /// In a small world coarse levels fill in, so relaxation is the quicker down to this much dominance.
 const SMALL_WORLD_DOMINANCE: f64 = 0.002;
+/// A residual under this part of its terms is near enough to their rounding to be worth computing again, with care.
+const NEAR_ROUNDING: f64 = 1e3 * f64::EPSILON;
 
 pub(super) enum Cycle {
     Relaxation(Box<Relaxation>),
@@ -21,6 +24,7 @@ pub(super) enum Cycle {
 pub(super) struct Checked {
     multigrid: Multigrid,
     krylov: ConjugateResiduals,
+    diagonal: Vec<f64>,
     residual: Vec<f64>,
 }
 
@@ -32,7 +36,8 @@ impl Cycle {
             return Self::Relaxation(Box::new(relaxation));
         }
         let (multigrid, krylov) = (Multigrid::new(a), ConjugateResiduals::default());
-        Self::Multigrid(Box::new(Checked { multigrid, krylov, residual: vec![0.0; a.height()] }))
+        let diagonal = (0..a.height()).map(|i| a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |it| it.1)).collect();
+        Self::Multigrid(Box::new(Checked { multigrid, krylov, diagonal, residual: vec![0.0; a.height()] }))
     }
 
     pub fn begin(&mut self) {
@@ -52,10 +57,18 @@ impl Cycle {
 
 impl Checked {
     fn improve(&mut self, a: CsrView, b: &[f64], x: &mut [f64], own: usize) -> f64 {
-        let Self { multigrid, krylov, residual } = self;
+        let Self { multigrid, krylov, diagonal, residual } = self;
         a.residual(b, x, residual);
-        let residual_squared = residual[..own].iter().map(|r| r * r).sum();
+        let terms_squared: f64 = diagonal.iter().zip(&*x).map(|(entry, x)| (entry * x).powi(2)).sum();
+        if squared(residual) < NEAR_ROUNDING.powi(2) * terms_squared {
+            compensated_residual(a, b, x, residual);
+        }
+        let residual_squared = squared(&residual[..own]);
         krylov.improve(a, (x, residual), (REDUCTION, MOST_CYCLES), |r, z| multigrid.correct(r, z));
         residual_squared
     }
+}
+
+fn squared(values: &[f64]) -> f64 {
+    values.iter().map(|value| value * value).sum()
 }
