@@ -7,6 +7,7 @@
 //!
 //! Meanwhile the others converge around the gap, to digits that mean nothing. A successor need only come as far as its
 //! predecessor had, so they tell it how much the last values that they had from that one were still changing.
+//! And if a neighbour has yet to make its first sweep from nothing, the job has got nowhere, and there is nothing to spoil.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +15,7 @@ use freewheel_model::Slab;
 
 use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
 
-/// `[0]` while a unit waits, and `[1]` once it is under way.
+/// `[0]` while a unit waits, or `[-1]` if it is a block at a cold start, and `[1]` once it is under way.
 const STANDING: Channel = Channel::Start(3);
 /// To a successor: the mean square of the last change in its predecessor's values.
 const LAST_CHANGE: Channel = Channel::Start(4);
@@ -116,6 +117,8 @@ pub(super) struct Circle {
     standing: Standing,
     announced: Option<Standing>,
     settling: Option<Settling>,
+    /// It is a block that is no successor and has no guess.
+    is_cold: bool,
 }
 
 struct Settling {
@@ -130,12 +133,12 @@ struct Settling {
 impl Circle {
     pub fn new(contacts: Vec<Contact>) -> Self {
         let index = contacts.iter().enumerate().map(|(i, contact)| (contact.unit, i)).collect();
-        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None }
+        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None, is_cold: false }
     }
 
-    pub fn begin(&mut self, late: bool) {
+    pub fn begin(&mut self, late: bool, is_cold: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
-        (self.standing, self.announced) = (Standing::Waiting, None);
+        (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
         self.settling = late.then_some(Settling {
             sweeps: 0,
             flat_sweeps: 0,
@@ -154,7 +157,10 @@ impl Circle {
         let Contact { inbound, length, run, .. } = &mut self.contacts[i];
         match update.channel {
             GUESS => run.guess = Some(values),
-            STANDING if *values == [0.0] => {
+            STANDING if *values == [0.0] || *values == [-1.0] => {
+                if let Some(settling) = self.settling.as_mut().filter(|_| values[0] < 0.0) {
+                    settling.stir = f64::INFINITY;
+                }
                 let last_two = run.former.take().zip(run.values.as_ref()).filter(|_| carries_values(*inbound));
                 let change = last_two.map_or(0.0, |(old, new)| mean_square_change(&old, new));
                 run.last_change = (run.standing == Some(Standing::UnderWay)).then_some(change).or(run.last_change);
@@ -242,7 +248,11 @@ impl Circle {
             publish.extend(run.last_change.take().map(|change| Update::values(*unit, LAST_CHANGE, vec![change])));
         }
         if self.announced.replace(self.standing) != Some(self.standing) {
-            let standing = Slab::from(vec![f64::from(self.is_under_way())]);
+            let standing = Slab::from(vec![match self.standing {
+                Standing::UnderWay => 1.0,
+                Standing::Waiting if self.is_cold => -1.0,
+                Standing::Waiting => 0.0,
+            }]);
             publish
                 .extend(self.contacts.iter().map(|contact| Update::values(contact.unit, STANDING, standing.clone())));
         }

@@ -195,7 +195,7 @@ impl TieredBlock {
 
 impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
-        self.circle.begin(start.late);
+        self.circle.begin(start.late, !start.late && start.guess.is_none());
         self.run = Run { interim: Some(Interim::new(Arc::clone(&self.patch), &start)), start, ..Run::default() };
     }
 

@@ -221,7 +221,7 @@ fn guesses(contacts: &[Contact]) -> impl Iterator<Item = Slab<f64>> {
 
 impl Unit for UpperUnit {
     fn begin(&mut self, start: Start) {
-        self.circle.begin(start.late);
+        self.circle.begin(start.late, false);
         self.run = Run { has_begun: true, ..Run::default() };
         self.solver.iter_mut().for_each(|solver| solver.begin());
         self.summit.iter_mut().for_each(|summit| summit.u.fill(0.0));
