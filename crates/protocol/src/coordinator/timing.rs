@@ -14,6 +14,10 @@ const LINK_SHARE: f64 = 0.05;
 const SWEEPS_PER_SNAPSHOT: f64 = 2.0;
 const MOST_SWEEPS_PER_SNAPSHOT: f64 = 4.0;
 const LEAST_INTERVAL_S: f64 = 0.1;
+/// Where sweeps are long, the usual share would leave a run unjudged and its user untold for minutes. So its first
+/// snapshot comes after this long, or as soon after as a larger share allows.
+const FIRST_REPORT_S: f64 = 30.0;
+const FIRST_REPORT_SHARE: f64 = 0.04;
 /// A snapshot that fails costs several crossings of the slow link; waiting for this factor costs much less.
 const MARGIN: f64 = 2.5;
 /// Blocks that have done their part leave room for those that have not: they are this much better than they need be.
@@ -115,7 +119,10 @@ impl Timing {
         let cost_s = cost_s.min(MOST_SWEEPS_PER_SNAPSHOT * progress.sweep_s);
         let age_s = (now - self.began).as_secs_f64();
         let link_rest_s = self.snapshot_link_s / LINK_SHARE;
-        let compute_rest_s = cost_s / status_share.unwrap_or(STATUS_SHARE);
+        let mut compute_rest_s = cost_s / status_share.unwrap_or(STATUS_SHARE);
+        if status_share.is_none() && self.snapshot_s.is_none() {
+            compute_rest_s = compute_rest_s.min(FIRST_REPORT_S.max(cost_s / FIRST_REPORT_SHARE));
+        }
         let interval_s = compute_rest_s.max(link_rest_s).max(LEAST_INTERVAL_S).max((age_s / 10.0).min(5.0));
         let idle_s = (now - self.last_ended).as_secs_f64();
 
