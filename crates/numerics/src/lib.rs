@@ -9,5 +9,5 @@ mod relaxation;
 
 pub use compensated::compensated_residual;
 pub use csr::{Csr, CsrView, Real};
-pub use krylov::{ConjugateResiduals, Subspace};
+pub use krylov::{Absorbed, ConjugateResiduals, Subspace};
 pub use relaxation::Relaxation;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freewheel_model::{Layout, Patch};
-use freewheel_numerics::Subspace;
+use freewheel_numerics::{Absorbed, Subspace};
 
 use super::{BORDER, OVERLAP, PRODUCTS, preconditioner::Preconditioner};
 use crate::{Channel, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds};
@@ -28,7 +28,7 @@ struct Run {
     start: Start,
     phase: Phase,
     rounds: Rounds,
-    /// Absent in the first round, which multiplies the guess to find the residual.
+    /// Absent in a round that multiplies the values to find their residual: the first, and any after one is spent.
     subspace: Option<Subspace>,
     steps: u32,
     values: Vec<f64>,
@@ -81,14 +81,14 @@ impl KrylovBlock {
     }
 
     fn multiply(&mut self, mut z: Vec<f64>, publish: &mut Vec<Update>) -> Phase {
-        let Self { patch, parent, run, .. } = self;
+        let Self { patch, parent, preconditioner, run, .. } = self;
         for neighbour in &patch.neighbours {
             let border = run.rounds.get(neighbour.block.into(), BORDER).unwrap_or_default();
             neighbour.imports[0].iter().zip(border).for_each(|(&point, &value)| z[point as usize] = value);
         }
         let (own, mut image) = (patch.own_rows(), vec![0.0; patch.stored_rows()]);
         rows_of(patch).top(own).multiply(&z, &mut image[..own]);
-        let products = run.subspace.as_ref().map(|subspace| subspace.products(&image));
+        let products = run.subspace.as_ref().map(|subspace| subspace.products(&image, preconditioner.has_strayed()));
         publish.push(run.rounds.say(*parent, PRODUCTS, products.unwrap_or_default()));
         for neighbour in &patch.neighbours {
             let points = neighbour.exports[..patch.overlap()].iter().flat_map(|points| points.iter());
@@ -119,18 +119,21 @@ impl KrylovBlock {
         let Run { rounds, subspace: Some(subspace), steps, values, .. } = &mut self.run else {
             unreachable!("the first round has made the subspace")
         };
-        let more_products = subspace.absorb(rounds.get(self.parent, PRODUCTS).unwrap_or_default());
+        let absorbed = subspace.absorb(rounds.get(self.parent, PRODUCTS).unwrap_or_default());
         rounds.advance();
-        if let Some(products) = more_products {
+        let is_spent = matches!(absorbed, Absorbed::Spent);
+        if let Absorbed::Pending(products) = absorbed {
             publish.push(rounds.say(self.parent, PRODUCTS, products));
             return (Phase::AwaitingSums, Step::Preparing);
         }
-        *steps = (*steps + 1) % STEPS_A_SWEEP;
+        *steps = if is_spent { 0 } else { (*steps + 1) % STEPS_A_SWEEP };
         if *steps > 0 {
             return (Phase::Choosing, Step::Preparing);
         }
         values.copy_from_slice(subspace.x());
-        (Phase::Choosing, Step::Swept { residual_squared: subspace.residual_squared() })
+        let residual_squared = subspace.residual_squared();
+        self.run.subspace.take_if(|_| is_spent);
+        (Phase::Choosing, Step::Swept { residual_squared })
     }
 }
 

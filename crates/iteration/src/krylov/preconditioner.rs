@@ -67,6 +67,11 @@ impl Preconditioner {
         publish.extend(said.into_iter().map(|ring| Update { channel: Channel::Interim, ..ring }));
     }
 
+    /// Whether the latest direction came from a wait.
+    pub fn has_strayed(&self) -> bool {
+        self.ordinary_steps_due == STEPS_BETWEEN
+    }
+
     /// Writes a direction into `z`, which holds zeros. Only its own rows count.
     pub fn direct(&mut self, source: &[f64], z: &mut [f64]) {
         let has_looked_ahead = std::mem::take(&mut self.idle_moments) > PATIENCE && self.ordinary_steps_due == 0;

@@ -4,7 +4,7 @@ mod conjugate_residuals;
 mod subspace;
 
 pub use conjugate_residuals::ConjugateResiduals;
-pub use subspace::Subspace;
+pub use subspace::{Absorbed, Subspace};
 
 fn dot(a: &[f64], b: &[f64]) -> f64 {
     // Several sums at once, since one would wait for each addition in turn.

@@ -32,6 +32,16 @@ pub struct Subspace {
     is_stagnant: bool,
 }
 
+/// What became of a proposed direction. It is the same on every block.
+pub enum Absorbed {
+    Stepped,
+    /// These products must be summed first.
+    Pending(Vec<f64>),
+    /// No new direction is left. The residual has only been updated, and may have parted from that of `x`, so the next
+    /// subspace must begin with the true one.
+    Spent,
+}
+
 struct Direction {
     z: Vec<f64>,
     /// `A z`.
@@ -74,22 +84,28 @@ impl Subspace {
         self.directions.last().filter(|_| self.is_stagnant).map_or(&self.residual, |last| &last.image)
     }
 
-    /// This block's terms of the inner products that [`Subspace::absorb`] needs, for an image's own rows.
-    pub fn products(&self, image: &[f64]) -> Vec<f64> {
+    /// This block's terms of the inner products that [`Subspace::absorb`] needs, for an image's own rows. A direction
+    /// `is_stray` if it did not come from [`Subspace::source`].
+    pub fn products(&self, image: &[f64], is_stray: bool) -> Vec<f64> {
         let image = &image[..self.x.len()];
         let others = [image, &self.residual].into_iter().chain(self.directions.iter().map(|old| &old.image[..]));
-        [self.residual_squared()].into_iter().chain(others.map(|other| dot(image, &other[..image.len()]))).collect()
+        [is_stray.into(), self.residual_squared()]
+            .into_iter()
+            .chain(others.map(|other| dot(image, &other[..image.len()])))
+            .collect()
     }
 
     pub fn propose(&mut self, z: Vec<f64>, image: Vec<f64>) {
         self.candidate = Some((Direction { z, image, length: 0.0 }, None));
     }
 
-    /// Takes the products of the proposed direction, summed over all blocks. Every block then does the same: it steps
-    /// along that direction, or drops it, or returns more products that must be summed first.
-    pub fn absorb(&mut self, sums: &[f64]) -> Option<Vec<f64>> {
-        let ((mut new, first_size), (&[residual_squared, size, gain], overlaps)) =
-            (self.candidate.take()?, sums.split_first_chunk()?);
+    /// Takes the products of the proposed direction, summed over all blocks.
+    pub fn absorb(&mut self, sums: &[f64]) -> Absorbed {
+        let (Some((mut new, first_size)), Some((&[strays, residual_squared, size, gain], overlaps))) =
+            (self.candidate.take(), sums.split_first_chunk())
+        else {
+            return Absorbed::Stepped;
+        };
         if self.directions.is_empty() {
             self.first_squared = residual_squared;
         }
@@ -98,28 +114,28 @@ impl Subspace {
         }
         let left = size - dot(overlaps, overlaps);
         if first_size.is_none() && left <= SHRUNKEN * size {
-            let products = self.products(&new.image);
+            let products = self.products(&new.image, strays > 0.0);
             self.candidate = Some((new, Some(size)));
-            return Some(products);
+            return Absorbed::Pending(products);
         }
         if !(left > VANISHED * first_size.unwrap_or(size) && left.is_normal())
             || residual_squared < EXHAUSTED * self.first_squared
         {
-            // Only a fresh start can find another.
-            (self.directions, self.folded) = (Vec::new(), 0);
-            return None;
+            return Absorbed::Spent;
         }
         let scale = left.sqrt().recip();
         new.z.iter_mut().chain(&mut new.image).for_each(|value| *value *= scale);
         new.length = gain * scale;
         add(&mut self.x, new.length, &new.z);
         add(&mut self.residual, -new.length, &new.image);
-        self.is_stagnant = new.length * new.length < LITTLE * residual_squared;
+        // That a stray direction gains little says nothing against the residual. And where the preconditioner is good,
+        // an image is its own next image but for a trifle, so a chain of them would magnify rounding without end.
+        self.is_stagnant = strays == 0.0 && new.length * new.length < LITTLE * residual_squared;
         self.directions.push(new);
         if self.directions.len() == self.capacity {
             self.fold();
         }
-        None
+        Absorbed::Stepped
     }
 
     fn fold(&mut self) {
