@@ -10,7 +10,7 @@ use serde_json::json;
 use super::{Call, Client, Progress, commission::Commission, upload::Reservation};
 use crate::{
     Error, ErrorKind, Result,
-    json::{BeginUpload, Job, JobState, Model, Recipe, Submission, Uploading},
+    json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
 };
 
 impl Client {
@@ -41,7 +41,8 @@ impl Client {
         let must_be_made = match on(name.clone()).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
             // Making it again restores any blocks that were lost.
-            Ok(Job { state: JobState::Paused, .. }) | Err(Error { kind: ErrorKind::Storage, .. }) => true,
+            Ok(job) if !job.missing_blocks.is_empty() => true,
+            Err(Error { kind: ErrorKind::Storage, .. }) => true,
             outcome => return outcome,
         };
         if must_be_made {

@@ -72,7 +72,7 @@ pub struct Job {
     pub certified: bool,
     /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
     pub message: Option<String>,
-    /// While paused, the blocks of which no copy can be reached.
+    /// The blocks of which no copy can be reached: while paused, or when a queued job was last submitted.
     pub missing_blocks: Vec<u32>,
     #[schema(value_type = String)]
     pub method: Method,

@@ -65,7 +65,7 @@ pub struct JobRecord {
     pub state: JobState,
     /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
     pub message: Option<String>,
-    /// While paused, the blocks of which no copy can be reached.
+    /// The blocks of which no copy can be reached: while paused, or when a queued job was last submitted.
     pub missing_blocks: Vec<BlockId>,
     pub method: Method,
     /// Seconds spent running, as of this version.

@@ -47,12 +47,26 @@ impl Coordinator {
             return Err(key_is_taken(job));
         }
         let id = job.id;
-        let Some(draft) = self.drafts.jobs.get_mut(&id) else { return Ok(self.agreed_job(id, |_| true)) };
+        let Some(draft) = self.drafts.jobs.get_mut(&id) else { return Ok(self.acknowledge(id, sites)) };
         let verdict = draft.wait.check(now, sites, &self.ledger.wanted.layouts[&spec.model], &draft.needs, self.copies);
         verdict.map(|()| None).inspect_err(|_| {
             self.drafts.jobs.remove(&id);
             self.drafts.uploads.remove(&spec.key);
         })
+    }
+
+    /// A job that is still queued has not paused for what it has lost. Whoever submits it again may be able to restore that.
+    fn acknowledge(&mut self, id: JobId, sites: &Sites) -> Option<Reply> {
+        let catalog = &self.ledger.wanted;
+        let job = catalog.jobs.get(&id)?;
+        if job.state != JobState::Queued {
+            return self.agreed_job(id, |_| true);
+        }
+        let missing = sites.missing(&catalog.layouts[&job.model], &[catalog.models[&job.model].rows.id]);
+        if job.missing_blocks != missing {
+            self.ledger.edit_job(id)?.missing_blocks = missing.clone();
+        }
+        self.agreed_job(id, |job| job.missing_blocks == missing)
     }
 
     fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
