@@ -166,6 +166,8 @@ impl Host {
                 _ if is_owing => Rank::Owed,
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
+                // The others may be resting for its very sake.
+                Readiness::Fresh if resident.is_catching_up() => Rank::Fresh,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
                 Readiness::Fresh if !sits_out => Rank::Fresh,
                 Readiness::Urgent => Rank::OutOfCredit,
