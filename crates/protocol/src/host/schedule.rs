@@ -7,6 +7,7 @@ use freewheel_iteration::{Readiness, UnitId, next_turn};
 use super::{
     Host,
     idling::LONGEST_NEGLECT,
+    resident::Resident,
     shelf::RETRY,
     task::{Beginning, BlockBlobs, Freezing, Work},
 };
@@ -156,7 +157,10 @@ impl Host {
         let called = self.briefing.work.snapshot.filter(|order| order.subject == Subject::Iterate);
         let heard = self.snapshot_heard.filter(|&(number, _)| called.is_some_and(|order| order.number == number));
         let (ample_squared, sitting_out) = (self.briefing.work.ample_squared, self.sitting_out());
-        let is_resting = self.rest.lasts_until().is_some_and(|end| now < end);
+        // A successor that only takes turns would rest with the others. Nor may they rest alone: it needs their answers.
+        let takes_turns = |resident: &Resident| resident.is_catching_up() && resident.readiness() == Readiness::Fresh;
+        let is_resting =
+            self.rest.lasts_until().is_some_and(|end| now < end) && !self.residents.values().any(takes_turns);
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
             let mut claim = resident.claim(turn, units);
@@ -166,8 +170,6 @@ impl Host {
                 _ if is_owing => Rank::Owed,
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
-                // The others may be resting for its very sake.
-                Readiness::Fresh if resident.is_catching_up() => Rank::Fresh,
                 Readiness::Fresh | Readiness::Stale if is_resting => continue,
                 Readiness::Fresh if !sits_out => Rank::Fresh,
                 Readiness::Urgent => Rank::OutOfCredit,
