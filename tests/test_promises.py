@@ -76,6 +76,7 @@ class Story:
     def report(self, snapshot, x):
         true = residual(self.folder, self.model, {}, x)
         norms = {"absolute_residual": true.norm, "relative_residual": true.norm / true.rhs_norm}
+        norms |= {"worst_residual": true.largest, "largest_rhs": true.largest_rhs, "error_bound": 100 * true.largest}
         return {"snapshot": snapshot, "rhs_norm": true.rhs_norm, **norms}
 
     def stall(self, sweeps):
@@ -86,6 +87,10 @@ class Story:
             sites = [{"name": "north", "reachable": True, "lead": "b"}]
             self.call("workers", {"workers": workers, "sites": sites, "estimate": {"job": 1}})
         self.note("resuming")
+
+    def ask(self, **options):
+        """Job 1 turns out to have asked for these."""
+        next(line for line in self.lines if line["kind"] == "request")["request"].update(options)
 
     def another_job(self, state="running", **changes):
         self.note("request", request={"key": "job-3", "model": "pipes", "rtol": 1e-8, "audit": False})
@@ -133,6 +138,15 @@ FORGERIES = [
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch(np.full(JUNCTIONS, np.nan))),
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch(s.exact[1:])),
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch(s.exact)),  # Better, but not the one certified.
+    ("results_meet_the_tolerance_asked_for", lambda s: s.ask(edits=[{"unknown": [3, 4], "add": 1e-6}])),
+    ("results_meet_the_tolerance_asked_for", lambda s: s.ask(edits=[{"unknown": [3, 4], "add_diagonal": 1e-4}])),
+    ("results_meet_the_tolerance_asked_for", lambda s: s.ask(edits=[{"unknown": [0, 99], "scale_couplings": 1.001}])),
+    ("results_meet_the_tolerance_asked_for", lambda s: s.ask(norm="max", rtol=0.9e-9)),
+    ("results_meet_the_tolerance_asked_for", lambda s: s.ask(reduction=0.9e-9, rtol=0, max_error=1)),
+    ("error_bounds_hold", lambda s: s.converged.update(error_bound=0.99e-9 * abs(s.exact).max())),
+    ("error_bounds_hold", lambda s: s.halfway.update(error_bound=0.99e-3 * abs(s.exact).max())),
+    ("converged_means_certified", lambda s: s.ask(max_error=0.9 * s.converged["error_bound"])),
+    ("converged_means_certified", lambda s: (s.ask(max_error=1), s.converged.update(error_bound=None))),
     ("converged_means_certified", lambda s: s.converged.update(absolute_residual=1.0)),
     ("converged_means_certified", lambda s: s.halfway.update(certified=True)),
     ("only_converged_jobs_have_results", lambda s: s.fetch(s.exact, job=2)),

@@ -12,6 +12,7 @@ CHECKS = {
     "promise 4": reports.CHECKS,
     "requests": requests.CHECKS,
 }
+VARIETIES = ("edits", "max_error", "norm", "reduction", "nonlinear", "krylov")
 
 
 @dataclass(frozen=True)
@@ -41,6 +42,10 @@ def coverage(history):
     counts["reports"] = sum(len(history.reported(job)) for job in history.sights)
     counts["results recomputed"] = sum(call.about["snapshot"] is None for call in fetches)
     counts["reports recomputed"] = len(fetches) - counts["results recomputed"]
+    counts["error bounds recomputed"] = sum(1 for _ in certified.bounded_vectors(history))
+    for job in (job for job in history.sights if history.latest(job)["certified"]):
+        asked = history.request(job) | history.models[history.request(job)["model"]]
+        counts.update(f"converged with {what}" for what in VARIETIES if what in asked or what == asked.get("method"))
     counts["seen paused"] = sum(any(s.job["state"] == "paused" for s in sights) for sights in history.sights.values())
     counts["sweep counts compared"] = len(list(live.sweeps_during_stalls(history)))
     counts["faults"] = len(history.notes["fault"])

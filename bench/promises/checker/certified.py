@@ -1,15 +1,32 @@
 """Promise 1: only a certified result is reported as converged, and a job ends once."""
 
+import math
+
+import numpy as np
+
+from .. import systems
 from .vectors import agree, distinct_residuals, fetched
 
 
-def tolerance(request, rhs_norm):
-    return max(request["rtol"] * rhs_norm, request.get("atol", 0))
+def meets_tolerance(history, job, residual):
+    """In the norm that it asked for. With only a `max_error`, any finite residual does."""
+    request = history.request(job)
+
+    def sizes(residual):
+        return (residual.largest, residual.largest_rhs) if "norm" in request else (residual.norm, residual.rhs_norm)
+
+    size, rhs_size = sizes(residual)
+    allowed = max(request["rtol"] * rhs_size, request.get("atol", 0))
+    if "reduction" in request:
+        model = history.models[request["model"]]
+        guess = np.load(history.folder / request["x0"]) if "x0" in request else np.zeros(model["unknowns"])
+        allowed = max(allowed, request["reduction"] * sizes(systems.residual(history.folder, model, request, guess))[0])
+    return size <= allowed if allowed or "max_error" not in request else math.isfinite(size)
 
 
 def results_meet_the_tolerance_asked_for(history):
     for call, job, residual in distinct_residuals(history, of_results=True):
-        if not residual or not residual.norm <= tolerance(history.request(job), residual.rhs_norm):
+        if not residual or not meets_tolerance(history, job, residual):
             yield f"job {job} asked {history.request(job)}, and {call} returned a vector with {residual}"
         elif not agree(residual, reported := history.latest(job).get("relative_residual")):
             yield f"job {job} has a certificate for {reported}, but {call} returned a vector with {residual}"
@@ -21,8 +38,34 @@ def converged_means_certified(history):
             if state["certified"] != (state["state"] == "converged"):
                 yield f"job {job} is {state['state']} with certified = {state['certified']}"
             elif state["certified"]:
-                if not state["absolute_residual"] <= tolerance(history.request(job), state["rhs_norm"]):
+                largest = abs(state["worst_residual"]), state["largest_rhs"]
+                reported = systems.Residual(state["absolute_residual"], state["rhs_norm"], 0, *largest)
+                if not meets_tolerance(history, job, reported):
                     yield f"job {job} is converged, and itself reports {state['relative_residual']}"
+                asked = history.request(job).get("max_error")
+                if asked and not ((bound := state.get("error_bound")) is not None and bound <= asked):
+                    yield f"job {job} asked for an error under {asked}, and is converged with the bound {bound}"
+
+
+def bounded_vectors(history):
+    """Each whole vector that was fetched and whose report has an error bound, with its call, job and bound."""
+    seen = set()
+    for call, job, x in fetched(history):
+        snapshot = call.about["snapshot"] or history.latest(job).get("snapshot")
+        reports = (sight.job for sight in history.sights[job] if sight.job.get("snapshot") == snapshot)
+        bounds = [report["error_bound"] for report in reports if report.get("error_bound") is not None]
+        whole = not call.about["rows"] and x.size == history.models[history.request(job)["model"]]["unknowns"]
+        if bounds and whole and (identity := (job, snapshot, hash(x.tobytes()))) not in seen:
+            seen.add(identity)
+            yield call, job, min(bounds), x
+
+
+def error_bounds_hold(history):
+    for call, job, bound, x in bounded_vectors(history):
+        request = history.request(job)
+        least = systems.least_error_bound(history.folder, history.models[request["model"]], request, x)
+        if not least <= bound:
+            yield f"job {job} reported the error bound {bound}, but the vector of {call} allows none under {least}"
 
 
 def only_converged_jobs_have_results(history):
@@ -58,6 +101,7 @@ def a_job_ends_once(history):
 CHECKS = [
     results_meet_the_tolerance_asked_for,
     converged_means_certified,
+    error_bounds_hold,
     only_converged_jobs_have_results,
     a_result_never_changes,
     a_job_ends_once,

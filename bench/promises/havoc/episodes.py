@@ -18,6 +18,8 @@ CUE_SECONDS = 15
 STALL_SECONDS = 7
 MOST_STALLS = 3
 PATIENCE_SECONDS = 60
+UPLOADS = {"rhs", "edits", "reduction"}
+"""A job with one of these needs more than its model: a `reduction` needs its guess."""
 
 
 def stall_a_worker(stage, crowd, chance):
@@ -100,7 +102,7 @@ def destroy_every_copy(stage, crowd, chance):
         jobs = seat.insist(give_up, "jobs")
         unfinished = [job["key"] for job in jobs.value if job["state"] not in ENDED] if jobs.succeeded else []
         requests = History.of(stage.record.folder).requests
-        uploaded = [requests[key] for key in unfinished if "rhs" in requests[key]]
+        uploaded = [requests[key] for key in unfinished if requests[key].keys() & UPLOADS]
         list(threads.map(lambda request: submit(seat, request, give_up), uploaded))
 
 

@@ -4,5 +4,6 @@ from .closing import fetch_everything, wait_for_jobs
 from .crowd import Crowd
 from .seat import Seat
 from .user import User
+from .varied import VariedUser
 
-__all__ = ["Crowd", "Seat", "User", "fetch_everything", "wait_for_jobs"]
+__all__ = ["Crowd", "Seat", "User", "VariedUser", "fetch_everything", "wait_for_jobs"]

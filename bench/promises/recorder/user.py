@@ -21,8 +21,9 @@ def load(seat, model, give_up):
 def submit(seat, request, give_up, wait=False, **about):
     arguments = [request["model"], "--key", request["key"], "--rtol", request["rtol"]]
     arguments += ["--audit"] * request["audit"] + ["--wait"] * wait
-    for option in ("night", "rhs", "x0", "from_job", "method", "atol"):
+    for option in ("night", "rhs", "x0", "from_job", "method", "atol", "norm", "reduction", "max_error"):
         arguments += ["--" + option.replace("_", "-"), request[option]] if option in request else []
+    arguments += ["--edits", f"sent/{request['key']}.json"] if "edits" in request else []
     return seat.insist(give_up, "submit", *arguments, key=request["key"], follow_seconds=wait and 8, **about)
 
 
@@ -64,6 +65,10 @@ class User:
         return model if load(self.seat, model, self._leaving).succeeded else None
 
     def request(self, model):
+        self._record.note("request", request=(request := self._invent_request(model)))
+        return request
+
+    def _invent_request(self, model):
         request = {"key": f"job-{uuid.uuid4().hex[:8]}", "model": model["name"], "audit": self._chance(0.75)}
         request["rtol"] = self._random.choice([1e-6, 1e-8, 1e-8, 1e-9])
         if "basin" in model:
@@ -77,7 +82,6 @@ class User:
             request["x0"] = self._random_vector(model)
         elif self._chance(0.4) and model["name"] in self._latest_result:
             request["from_job"] = self._latest_result[model["name"]]
-        self._record.note("request", request=request)
         return request
 
     def follow(self, job):

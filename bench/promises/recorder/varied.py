@@ -1,0 +1,52 @@
+"""A user who also edits models, solves nonlinear ones, and asks for every kind of tolerance and for `krylov`."""
+
+import json
+import subprocess
+import uuid
+
+import numpy as np
+
+from lab.build import program
+
+from .user import User, load
+
+NONLINEAR = {"wetland": "wetland:side={half},seed={seed}", "fishery": "fishery:side={side},horizon=30,seed={seed}"}
+
+
+class VariedUser(User):
+    def new_nonlinear_model(self, kind):
+        """From files, so that the checker has the very numbers that were sent. None if it was never acknowledged."""
+        name, side = f"model-{uuid.uuid4().hex[:8]}", self._random.randint(self._largest_side // 2, self._largest_side)
+        gallery = NONLINEAR[kind].format(side=side, half=side // 2, seed=self._random.randrange(1, 10**6))
+        folder = self._record.folder / "sent" / name
+        subprocess.run([program("freewheel"), "gallery", gallery, "--out", folder], check=True, capture_output=True)
+        model = {"name": name, "nonlinear": gallery, "input": f"sent/{name}", "blocks": self._random.randint(9, 18)}
+        self._record.note("model", model=(model := model | {"unknowns": np.load(folder / "b.npy").size}))
+        return model if load(self.seat, model, self._leaving).succeeded else None
+
+    def _invent_request(self, model):
+        request = super()._invent_request(model)
+        if "nonlinear" in model:
+            request = {name: request[name] for name in request if name not in ("rhs", "x0", "method", "atol")}
+        elif self._chance(0.5):
+            request.pop("rhs", None)
+            request["edits"] = [self._edit(model) for _ in range(self._random.randint(1, 3))]
+            (self._record.folder / f"sent/{request['key']}.json").write_text(json.dumps(request["edits"]))
+        if request.get("method") == "plain" and self._chance(0.6):
+            request["method"] = "krylov"
+        request |= {"norm": "max", "rtol": max(request["rtol"], 1e-7)} if self._chance(0.25) else {}
+        if self._chance(0.35) and not model.get("nonlinear", "").startswith("wetland"):
+            request["max_error"] = self._random.choice([1e-1, 1e-2] if "basin" in model else [1e-3, 1e-6])
+            request |= {"rtol": 0} if self._chance(0.7) else {}
+        elif self._chance(0.25) and "from_job" not in request:
+            request |= {"reduction": 1e-6, "rtol": 0}
+        return request
+
+    def _edit(self, model):
+        start = self._random.randrange(model["unknowns"])
+        end = min(start + self._random.randint(1, model["unknowns"] // 3), model["unknowns"])
+        changes = [{"add": self._random.uniform(-1, 1)}, {"scale": 0.5}, {"set": 0.25}]
+        # Each of these makes a model of its own, which the checker must factorise. That is slow for a basin.
+        if "basin" not in model or self._chance(0.15):
+            changes += [{"add_diagonal": 0.1}] + [{"scale_couplings": 0.5}] * ("basin" not in model)
+        return {"unknown": [start, end]} | self._random.choice(changes)
