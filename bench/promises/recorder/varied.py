@@ -29,7 +29,7 @@ class VariedUser(User):
         if "nonlinear" in model:
             request = {name: request[name] for name in request if name not in ("rhs", "x0", "method", "atol")}
         elif self._chance(0.5):
-            request.pop("rhs", None)
+            request = {name: request[name] for name in request if name not in ("rhs", "x0")}
             request["edits"] = [self._edit(model) for _ in range(self._random.randint(1, 3))]
             (self._record.folder / f"sent/{request['key']}.json").write_text(json.dumps(request["edits"]))
         if request.get("method") == "plain" and self._chance(0.6):

@@ -157,9 +157,10 @@ async fn a_full_disk_says_so_and_loses_nothing() {
     assert_eq!(shelf.load(first.0).await.unwrap(), first.1);
 
     shelf.delete(first.0).await;
+    assert_eq!((shelf.holdings(), files(folder.path()).len()), (vec![], 0));
     // The space is not free while a process that another test is starting still has a copy of the file's descriptor.
     let deadline = Instant::now() + Duration::from_secs(10);
     while let Err(refusal) = shelf.save(second.0, second.1.clone()).await {
-        assert!(Instant::now() < deadline, "{refusal}");
+        assert!(refusal.to_string().contains("is full") && Instant::now() < deadline, "{refusal}");
     }
 }
