@@ -28,6 +28,7 @@ class VariedUser(User):
         request = super()._invent_request(model)
         if "nonlinear" in model:
             request = {name: request[name] for name in request if name not in ("rhs", "x0", "method", "atol")}
+            request["rtol"] = max(request["rtol"], 1e-7)  # On a wetland, rounding alone may exceed 1e-9.
         elif self._chance(0.5):
             request = {name: request[name] for name in request if name not in ("rhs", "x0")}
             request["edits"] = [self._edit(model) for _ in range(self._random.randint(1, 3))]
