@@ -38,8 +38,9 @@ class Etcd:
     def replace(self, member):
         """Wipes a member and adds it anew. It must not come back under its old identity: it has forgotten its votes."""
         member.wipe()
-        member.start([*self.command(member), "--replace"])
-        member.command = self.command(member)
+        command = self.command(member)  # Only once: to write the file again would empty it under the member's eyes.
+        member.start([*command, "--replace"])
+        member.command = command
 
     def write_elsewhere(self):
         """Writes a key that is none of the cluster's, as another user of etcd might. Returns the revision, if any."""

@@ -37,7 +37,8 @@ class VariedUser(User):
             request["method"] = "krylov"
         request |= {"norm": "max", "rtol": max(request["rtol"], 1e-7)} if self._chance(0.25) else {}
         if self._chance(0.35) and not model.get("nonlinear", "").startswith("wetland"):
-            request["max_error"] = self._random.choice([1e-1, 1e-2] if "basin" in model else [1e-3, 1e-6])
+            # Under an edited basin's heads, rounding alone can make the bound a tenth.
+            request["max_error"] = self._random.choice([100, 3] if "basin" in model else [1e-3, 1e-6])
             request |= {"rtol": 0} if self._chance(0.7) else {}
         elif self._chance(0.25) and "from_job" not in request:
             request |= {"reduction": 1e-6, "rtol": 0}
