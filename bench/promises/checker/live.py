@@ -60,7 +60,7 @@ def every_job_ends_once_faults_heal(history):
         for job, sights in history.sights.items():
             owed = history.acknowledged(job) < note["at"] < history.first_sent("delete", job=job)
             if owed and not any(sight.ended and sight.at < note["at"] for sight in sights):
-                last = history.latest(job)
+                last = next((s.job for s in reversed(sights) if s.at < note["at"]), sights[0].job)
                 yield f"job {job} is {last['state']} after {note['seconds']} s without faults: {last['message']}"
 
 
