@@ -55,18 +55,23 @@ impl Coordinator {
         })
     }
 
-    /// A job that is still queued has not paused for what it has lost. Whoever submits it again may be able to restore that.
+    /// Whoever submits a job again may be able to restore rows that it has lost, so the answer must tell of them.
     fn acknowledge(&mut self, id: JobId, sites: &Sites) -> Option<Reply> {
         let catalog = &self.ledger.wanted;
         let job = catalog.jobs.get(&id)?;
-        if job.state != JobState::Queued {
-            return self.agreed_job(id, |_| true);
+        let layout = &catalog.layouts[&job.model];
+        let missing = sites.missing(layout, &[catalog.models[&job.model].rows.id]);
+        match job.state {
+            JobState::Queued => {
+                if job.missing_blocks != missing {
+                    self.ledger.edit_job(id)?.missing_blocks = missing.clone();
+                }
+                self.agreed_job(id, |job| job.missing_blocks == missing)
+            }
+            // It is about to pause.
+            JobState::Running if !missing.is_empty() && sites.unreachable(layout).is_none() => None,
+            _ => self.agreed_job(id, |_| true),
         }
-        let missing = sites.missing(&catalog.layouts[&job.model], &[catalog.models[&job.model].rows.id]);
-        if job.missing_blocks != missing {
-            self.ledger.edit_job(id)?.missing_blocks = missing.clone();
-        }
-        self.agreed_job(id, |job| job.missing_blocks == missing)
     }
 
     fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
