@@ -22,6 +22,8 @@ const PATIENCE: u32 = 20;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
 /// the linear method that has broken down.
 const RUNAWAY: f64 = 1e13;
+/// Units also move in peace, so a bad method must not be excused for ever.
+const MOST_EXCUSES: u32 = 3;
 
 /// Whether a step's end is no place to go on from.
 pub(super) fn has_run_away(residual: &Residual) -> bool {
@@ -40,6 +42,9 @@ pub(super) struct Newton {
     had_stalled: bool,
     /// The blocks of its origin that have no copy, and so start where their kind would have them.
     gaps: Vec<BlockId>,
+    /// Whether units may have had successors in this step.
+    pub is_unsettled: bool,
+    excuses: u32,
 }
 
 impl Newton {
@@ -52,11 +57,20 @@ impl Newton {
             has_stalled: false,
             had_stalled: false,
             gaps: Vec::new(),
+            is_unsettled: false,
+            excuses: 0,
         }
     }
 
     pub fn handle_run(&mut self) {
-        (self.peak, self.has_stalled) = (0.0, false);
+        (self.peak, self.has_stalled, self.is_unsettled) = (0.0, false, false);
+    }
+
+    /// Returns whether to take a step that diverged again. A successor that began while no copy of its origin was in
+    /// sight has other slopes than the rest of the set-up, and nobody can tell afterwards.
+    pub fn excuses_divergence(&mut self) -> bool {
+        self.excuses += u32::from(self.is_unsettled);
+        self.is_unsettled && self.excuses <= MOST_EXCUSES
     }
 
     /// Returns whether to end the step here. The slopes may be all but singular, with every switch off, and the next

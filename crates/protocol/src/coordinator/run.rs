@@ -175,6 +175,7 @@ impl Coordinator {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
             run.note(now, format!("worker {} became coordinator, and {how}", self.me));
             run.supervisor.handle_upset();
+            run.job.newton.is_unsettled = inherited.is_some();
         }
     }
 
@@ -273,6 +274,7 @@ impl Coordinator {
             run.supervisor.handle_upset();
         }
         run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful |= observation.is_unsettled);
+        run.job.newton.is_unsettled |= observation.is_unsettled;
         observation.events.into_iter().for_each(|event| run.note(now, event));
     }
 
@@ -299,6 +301,9 @@ impl Coordinator {
         let stored_norm =
             self.job(run.order.job).and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.residual_norm);
         let run = self.run.as_mut().expect("only a run is judged");
+        let is_excused =
+            verdict == Verdict::Failed("diverged") && run.is_linearised() && run.job.newton.excuses_divergence();
+        let verdict = if is_excused { Verdict::Rewind } else { verdict };
         run.job.has_failed |= matches!(verdict, Verdict::Failed("diverged" | "stalled"));
         match (verdict, next) {
             (Verdict::CarryOn, _) => {}
