@@ -36,13 +36,35 @@ of that, in the first 30,000 seeds. None gave a wrong certificate, or an error b
 | 22010 | A job went back to its best vector every four seconds, for ever. In mid-step, Newton's true residual may be far above the origin's. | No going back in mid-step. |
 | 2880, 5820 | From a guess below every drain, no method could take the first step: the slopes were singular to 1e-10. | A boundary that is off keeps 1e-6 of its slope. Step-downs in 3,000 such seeds fell from 46 to 4. |
 
+## In the last pass
+
+Found in seeds 0 to 130,000, partly by an independent review. All are breaches of progress; none gave a wrong certificate.
+
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 20142, 26878, 102418, 118573 | Plain relaxation hovered near 1e-8 on a tiny basin, and met its tolerance only by luck. Single precision, rounded rings and trimming were all suspected. It was the floor of overlap, below. | A residual near its rounding is computed with compensation. |
+| 118730 | The Krylov method's own residual fell while the true one rose, in one version to 1e53. See [krylov.md](krylov.md). | No chain of images after a wait, and a new subspace begins with the true residual. |
+| 51524, 61249 | The 68 blocks of a restarted site took over 30 s to settle by plain sweeps. A worker rests after a successor's step, and these successors rested too. | No rest beside a successor that takes turns. The first fix spared only the successor, whose neighbours then rested for ever and never answered it (186, and four more in 1,500 seeds). |
+| 112212 | A top and three blocks were lost before the first sweep, and settled for 20 s to protect digits that nobody had. | A successor with a neighbour at a cold start joins at once. The same seed then settled within 3 s. |
+| 112212, 127798 | With sweeps of 0.3 s or more, the usual share of compute put the first report off past the 45 s that the auditor allows. | A run's first snapshot comes after 30 s, if that takes at most 4% of the time so far. Later ones keep to the usual share. |
+
+Still failing:
+
+- **26087.** Both machines restart, all blocks land on the first to come back, and that one is five times slow. The job converges steadily, but
+  not within the user's minute. A worker that returns is given blocks between jobs or when another lags, and a lone host lags behind nobody.
+- **48500, 49910.** An error bound is asked for at the very floor of float64. In peace the tiers meet it; here they stop just short and hand over to
+  Gauss-Seidel, which counts as a step down. The likely cause is a slightly poorer witness, which is never improved. That was not confirmed.
+
 ## In the methods
 
 - **The tiers blew up on small nonsymmetric M-matrices**, at worst in 8% of all jobs. The job stepped down correctly. The
   Petrov-Galerkin coarse matrix has since removed nearly all of it.
 - **Overlap has a floor on ill-conditioned systems** (seed 420: a cube of side 8 whose every patch is the whole cube).
   Each block solves its patch to rounding, but two blocks' copies then differ by the condition number times that. Live
-  residuals were 1e-12 while snapshots stayed near 1e-5. The certificate refuses, rightly. Not fixed.
+  residuals were 1e-12 while snapshots stayed near 1e-5. The certificate refuses, rightly. The cure is that of iterative refinement:
+  corrections from a residual in twice the precision bring every copy to the same last digits. Plain blocks now do that once their residual is
+  within 1,000 roundings. In rehearsal on basins of side 7 and 8, the worst residual at the floor fell from 2e-11 to 5e-14 and 9e-14. The tiers
+  were at 2e-13 there, and are unchanged.
 
 ## In the simulator's own checks
 

@@ -21,6 +21,10 @@ residuals, with the two cures in `subspace.rs`, around a cycle for the matrix wi
   images, and each new direction magnifies the last one's rounding. It now forgets them all after ten digits.
 - **Looking ahead at every step**, when a fault made every wait long, left the true residual at 0.14 while the recurred one converged (seed 3070 of the simulator).
   At most one direction in 21 now comes from a wait.
+- **It blew up after a wait** (seed 118730). A direction from a wait gained little, which looked like stagnation, so the next came from the last image.
+  Under a good preconditioner that gives the same image again but for a thirtieth, and so on for 47 steps, each magnifying the rounding of the last:
+  the method's residual said 2e-4 and the true one 1e53. A direction from a wait now never counts as stagnation. And whenever the directions are
+  forgotten, the true residual is computed anew. A chain that starts without a wait is still possible, but has not been seen.
 - **Central differences at a Péclet number of 40** were meant to be the example. Plain relaxation certified them by itself.
 
 ## What only it certifies
