@@ -69,6 +69,11 @@ def test_an_island_without_a_solution_is_pointed_at(tmp_path):
     assert job["worst_row"] >= 400 and "time limit" not in job["message"]
 
 
+def test_an_indefinite_system_ends_by_itself(tmp_path):
+    job = solve(tmp_path, poisson(40) - 3 * sparse.eye(1600), noise(1600), "--blocks", 4).json(NOT_CERTIFIED)
+    assert "none is left to try" in job["message"]
+
+
 @pytest.mark.parametrize("drift", [0.0, 0.3], ids=["still", "drifting"])
 def test_only_the_krylov_method_certifies_an_indefinite_system(tmp_path, drift):
     a = poisson(40) - 0.3 * sparse.eye(1600) + sparse.diags([-drift, drift], [-40, 40], shape=(1600, 1600))
