@@ -45,6 +45,7 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 | 20142, 26878, 102418, 118573 | Plain relaxation hovered near 1e-8 on a tiny basin, and met its tolerance only by luck. Single precision, rounded rings and trimming were all suspected. It was the floor of overlap, below. | A residual near its rounding is computed with compensation. |
 | 118730 | The Krylov method's own residual fell while the true one rose, in one version to 1e53. See [krylov.md](krylov.md). | No chain of images after a wait, and a new subspace begins with the true residual. |
 | 51524, 61249 | The 68 blocks of a restarted site took over 30 s to settle by plain sweeps. A worker rests after a successor's step, and these successors rested too. | No rest beside a successor that takes turns. The first fix spared only the successor, whose neighbours then rested for ever and never answered it (186, and four more in 1,500 seeds). |
+| 7310 | Plain relaxation "stalled" at 0.9. A path was cut from the start, so a block had never heard from one neighbour, and its rounds did not wait for that one. | A plain block's sweeps count once every neighbour has spoken. |
 | 112212 | A top and three blocks were lost before the first sweep, and settled for 20 s to protect digits that nobody had. | A successor with a neighbour at a cold start joins at once. The same seed then settled within 3 s. |
 | 112212, 127798 | With sweeps of 0.3 s or more, the usual share of compute put the first report off past the 45 s that the auditor allows. | A run's first snapshot comes after 30 s, if that takes at most 4% of the time so far. Later ones keep to the usual share. |
 

@@ -199,7 +199,12 @@ impl Unit for PlainBlock {
             let ring: Slab<f64> = points.iter().map(|&point| self.run.x[point as usize]).collect();
             publish.push(Update::values(neighbour.block.into(), Channel::Ring, ring));
         }
-        Step::Swept { residual_squared }
+        // Rounds wait only for neighbours that have spoken, so these sweeps would count against the method.
+        if self.run.peers.iter().all(|peer| peer.has_guessed) {
+            Step::Swept { residual_squared }
+        } else {
+            Step::Preparing
+        }
     }
 
     fn values(&mut self) -> Vec<f64> {
