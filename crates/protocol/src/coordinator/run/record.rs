@@ -1,0 +1,61 @@
+//! Keeping the running job's record true.
+
+use crate::{
+    JobRecord, JobState, Time,
+    coordinator::{Coordinator, sites::name_blocks, supervisor::Verdict, vigil::HoldUp},
+};
+
+impl Coordinator {
+    pub(super) fn keep_record(&mut self, now: Time) {
+        let Some(run) = &mut self.run else { return };
+        let job = &self.ledger.wanted.jobs[&run.order.job];
+        if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
+            return self.give_up(now, format!("the time limit of {limit} s ran out"));
+        }
+        if run.progress.unsuited {
+            let is_loss = run.order.method.restarts_after_a_loss();
+            return self
+                .follow(now, if is_loss { Verdict::Rewind } else { Verdict::Failed("does not suit this system") });
+        }
+        if run.vigil.is_stuck(now, run.job.stuck_after) {
+            run.job.stuck_after *= 2;
+            run.note(now, "set everything up anew, since some block had stopped hearing from its neighbours".into());
+            return self.restart(now, None, true);
+        }
+        let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
+            Some(HoldUp::Missing(blocks)) => (JobState::Paused, Some(advice_on(&blocks)), blocks),
+            Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
+            None => (JobState::Running, None, Vec::new()),
+        };
+        let has_old_news = run.job.events.first().is_some_and(|event| run.elapsed_s(now) > event.elapsed_s + 1.0);
+        if (job.state, &job.message, &job.missing_blocks, job.method) != (state, &message, &missing, run.order.method)
+            || has_old_news
+        {
+            let job = self.edit_running_job(now);
+            (job.state, job.message, job.missing_blocks) = (state, message, missing);
+        }
+    }
+
+    /// The running job's record, brought up to date.
+    pub(in crate::coordinator) fn edit_running_job(&mut self, now: Time) -> &mut JobRecord {
+        let run = self.run.as_mut().expect("a job is running");
+        let job = self.ledger.edit_job(run.order.job).expect("it has been acknowledged");
+        (job.elapsed_s, job.method) = (run.elapsed_s(now), run.order.method);
+        run.job.events.drain(..).for_each(|event| job.add_event(event));
+        job
+    }
+
+    pub(in crate::coordinator) fn end(&mut self, now: Time, state: JobState, message: Option<String>) {
+        tracing::debug!(target: "timeline", "ended");
+        self.edit_running_job(now).end(state, message);
+        self.run = None;
+    }
+}
+
+fn advice_on(missing: &[freewheel_model::BlockId]) -> String {
+    format!(
+        "no copy of {} can be reached. Start a worker that held one, or load the same model again under the same name \
+         (and, if the job had edits or a right-hand side from a file, submit it again with the same key). The job then resumes",
+        name_blocks(missing)
+    )
+}

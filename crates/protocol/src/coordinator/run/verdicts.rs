@@ -1,0 +1,105 @@
+//! What follows when a run has been judged: it goes on, goes back, steps down to a safer method, or ends the job.
+
+use freewheel_iteration::Method;
+
+use crate::{
+    JobState, Report, Time,
+    coordinator::{Coordinator, supervisor::Verdict},
+    notice::Aim,
+};
+
+/// A method that stalls after gaining many digits has met rounding, and can gain more on the error that is left. It may
+/// start again for as long as each start improves on the last by this factor.
+const REFINEMENT_GAIN: f64 = 0.1;
+
+impl Coordinator {
+    /// Starts the next step of Newton's method from the checkpoint, whose residual has this norm.
+    pub(in crate::coordinator) fn step_on(&mut self, now: Time, norm: f64) {
+        let run = self.run.as_ref().expect("only a run takes steps");
+        // Every other method would take the same steps.
+        let last = self.methods_after(run.order, &run.layout).last().copied();
+        let run = self.run.as_mut().expect("only a run takes steps");
+        run.job.newton.sweeps = run.sweeps();
+        if run.job.newton.goes_on(norm) {
+            self.restart(now, None, true);
+        } else if let Some(last) = last {
+            run.note(now, format!("Newton's steps did not settle, so the job stepped down to {last}"));
+            self.restart(now, Some(last), true);
+        } else {
+            self.give_up(now, "Newton's steps did not settle; the equations may have no solution".into());
+        }
+    }
+
+    pub(in crate::coordinator) fn follow(&mut self, now: Time, verdict: Verdict) {
+        let run = self.run.as_ref().expect("only a run is judged");
+        let (method, next) = (run.order.method, self.methods_after(run.order, &run.layout).first().copied());
+        let stored_norm =
+            self.job(run.order.job).and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.residual_norm);
+        let run = self.run.as_mut().expect("only a run is judged");
+        let is_excused =
+            verdict == Verdict::Failed("diverged") && run.is_linearised() && run.job.newton.excuses_divergence();
+        let verdict = if is_excused { Verdict::Rewind } else { verdict };
+        run.job.has_failed |= matches!(verdict, Verdict::Failed("diverged" | "stalled"));
+        match (verdict, next) {
+            (Verdict::CarryOn, _) => {}
+            (Verdict::Rewind, _) => {
+                run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
+                self.restart(now, None, false);
+            }
+            (Verdict::Rough, _) => {
+                run.note(
+                    now,
+                    format!("the {method} method left some rows rough, so the job stepped down to gauss-seidel"),
+                );
+                self.restart(now, Some(Method::GaussSeidel), false);
+            }
+            (Verdict::Stalled, _) => {
+                if run.is_linearised() && run.job.newton.forgives_stall() {
+                    return;
+                }
+                let gained = |&norm: &f64| {
+                    norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
+                };
+                let Some(norm) = stored_norm.filter(gained) else {
+                    return self.follow(now, Verdict::Failed("stalled"));
+                };
+                run.job.refined_from = norm;
+                run.note(
+                    now,
+                    format!("the {method} method reached its floor, so it started again from its best vector"),
+                );
+                self.restart(now, None, false);
+            }
+            (Verdict::Failed(how), Some(next)) => {
+                run.note(now, format!("the {method} method {how}, so the job stepped down to {next}"));
+                self.restart(now, Some(next), false);
+            }
+            (Verdict::Failed("diverged"), None) if !std::mem::replace(&mut run.job.reprieved, true) => {
+                self.restart(now, None, false)
+            }
+            (Verdict::Failed(how), None) => {
+                let best = self.ledger.wanted.jobs.get(&run.order.job).and_then(|job| job.best);
+                let advice = run.job.diagnosis.likely_cause(best.map(|best| best.residual));
+                self.give_up(now, format!("the {method} method {how}, and none is left to try; {advice}"));
+            }
+            (Verdict::Hopeless(why), _) => self.give_up(now, why),
+        }
+    }
+
+    /// The latest report may be of a vector that has diverged, so the message tells of the best.
+    pub(super) fn give_up(&mut self, now: Time, mut why: String) {
+        if self.run.as_ref().is_some_and(|run| run.order.aim != Aim::Solution) {
+            why = format!(
+                "no bound on the error could be proved, for want of a witness: {why}. A tolerance on the residual needs none"
+            );
+        }
+        let best = self.edit_running_job(now).best.map(|Report { residual, .. }| {
+            format!(
+                ". The best relative residual was {:.1e}, largest in row {}",
+                residual.relative(),
+                residual.worst_row
+            )
+        });
+        self.end(now, JobState::NotCertified, Some(why + &best.unwrap_or_default()));
+    }
+}
