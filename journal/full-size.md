@@ -54,8 +54,12 @@ The machine happened to host the middle site's top, with three other upper units
 had set up 2 s later. But units that are lost together settle in step, and a round took 0.3 to 0.5 s for as long as their hosts were also sending new second copies of their
 rows, and 0.07 s afterwards. The top joined at 17.4 s, and the site, which had had no coarse values meanwhile, needed 4 s more.
 
-Letting them settle each at its own pace changed nothing in rehearsal (7.11 and 7.54 s either way), which has no copying in it, so it was not kept. Putting the
-copies off would be quicker, and would leave 119 blocks on one machine for longer. A standby top, set up in advance, is the untried cure.
+The median successor answered in 0.1 s, and a different one was late each round. So **each now settles at its own pace**. Rehearsal showed no gain from that (7.11 and
+7.54 s either way), since its delays are all alike, and we nearly dropped it. Its first form failed 21 of 2,661 simulated seeds: two waiting units kept each other urgent
+for ever, and starved the one that both awaited. A block may now run three sweeps ahead of its slowest partner.
+
+On a second, quicker fleet, a lost top was back 0.9 s after its loss was noticed. That run was a re-solve and lost other units, so it is no exact comparison. A lost machine there cost 4 to 5 s:
+about 2 s to notice it, and 3 s more for storing the result, which we take to be waiting behind the new copies of the rows. Putting those copies off would be quicker, and would leave 120 blocks on one machine for longer.
 
 ## What is left
 
