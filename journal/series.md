@@ -42,6 +42,7 @@ workers did not have their cores to themselves. The clock stops between rounds o
 | --- | --- | --- | --- | --- | --- |
 | 100 scenarios, seed 21, a worker killed in the 46th | 100 | 186 | **1,939** | 94% | 9.1e-9 |
 | 100 scenarios, seed 31, likewise, in rounds of 20, at 471f5f4 | 100 | 186 | **1,940** | 96% | 9.9e-9 |
+| 100 scenarios, seed 73, likewise, at afccb6e, **on a quiet machine** | 100 | 148 | **2,434** | 95% | 9.8e-9 |
 | 20 scenarios, seed 11, a worker killed in the 10th | 20 | 34 | 2,130 | 87% | 9.3e-9 |
 | 12 monthly steps, seed 22, a worker killed, load up to 300 | 12 | 36 | 1,191 | 41% | 6.9e-9 |
 

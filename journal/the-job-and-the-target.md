@@ -50,3 +50,24 @@ cycle a sweep, and there is no coarse level.
 That is one run, on a machine that other work kept at a load of 60 to 90, so the times are too long, perhaps by half. The
 sweep counts are the lesson: about a digit in 330 sweeps, three times worse than the design's model at side 768, as one
 expects when the error must cross a larger basin one overlap at a time.
+
+We had guessed that a quiet machine would halve that time. It did not, on seed 71 at least: there the baseline stood at 7e-6
+when it reached a limit of 330 s.
+
+## Where we stand
+
+Medians of three new seeds on a quiet machine, taking turns with the rivals. [The results](../docs/results.md) have every run of the second row.
+
+| Commit | Seeds | Seconds (worst) | Re-solve | Sweeps | `two-level` | `amg-wan` | `amg-tuned`, ideal fleet |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `c5dee2f` | 51 to 53 | 5.83 (8.11) | 5.80 | 100 | 21.2 | 34.3 | 7.2 |
+| `afccb6e` | 71 to 73 | **2.12** (2.44) | 1.91 | 22 | 21.4 | 35.6 | 6.8 |
+
+The aim is met: riverbend takes us a third of what the ideal fleet takes PETSc. Slow links and slow machines still cost
+something, since our own time on the ideal fleet is 1.74 s.
+
+**The two rows overstate the gain between them**, because the first drew two slow basins and the second none. Seed 53, run at
+both commits, went only from 5.83 to 5.27 s. Seeds 51 and 52 went from 8.11 and 3.07 s to [2.83 and 2.74](placement.md), at a commit in between.
+
+One mark is missed: two workers that turn slow halfway cost 1.64 times, against 1.4. The first row met it, at 0.93, but only
+because its undisturbed runs were so uneven. The loss is 1.3 to 1.6 s, and a job of 2.1 s allows 0.85.
