@@ -49,12 +49,15 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 | 112212 | A top and three blocks were lost before the first sweep, and settled for 20 s to protect digits that nobody had. | A successor with a neighbour at a cold start joins at once. The same seed then settled within 3 s. |
 | 112212, 127798 | With sweeps of 0.3 s or more, the usual share of compute put the first report off past the 45 s that the auditor allows. | A run's first snapshot comes after 30 s, if that takes at most 4% of the time so far. Later ones keep to the usual share. |
 
+- **26087.** Both machines restarted, all blocks landed on the first to come back, and that one was five times slow. Sharing them would have halved a sweep,
+  which is within the slack that keeps blocks from being moved. The slack is now less while about half of a site stands idle.
+- **48500.** An error bound was asked for at the very floor of float64. A witness was accepted up to three times worse than the best, so whether the tiers could meet the bound
+  depended on when theirs was caught. It must now be within a quarter, and the tiers start again from their best vector before they hand over to Gauss-Seidel.
+
 Still failing:
 
-- **26087.** Both machines restart, all blocks land on the first to come back, and that one is five times slow. The job converges steadily, but
-  not within the user's minute. A worker that returns is given blocks between jobs or when another lags, and a lone host lags behind nobody.
-- **48500, 49910.** An error bound is asked for at the very floor of float64. In peace the tiers meet it; here they stop just short and hand over to
-  Gauss-Seidel, which counts as a step down. The likely cause is a slightly poorer witness, which is never improved. That was not confirmed.
+- **49910.** A second job on a model is polished by Gauss-Seidel at the floor, long after the last fault. The retrial in peace runs that job alone, so it must first find
+  a witness, steps down on the way, and never comes to the same pass. We think that the retrial is wrong and not the system, and have changed neither.
 
 ## In the methods
 

@@ -97,4 +97,5 @@ My first mix certified only 42% where the test asks for half, so I made hopeless
 | The comparison matrix's signs | 2 |
 | The neighbours' parts of a column's sum | 86 |
 
-Seed 502 lies beyond CI's slice.
+Seed 502 lies beyond CI's slice. These runs, and the costs on this page, were made when a witness could have `ρ` up to 0.5. It is now 0.1, which asks for
+under a digit more of the witness ([why](bugs-found-by-the-simulator.md)).

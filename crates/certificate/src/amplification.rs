@@ -26,8 +26,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Demand, Dominance, Equations, Quantity, Residual, Size};
 
-/// The largest `ρ` that we accept of a witness. Its bound is then within a factor of 3 of the best of its kind.
-const ROUGHNESS: f64 = 0.5;
+/// The largest `ρ` that we accept of a witness. Its bound is then within a quarter of the best of its kind, so that what
+/// a model can be asked for hardly depends on the moment at which its witness was caught.
+const ROUGHNESS: f64 = 0.1;
 
 /// For the matrix with this hash, `‖e‖∞` is at most `factor` times the norm of the residual that the proof names.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

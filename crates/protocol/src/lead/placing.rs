@@ -4,7 +4,7 @@ use freewheel_iteration::{Method, UnitId};
 
 use super::{
     Lead,
-    arrears::{Arrears, Sighting},
+    arrears::{Arrears, SLACK, Sighting},
     cast::Part,
     census::Census,
     members::Members,
@@ -15,6 +15,11 @@ use crate::{
     notice::{Orders, Profile, Pulse},
     post::Post,
 };
+
+/// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
+/// idle, that is no mere unevenness, and less of it is put up with.
+const HALF_IDLE: f64 = 0.4;
+const SLACK_WHILE_HALF_IDLE: f64 = 1.5;
 
 impl Lead {
     pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
@@ -103,8 +108,15 @@ impl Lead {
         let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
         let is_steady =
             sweeping >= placement.blocks() && placement.units.values().zip(self.cast.parts.values()).all(is_at_home);
-        let even_sweep =
-            |seen: &Arrears| is_steady.then(|| placement.even_sweep(&candidates(&self.members, seen, post.me())));
+        let even_sweep = |seen: &Arrears| {
+            let candidates = candidates(&self.members, seen, post.me());
+            let is_idle = |candidate: &&Candidate| sightings.iter().all(|sighting| sighting.worker != candidate.id);
+            let speed = |some: &mut dyn Iterator<Item = &Candidate>| some.map(|candidate| candidate.speed).sum::<f64>();
+            let is_half_idle =
+                speed(&mut candidates.iter().filter(is_idle)) > HALF_IDLE * speed(&mut candidates.iter());
+            let strictness = if is_half_idle { SLACK_WHILE_HALF_IDLE / SLACK } else { 1.0 };
+            is_steady.then(|| strictness * placement.even_sweep(&candidates))
+        };
         self.arrears.reckon(now, run.job, &sightings, even_sweep);
         may_move(orders) && self.arrears.is_move_due()
     }

@@ -46,14 +46,7 @@ impl Coordinator {
                 run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
                 self.restart(now, None, false);
             }
-            (Verdict::Rough, _) => {
-                run.note(
-                    now,
-                    format!("the {method} method left some rows rough, so the job stepped down to gauss-seidel"),
-                );
-                self.restart(now, Some(Method::GaussSeidel), false);
-            }
-            (Verdict::Stalled, _) => {
+            (verdict @ (Verdict::Stalled | Verdict::Rough), _) => {
                 if run.is_linearised() && run.job.newton.forgives_stall() {
                     return;
                 }
@@ -61,7 +54,13 @@ impl Coordinator {
                     norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
                 };
                 let Some(norm) = stored_norm.filter(gained) else {
-                    return self.follow(now, Verdict::Failed("stalled"));
+                    if verdict == Verdict::Stalled {
+                        return self.follow(now, Verdict::Failed("stalled"));
+                    }
+                    let news =
+                        format!("the {method} method left some rows rough, so the job stepped down to gauss-seidel");
+                    run.note(now, news);
+                    return self.restart(now, Some(Method::GaussSeidel), false);
                 };
                 run.job.refined_from = norm;
                 run.note(
