@@ -54,10 +54,11 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 - **48500.** An error bound was asked for at the very floor of float64. A witness was accepted up to three times worse than the best, so whether the tiers could meet the bound
   depended on when theirs was caught. It must now be within a quarter, and the tiers start again from their best vector before they hand over to Gauss-Seidel.
 
-Still failing:
+Still failing, of seeds 0 to 100,000 after those two mends:
 
-- **49910.** A second job on a model is polished by Gauss-Seidel at the floor, long after the last fault. The retrial in peace runs that job alone, so it must first find
-  a witness, steps down on the way, and never comes to the same pass. We think that the retrial is wrong and not the system, and have changed neither.
+- **4520, 49910, 52300.** In each, a model's second job asks for an error bound at the floor of float64, and is handed to Gauss-Seidel for its last digits, which counts as a step down.
+  The retrial in peace runs that job alone, so it must first find a witness, and does not come to the same pass. In 49910 the last fault is long past. No answer is wrong.
+  We suspect the retrial and not the system, but have not shown it, and have changed neither.
 
 ## In the methods
 
