@@ -58,7 +58,8 @@ Still failing, of seeds 0 to 100,000 after those two mends:
 
 - **4520, 49910, 52300.** In each, a model's second job asks for an error bound at the floor of float64, and is handed to Gauss-Seidel for its last digits, which counts as a step down.
   The retrial in peace runs that job alone, so it must first find a witness, and does not come to the same pass. In 49910 the last fault is long past. No answer is wrong.
-  We suspect the retrial and not the system, but have not shown it, and have changed neither.
+  As an experiment, half the retrials were preceded by a job that leaves a witness. 4520 and 49910 then came to the same pass in peace, so no fault is to blame for them. 52300 did not in twelve tries.
+  The retrial has not been changed, since that needs an independent review.
 
 ## In the methods
 
