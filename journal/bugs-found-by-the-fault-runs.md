@@ -79,3 +79,58 @@ Fifteen virtual machines in three sites, 80 ms apart, at `30f62b6`. The checker 
   plain relaxation could not find the guess in time. The tiers find it now, and the basin passes with the old limits.
 - **The evenness of tiles** had been loosened from 1.1 to 1.2 when their edges were aligned. Aligned ones measure 1.106 at
   worst and are held to 1.11; others are held to 1.1 again.
+
+## A second independent review
+
+Its author had written none of the code. The runs asked only for linear solves to a relative tolerance, so it added `--varied` and left
+the plain runs' workload as it was. The first pass, at `5952643`, was of seeds 2000 to 2203 plain, 6000 to 6203 varied, and 0 to 101,999
+in the simulator. 201 plain runs were clean, 176 varied ones, and all but 9 seeds. No vector, bound or report was wrong.
+
+| Failures | What happened | Outcome |
+| --- | --- | --- |
+| 21 of the 34 varied runs that destroy a site, such as 6017 | A job with an edited matrix stayed paused, though its model had been loaded and the job submitted again. The edited model was made again only if the job was paused already. | **Fixed**, from `d17bd25` on. |
+| 6005 | A worker was lost in a step of Newton's. The residual went to 1e151, and the job stepped down twice before it certified. | Such a step is now taken again (`c308e96`). The cause was read from the logs, and not reproduced. |
+| 2062, 2080, 2092, 6106, 6178 | The lab emptied a new etcd member's file while the member read it. | The lab is fixed. |
+| 6010, 6012, 6112, 6180 | The new user asked a basin for an error of 0.01 or 0.1, at or under float64's floor. Jobs said so, or finished by `gauss-seidel`, as documented. | The test was wrong, and now asks for 3 or 100. Its checks are as they were. |
+| Simulator: 475, 3070, 26878, 27387, 51524, 61249 | A job was set up anew, or stepped down, because of a fault. | **Fixed**; see [the simulator's bugs](bugs-found-by-the-simulator.md). |
+| Simulator: 26087, 48500, 49910 | See there. | **Open.** |
+
+Six trial runs before that found two more mistakes of the new user's: edits together with an uploaded guess, which are refused, and 1e-9 on a wetland,
+which is under its rounding. A wrong guess of the review's: eleven of the paused jobs seemed to be running without a word, because the checker
+named their last state, from just after a new coordinator had taken them over. It now names the state that a job had when time ran out.
+
+### After the fixes, at `4c1844e`
+
+The same seeds, once, on 102 virtual machines. No vector, bound or report was wrong, and no job or result was lost.
+
+| | Clean | In the clean ones |
+| --- | --- | --- |
+| Plain runs | 203 of 204 | 1,754 faults, 6,537 converged jobs; 7,086 results and 942 reports recomputed |
+| Varied runs | 202 of 204 | 2,071 faults, 2,679 converged jobs: 1,099 nonlinear, 840 edited, 753 with `max_error`, 142 by `krylov`; 1,128 bounds recomputed |
+| Simulator | 101,997 of 102,000 | The others are 26087, 48500 and 49910, in which a job steps down under faults and not in peace |
+
+- **6104, open: a breach of promise 3.** A worker was lost in a step of Newton's, the tiers were then said not to suit the wetland, and
+  the job stepped down to `plain`. It certified.
+- **2004.** A worker had a block and made no sweep for 7 s while another was paused. Its own copies had been corrupted 2 s before, so with
+  the pause two machines of the site were out, and the job duly named that block as without a copy. That is beyond the promise, but
+  the job said so only after 8 s. The check is unchanged, and counts it as a failure.
+- **6075.** Three stalls gave only two counts of sweeps to compare, and three are needed. Nothing was seen to be broken.
+
+**On separate machines**, at both commits: fifteen in three sites, 80 ms apart, with no breach. There were 110 s of varied load under eight faults
+(power lost on machines and on a site, pauses, partitions), in which 44 and 47 jobs converged. Then every machine lost power within about a
+second of an acknowledgement, and again of "converged". Last, a machine with an etcd member was destroyed just after an acknowledgement,
+and every result was fetched again.
+
+### The tests that had been changed
+
+| Test | Verdict |
+| --- | --- |
+| The indefinite system, replaced by one that defeats every method | Weaker, for no reason: the old one still passes. **Restored**, beside the new one. |
+| A full disk: the last save is tried again | Weaker: a deletion that returned early would pass. **Tightened**: the file must be gone at once, and only "full" is tried again. |
+| The simulator excuses a step down before the first fault, and calls a job "stalled" after a minute | Stricter than the old excuse, which any failure gave. A job that hangs with no fault at all is still excused here. |
+| Stray blobs after a restored store | Sound. Only blobs that came under the false store are spared, and only from the check for garbage. |
+| The fishery's horizon, 600 to 20 | Sound: a contraction no longer takes Newton's steps, and the wetland does. Slow contractions are no longer simulated. |
+| `bench/sabotage`'s new patterns | The same bugs. All twenty were planted again, and caught. |
+| "Not found" for a deleted model; the false convergence's matrix; the valley as a grid; MODFLOW's one certificate; tiles by layers; transport's exemption from symmetry | As strict. |
+| MODFLOW's heads that do not settle; the speedometer's windows | They went with `max_iterations` and with the windows. What replaced those has tests. |
+| Sweeps compared in a stall, open rests, the basin's guess, the evenness of tiles, links limited both ways | Stricter. |
