@@ -116,8 +116,21 @@ The same seeds, once, on 102 virtual machines. No vector, bound or report was wr
   the job said so only after 8 s. The check is unchanged, and counts it as a failure.
 - **6075.** Three stalls gave only two counts of sweeps to compare, and three are needed. Nothing was seen to be broken.
 
-**On separate machines**, at both commits: fifteen in three sites, 80 ms apart, with no breach. There were 110 s of varied load under eight faults
-(power lost on machines and on a site, pauses, partitions), in which 44 and 47 jobs converged. Then every machine lost power within about a
+### After the last change, at `b858432`
+
+The same seeds again, once. No vector, bound or report was wrong, and no job or result was lost.
+
+| | Clean | In the clean ones |
+| --- | --- | --- |
+| Plain runs | 204 of 204 | 1,759 faults, 6,305 converged jobs; 6,787 results and 938 reports recomputed |
+| Varied runs | 203 of 204 | 2,046 faults, 2,615 converged jobs: 1,078 nonlinear, 809 edited, 746 with `max_error`, 141 by `krylov`; 1,088 bounds recomputed |
+| Simulator | 101,997 of 102,000 | The others are 4520, 49910 and 52300, in which a job steps down under faults and not in peace |
+
+**6135, open**, is 6104 again: just after a takeover the tiers "do not suit", and the job steps down. Nothing was changed for 2004, 6075
+or 6104, so their passing now shows only that a seed does not fix the timing.
+
+**On separate machines**, at all three commits: fifteen in three sites, 80 ms apart, with no breach. There were 110 s of varied load under eight faults
+(power lost on machines and on a site, pauses, partitions), in which 44, 47 and 46 jobs converged. Then every machine lost power within about a
 second of an acknowledgement, and again of "converged". Last, a machine with an etcd member was destroyed just after an acknowledgement,
 and every result was fetched again.
 
