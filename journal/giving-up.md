@@ -51,3 +51,9 @@ worse than zero, as with some islands.
 
 Gauss-Seidel keeps its 1,000 rounds unless the matrix is known to be singular, since it is the one method with a proof. In the exact test, 173 of 20,000 jobs were still
 going after 90 simulated seconds; I did not find out how many would have been certified.
+
+## A mirage
+
+One test of an island with no solution failed once. In 62 of 2,000 repeats the island's heads had run off so far that its residual rounded to nothing, and the job named a
+"best" residual of 2e-3, or less, beside its own proof that none could be under 0.24. The bound on rounding kept that from being certified. Such a snapshot is now neither reported nor kept,
+and 1,500 repeats were all right. This came after the last independent fault runs.

@@ -72,5 +72,5 @@ both commits, went only from 5.83 to 5.27 s. Seeds 51 and 52 went from 8.11 and 
 One mark is missed: two workers that turn slow halfway cost 1.64 times, against 1.4. The first row met it, at 0.93, but only
 because its undisturbed runs were so uneven. The loss is 1.3 to 1.6 s, and a job of 2.1 s allows 0.85.
 
-After the last fixes, `737bdbd` took **2.44 s** (worst 2.47) in turns with `afccb6e`, which took 2.23 (2.24). We have not found the cause
-of that 0.2 s, and the README gives the later figure. Slowed workers then cost 1.74, 1.15 and 1.09 times.
+After the last fixes, `737bdbd` took **2.44 s** (worst 2.47) in turns with `afccb6e`, which took 2.23 (2.24). With the order reversed the later code
+was 0.1 s the quicker, at 2.51 s, so whichever runs second seems to lose. Slowed workers then cost 1.74, 1.15 and 1.09 times.
