@@ -8,7 +8,12 @@ use std::time::Duration;
 use freewheel_certificate::{Demand, Equations, Norm, Residual, Tolerance, Void};
 
 use super::{
-    Coordinator, hopeless, newton, run::Run, sites::Sites, supervisor::Verdict, target::Target, timing::Purpose,
+    Coordinator, hopeless, newton,
+    run::Run,
+    sites::Sites,
+    supervisor::{Verdict, is_swamped},
+    target::Target,
+    timing::Purpose,
 };
 use crate::{
     Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time,
@@ -174,8 +179,10 @@ impl Coordinator {
         // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
         let is_last_of_step = is_linearised && snapshot.purpose == Purpose::Finish;
         let ends_step = is_last_of_step && !newton::has_run_away(&residual);
-        let is_checkpoint =
-            ends_step || !is_linearised && residual.is_finite() && residual.norm < fallback_norm && is_wanted;
+        // A vector that has run away can round to a small residual. It would pass for the best, and point at the wrong row.
+        let is_mirage = certificate.is_none() && !is_linearised && job.report.is_some() && is_swamped(&residual);
+        let is_better = residual.is_finite() && residual.norm < fallback_norm && !is_mirage;
+        let is_checkpoint = ends_step || !is_linearised && is_better && is_wanted;
         self.run.as_mut()?.snapshot.as_mut()?.order.is_pressing |= certificate.is_some();
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
@@ -187,7 +194,7 @@ impl Coordinator {
         self.learnt_bias = Some((run.order.setup, run.timing.learnt_bias()));
         let report = run.report(now, &snapshot, criterion.error_bound(&residual), vector)?;
         tracing::info!(snapshot = %number, purpose = ?snapshot.purpose, relative = residual.relative(), "tallied");
-        if residual.is_finite() {
+        if residual.is_finite() && !is_mirage {
             let job = self.edit_running_job(now);
             job.add_report(report, vector.filter(|_| options.audit));
             if let Some(vector) = vector.filter(|_| is_checkpoint) {

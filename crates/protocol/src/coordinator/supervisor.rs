@@ -26,6 +26,15 @@ const STANDSTILL: f64 = 1.0 / 8.0;
 const STILL_SNAPSHOTS: u32 = 3;
 const SHORT_PATIENCE: u64 = 100;
 
+fn has_run_away(residual: &Residual) -> bool {
+    residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm
+}
+
+/// Whether a vector is so large that its computed residual says nothing.
+pub(super) fn is_swamped(residual: &Residual) -> bool {
+    has_run_away(residual) && residual.rounding_bound > residual.norm
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(super) enum Verdict {
     CarryOn,
@@ -157,9 +166,7 @@ impl Supervisor {
             return Verdict::Hopeless(why);
         }
         if let Some(why) = hopeless::below_rounding(residual, demands) {
-            let has_run_away =
-                residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm;
-            return if has_run_away { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
+            return if has_run_away(residual) { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
         }
         if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
             return Verdict::Rough;
