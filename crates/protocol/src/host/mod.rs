@@ -1,12 +1,16 @@
 //! The role that every worker has: running the units and keeping the blobs that its lead gives it.
 //!
-//! A host waits for nobody. If its lead falls silent, it carries on with its last briefing.
+//! A host waits for nobody. If its lead falls silent, it carries on with its last briefing. Its life is one loop: choose a
+//! [`task`] by the [`schedule`], have the driver run it, take in the [`outcome`], and do its [`reporting`].
 
 mod cut;
+mod due;
 mod effort;
 mod held;
 mod idling;
+mod outcome;
 mod pace;
+mod reporting;
 mod resident;
 mod rest;
 mod schedule;
@@ -16,28 +20,24 @@ mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 pub use effort::Effort;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
-use held::Held;
 use idling::Idling;
 use pace::Pace;
 use resident::Resident;
 use rest::Rest;
 use scrub::Scrub;
 use shelf::Shelf;
-use task::Done;
 pub use task::{Computed, Task};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time,
-    notice::{Briefing, Holdings, Notice, Profile, Progress, Pulse, Subject, Tallied},
+    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time, WorkerId,
+    notice::{Briefing, Progress, Subject},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
 };
-
-/// How long upper tiers may run ahead of the blocks that share their worker.
-const MOST_CREDIT_S: f64 = 0.05;
 
 pub(crate) struct Host {
     machine: String,
@@ -50,21 +50,23 @@ pub(crate) struct Host {
     scrub: Scrub,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
-    unsaved: Vec<(BlobName, bytes::Bytes, Option<crate::WorkerId>)>,
+    /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
+    unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Option<Computing>,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     credit_s: f64,
     rest: Rest,
-    /// The latest snapshot, and when it came to its turn.
+    /// The latest snapshot, and when the schedule first saw it. Its patience runs from then.
     snapshot_heard: Option<(SnapshotNumber, Time)>,
-    /// How many steps it has made.
+    /// How many steps it has made, of any unit.
     turns: u64,
     idling: Idling,
     pace: Pace,
-    /// The fields that belong to the worker and not to any block.
+    /// The part of its progress that belongs to the worker and not to any block, such as the time that it has been busy.
     effort: Progress,
     /// When it last added to the run's age.
     aged_at: Option<Time>,
+    /// How many steps its blocks have made.
     steps: u64,
     /// The lead that it last reported to, and whether there is more to report.
     reported_to: Option<Holder>,
@@ -185,73 +187,6 @@ impl Host {
         (self.briefing, self.changed) = (briefing, true);
     }
 
-    pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailbox: &mut Mailbox) {
-        let computing = self.computing.take().expect("a task was outstanding");
-        let took = now.saturating_sub(computing.since);
-        self.idling.handle_computed(now);
-        self.account(&done, computing.unit, took.as_secs_f64());
-        let unit = computing.unit.map(|unit| unit.index);
-        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit, "{}", done.describe(computing.unit));
-        match (*done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
-            (Done::Made(make, made), _) => {
-                self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));
-                if let Some((name, bytes)) = made {
-                    self.shelf.handle_loaded(name, bytes.clone());
-                    self.changed = true;
-                    self.unsaved.push((name, bytes, make.mirror));
-                }
-            }
-            (Done::Checked(name, patch), _) => drop(self.shelf.patches.insert(name, patch)),
-            (_, None) => {}
-            (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(begun, mailbox),
-            (Done::Begun(Err(reason)), Some(resident)) => {
-                resident.progress = Progress::default();
-                resident.failure = Some((self.effort.run, format!("{} cannot start: {reason}", resident.id)));
-                self.changed = true;
-            }
-            (Done::Stepped(unit, step, updates), Some(resident)) => {
-                resident.unit = Some(unit);
-                resident.handle_step(step, took, updates, mailbox);
-                if resident.has_just_swept {
-                    self.pace.handle_sweep(took.as_secs_f64());
-                }
-                if resident.is_catching_up() {
-                    self.rest.handle_successor_step(now, took);
-                } else if resident.id.block().is_some() {
-                    self.rest.handle_sweep(now, took, self.residents.len());
-                }
-            }
-            (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
-                resident.unit = Some(unit);
-                resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
-                self.changed = true;
-            }
-            (Done::Held(held, snapshot), Some(resident)) => resident.handle_frozen(snapshot, held, mailbox),
-            (Done::Tallied(tally, snapshot), Some(resident)) => {
-                if let Some(cut) = resident.cut.as_mut().filter(|cut| cut.snapshot == snapshot) {
-                    (cut.tally, self.changed) = (tally.ok(), true);
-                }
-            }
-        }
-    }
-
-    fn account(&mut self, done: &Done, unit: Option<UnitId>, seconds: f64) {
-        self.effort.busy_s += seconds;
-        match done {
-            Done::Stepped(..) if unit.is_some_and(|unit| unit.block().is_some()) => {
-                self.steps += 1;
-                self.credit_s += seconds;
-            }
-            Done::Stepped(..) | Done::Made(..) => self.credit_s -= seconds,
-            Done::Froze(..) | Done::Held(..) | Done::Tallied(..) => {
-                self.effort.detection_s += seconds;
-                self.effort.snapshot_s += seconds;
-            }
-            Done::Begun(_) | Done::Checked(..) => {}
-        }
-        self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
-    }
-
     pub fn poll(
         &mut self,
         now: Time,
@@ -277,11 +212,7 @@ impl Host {
                     self.computing = Some(Computing { since: now, unit });
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
-                None => {
-                    let rested = self.rest.lasts_until().filter(|&end| now < end);
-                    let ends = rested.into_iter().chain(self.end_of_sitting_out(now));
-                    self.wake = self.is_busy().then(|| ends.fold(self.idling.next_wake(now), Time::min));
-                }
+                None => self.wake = self.is_busy().then(|| self.next_look(now)),
             }
         }
     }
@@ -316,55 +247,5 @@ impl Host {
             self.drain = Drain::Done;
             out.push(Output::Drained);
         }
-    }
-
-    fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
-        let failure = self.residents.values().find_map(|resident| resident.failure.clone());
-        let profile = Profile {
-            term: lead.term,
-            machine: self.machine.clone(),
-            api: self.api.clone(),
-            speed: self.speed,
-            draining: self.drain != Drain::No,
-            trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
-            run: self.briefing.work.run,
-            units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
-        };
-        post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, blobs: self.shelf.on_disk().clone() }));
-        post.tell(lead.worker, Notice::Profile(Arc::new(profile)));
-        if let Some(tallied) = self.tallied() {
-            post.tell(lead.worker, Notice::Tallied(Arc::new(tallied)));
-        }
-        if beat {
-            let mut progress = self.effort;
-            self.residents.values().for_each(|resident| progress.include(&resident.progress));
-            progress.sweep_s = self.sweep().as_secs_f64();
-            let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
-            let upper_units = running.clone().filter(|resident| resident.id.block().is_none());
-            let upper_units = upper_units.filter(|it| it.is_under_way(progress.run)).map(|it| it.id).collect();
-            let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
-            post.tell(
-                lead.worker,
-                Notice::Pulse(Pulse {
-                    progress,
-                    steps: self.steps,
-                    block_sweep_s: self.pace.block_sweep_s(),
-                    upper_units,
-                    blocks,
-                }),
-            );
-        }
-    }
-
-    /// The first level of the reduction: the sum over this worker's blocks, once it has them all.
-    fn tallied(&self) -> Option<Tallied> {
-        let snapshot = self.briefing.work.snapshot?.number;
-        let mut sum = Tallied::new(snapshot);
-        for resident in self.residents.values().filter(|resident| resident.id.block().is_some()) {
-            let cut = resident.cut.as_ref().filter(|cut| cut.snapshot == snapshot)?;
-            let (tally, islands) = cut.tally.as_ref()?;
-            sum.merge(tally, islands).expect("a worker hosts each block once");
-        }
-        (!sum.tally.frozen().is_empty()).then_some(sum)
     }
 }
