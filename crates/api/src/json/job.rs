@@ -1,63 +1,12 @@
-//! Jobs, from the submission to the certificate.
+//! A job as its users see it.
 
-use freewheel_certificate::{self as certificate, Criterion, Norm, Tolerance};
+use freewheel_certificate::{Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Gallery, Hash, TimeStep};
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amplification, Estimate, Model, Pinned};
-use crate::Error;
-
-/// A job to run. Only the model must be given.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
-pub struct Submission {
-    /// The name or number of a stored model.
-    pub model: String,
-    /// Submitting again with the same key gives the same job, so give one if you may retry.
-    pub key: Option<String>,
-    /// For a gallery model: take this night's right-hand side.
-    pub night: Option<u32>,
-    /// Take the right-hand side of this gallery model, which must have the same matrix.
-    pub gallery: Option<String>,
-    /// Take a right-hand side that was uploaded under the same key.
-    pub rhs: Option<Pinned>,
-    /// Changes to the model, which the workers apply in order. See docs/series.md.
-    #[serde(default)]
-    #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
-    pub edits: Vec<Edit>,
-    /// Take one implicit time step from the result of `from_job`.
-    #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
-    pub step: Option<TimeStep>,
-    /// Start from the result of this job.
-    pub from_job: Option<u64>,
-    /// Start from a vector that was uploaded under the same key.
-    pub x0: Option<Pinned>,
-    /// Certify `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x₀‖)`. The default is 1e-8, or 0 if `reduction` or
-    /// `max_error` is given.
-    pub rtol: Option<f64>,
-    /// The default is 0.
-    pub atol: Option<f64>,
-    /// The tolerance relative to the starting residual. The default is 0.
-    pub reduction: Option<f64>,
-    /// The norm of those three tolerances: `two`, which is the default, or `max`.
-    #[schema(value_type = Option<String>, example = "max")]
-    pub norm: Option<Norm>,
-    /// Certify that no unknown is further than this from the exact solution.
-    pub max_error: Option<f64>,
-    pub time_limit_s: Option<f64>,
-    /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
-    /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
-    pub status_share: Option<f64>,
-    /// Use this method and no other.
-    #[schema(value_type = Option<String>)]
-    pub method: Option<Method>,
-    /// Store the vector of every reported snapshot, so that the reports can be checked too.
-    #[serde(default)]
-    pub audit: bool,
-}
+use super::{Amplification, Estimate, Report, Residual};
 
 /// A job as it was committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -117,53 +66,6 @@ pub enum JobState {
     Cancelled,
 }
 
-/// What one consistent snapshot showed.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Report {
-    /// Higher in every later report.
-    pub snapshot: u64,
-    #[serde(flatten)]
-    pub residual: Residual,
-    /// No unknown is further than this from the exact solution. Present once some job on the model has had `max_error`.
-    pub error_bound: Option<f64>,
-    /// The mean over blocks.
-    pub sweeps: f64,
-    /// The share of the workers' computing that has gone to snapshots.
-    pub detection_share: f64,
-    /// Seconds into the job at which the snapshot was called.
-    pub called_s: f64,
-    /// When its residual was known.
-    pub tallied_s: f64,
-    /// When its vector was stored, if it was kept.
-    pub stored_s: Option<f64>,
-}
-
-/// The residual `b − A x` of one consistent vector.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct Residual {
-    pub unknowns: u64,
-    /// `‖b − A x‖₂`.
-    pub absolute_residual: f64,
-    /// `‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0.
-    pub relative_residual: f64,
-    pub rhs_norm: f64,
-    /// How far the exact absolute residual, or one computed in float64 in any order, can be from ours.
-    pub rounding_bound: f64,
-    pub worst_row: u64,
-    /// That row's residual. Its size is `‖b − A x‖∞`.
-    pub worst_residual: f64,
-    /// `‖b‖∞`.
-    pub largest_rhs: f64,
-    /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
-    pub budget_error: f64,
-    #[schema(value_type = String)]
-    pub matrix_hash: Hash,
-    #[schema(value_type = String)]
-    pub rhs_hash: Hash,
-    #[schema(value_type = String)]
-    pub vector_hash: Hash,
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Milestone {
     pub snapshot: u64,
@@ -185,51 +87,6 @@ pub enum News {
     Estimate(Estimate),
 }
 
-/// A residual computed afresh from what is stored.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Verification {
-    pub job: u64,
-    pub snapshot: u64,
-    /// A result must meet the job's tolerance, rounding included. Any other snapshot must agree with its report.
-    pub verified: bool,
-    pub residual: Residual,
-    /// What the job said of this snapshot, if it still remembers.
-    pub reported_relative_residual: Option<f64>,
-    /// The largest residual that meets the job's tolerance, in its norm, if it has one for the residual.
-    pub limit: Option<f64>,
-    pub error_bound: Option<f64>,
-}
-
-/// Every `stride`th cell of one layer, each way.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Map {
-    pub layer: u32,
-    pub stride: u32,
-    pub rows: u32,
-    pub columns: u32,
-    /// Row by row.
-    pub values: Vec<f64>,
-}
-
-impl Submission {
-    /// The gallery model whose right-hand side is asked for in place of the model's own, if any.
-    pub(crate) fn take_gallery(&mut self, model: &Model) -> crate::Result<Option<Gallery>> {
-        let own = || -> crate::Result<Gallery> {
-            let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
-            Ok(model.gallery.as_ref().ok_or(Error::invalid(advice))?.parse()?)
-        };
-        match (self.night.take(), self.gallery.take(), &self.rhs) {
-            (None, None, _) => Ok(None),
-            (Some(night), None, None) => Ok(Some(own()?.on_night(night))),
-            (None, Some(name), None) => match name.parse::<Gallery>()? {
-                other if other.same_matrix(&own()?) => Ok(Some(other)),
-                other => Err(Error::invalid(format!("{other} does not have the matrix of {}", own()?))),
-            },
-            _ => Err(Error::invalid("give only one of night, gallery and rhs")),
-        }
-    }
-}
-
 impl JobState {
     pub const ALL: [Self; 6] =
         [Self::Queued, Self::Running, Self::Paused, Self::Converged, Self::NotCertified, Self::Cancelled];
@@ -247,12 +104,6 @@ impl JobState {
             Self::NotCertified => "not certified",
             Self::Cancelled => "cancelled",
         }
-    }
-}
-
-impl Submission {
-    pub fn tolerance(&self) -> Result<Tolerance, String> {
-        Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
     }
 }
 
@@ -333,51 +184,6 @@ impl From<protocol::JobState> for JobState {
             protocol::JobState::Converged => Self::Converged,
             protocol::JobState::NotCertified => Self::NotCertified,
             protocol::JobState::Cancelled => Self::Cancelled,
-        }
-    }
-}
-
-impl From<protocol::Report> for Report {
-    fn from(report: protocol::Report) -> Self {
-        let protocol::Report {
-            snapshot,
-            residual,
-            error_bound,
-            called_s,
-            tallied_s,
-            stored_s,
-            sweeps,
-            detection_share,
-            ..
-        } = report;
-        Self {
-            snapshot: snapshot.0,
-            residual: residual.into(),
-            error_bound,
-            sweeps,
-            detection_share,
-            called_s,
-            tallied_s,
-            stored_s,
-        }
-    }
-}
-
-impl From<certificate::Residual> for Residual {
-    fn from(residual: certificate::Residual) -> Self {
-        Self {
-            unknowns: residual.rows,
-            absolute_residual: residual.norm,
-            relative_residual: residual.relative(),
-            rhs_norm: residual.rhs_norm,
-            rounding_bound: residual.rounding_bound,
-            worst_row: residual.worst_row,
-            worst_residual: residual.worst_residual,
-            largest_rhs: residual.largest_rhs,
-            budget_error: residual.imbalance,
-            matrix_hash: residual.matrix_hash,
-            rhs_hash: residual.rhs_hash,
-            vector_hash: residual.vector_hash,
         }
     }
 }

@@ -5,17 +5,23 @@ mod cluster;
 mod inspection;
 mod job;
 mod layered;
+mod map;
 mod model;
+mod report;
+mod submission;
 mod transfer;
 
 pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use freewheel_layered::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
-pub use job::{Event, Job, JobState, Map, Milestone, News, Report, Residual, Submission, Verification};
+pub use job::{Event, Job, JobState, Milestone, News};
 pub(crate) use layered::{BlockBudget, Store};
 pub use layered::{Heads, Selection, Well};
+pub use map::Map;
 pub use model::{Amplification, GalleryLoad, Model};
+pub use report::{Report, Residual, Verification};
+pub use submission::Submission;
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

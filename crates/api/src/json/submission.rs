@@ -1,0 +1,82 @@
+//! What a user asks of a job.
+
+use freewheel_certificate::{Norm, Tolerance};
+use freewheel_iteration::Method;
+use freewheel_model::{Edit, Gallery, TimeStep};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use super::{Model, Pinned};
+use crate::Error;
+
+/// A job to run. Only the model must be given.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Submission {
+    /// The name or number of a stored model.
+    pub model: String,
+    /// Submitting again with the same key gives the same job, so give one if you may retry.
+    pub key: Option<String>,
+    /// For a gallery model: take this night's right-hand side.
+    pub night: Option<u32>,
+    /// Take the right-hand side of this gallery model, which must have the same matrix.
+    pub gallery: Option<String>,
+    /// Take a right-hand side that was uploaded under the same key.
+    pub rhs: Option<Pinned>,
+    /// Changes to the model, which the workers apply in order. See docs/series.md.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
+    pub edits: Vec<Edit>,
+    /// Take one implicit time step from the result of `from_job`.
+    #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
+    pub step: Option<TimeStep>,
+    /// Start from the result of this job.
+    pub from_job: Option<u64>,
+    /// Start from a vector that was uploaded under the same key.
+    pub x0: Option<Pinned>,
+    /// Certify `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x₀‖)`. The default is 1e-8, or 0 if `reduction` or
+    /// `max_error` is given.
+    pub rtol: Option<f64>,
+    /// The default is 0.
+    pub atol: Option<f64>,
+    /// The tolerance relative to the starting residual. The default is 0.
+    pub reduction: Option<f64>,
+    /// The norm of those three tolerances: `two`, which is the default, or `max`.
+    #[schema(value_type = Option<String>, example = "max")]
+    pub norm: Option<Norm>,
+    /// Certify that no unknown is further than this from the exact solution.
+    pub max_error: Option<f64>,
+    pub time_limit_s: Option<f64>,
+    /// The share of compute for status reports, checkpoints and supervision. The default is 0.0125. At 0 a snapshot is
+    /// taken only when the end seems near or the residual soars, so a job that stalls runs until its time limit.
+    pub status_share: Option<f64>,
+    /// Use this method and no other.
+    #[schema(value_type = Option<String>)]
+    pub method: Option<Method>,
+    /// Store the vector of every reported snapshot, so that the reports can be checked too.
+    #[serde(default)]
+    pub audit: bool,
+}
+
+impl Submission {
+    pub fn tolerance(&self) -> Result<Tolerance, String> {
+        Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
+    }
+
+    /// The gallery model whose right-hand side is asked for in place of the model's own, if any.
+    pub(crate) fn take_gallery(&mut self, model: &Model) -> crate::Result<Option<Gallery>> {
+        let own = || -> crate::Result<Gallery> {
+            let advice = format!("{} is not from the gallery, so give its right-hand side as a file", model.name);
+            Ok(model.gallery.as_ref().ok_or(Error::invalid(advice))?.parse()?)
+        };
+        match (self.night.take(), self.gallery.take(), &self.rhs) {
+            (None, None, _) => Ok(None),
+            (Some(night), None, None) => Ok(Some(own()?.on_night(night))),
+            (None, Some(name), None) => match name.parse::<Gallery>()? {
+                other if other.same_matrix(&own()?) => Ok(Some(other)),
+                other => Err(Error::invalid(format!("{other} does not have the matrix of {}", own()?))),
+            },
+            _ => Err(Error::invalid("give only one of night, gallery and rhs")),
+        }
+    }
+}
