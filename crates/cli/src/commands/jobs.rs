@@ -4,59 +4,19 @@ use std::{path::PathBuf, time::Instant};
 
 use freewheel_api::{
     Vectors,
-    json::{Estimate, Job, News, Submission},
+    json::{Estimate, Job, Submission},
 };
 use serde::Serialize;
-use serde_json::json;
 
 use super::{
-    options::{JobOptions, gallery_named, open_vector},
-    series::read_json,
+    following::{Follower, TimedJob},
+    options::{JobOptions, gallery_named, open_vector, read_json},
 };
 use crate::{
     connection::Connection,
-    display::{self, Descent, Output},
+    display::{self, Output},
     exit::{Exit, Result},
 };
-
-#[derive(Serialize)]
-pub struct TimedJob {
-    #[serde(flatten)]
-    pub job: Job,
-    /// From the start of the command to its answer.
-    pub wall_s: f64,
-}
-
-impl TimedJob {
-    pub fn since(started: Instant, job: Job) -> Self {
-        Self { job, wall_s: started.elapsed().as_secs_f64() }
-    }
-}
-
-/// Shows a job's news until its end, which is left to the caller.
-pub struct Follower {
-    output: Output,
-    descent: Option<Descent>,
-}
-
-impl Follower {
-    pub fn new(output: Output) -> Self {
-        Self { output, descent: (!output.json).then(Descent::new) }
-    }
-
-    pub fn wants_estimates(&self) -> bool {
-        self.descent.as_ref().is_some_and(Descent::is_shown)
-    }
-
-    pub fn hear(&mut self, news: &News) {
-        match (&mut self.descent, news) {
-            (Some(descent), news) => descent.hear(news),
-            (None, News::Job(job)) if job.state.has_ended() => {}
-            (None, News::Job(job)) => self.output.line_of_json(job),
-            (None, News::Estimate(estimate)) => self.output.line_of_json(&json!({ "estimate": estimate })),
-        }
-    }
-}
 
 /// Submit a job on a stored model
 #[derive(clap::Args)]

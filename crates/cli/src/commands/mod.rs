@@ -3,6 +3,7 @@
 mod cluster;
 mod doctor;
 mod etcd;
+mod following;
 mod inspect;
 mod jobs;
 mod layered;
@@ -10,6 +11,7 @@ mod models;
 mod options;
 mod results;
 mod series;
+mod simulate;
 mod solve;
 mod worker;
 
@@ -30,7 +32,7 @@ pub enum Command {
     Models(models::Models),
     Submit(jobs::Submit),
     Series(series::Series),
-    Simulate(layered::Simulate),
+    Simulate(simulate::Simulate),
     Status(jobs::Status),
     Watch(jobs::Watch),
     Jobs(jobs::Jobs),

@@ -1,27 +1,21 @@
 //! Running a batch of scenarios, or a run of time steps.
 
-use std::{
-    fs,
-    mem::ManuallyDrop,
-    path::{Path, PathBuf},
-    time::Instant,
-};
+use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
 use freewheel_api::{
-    Afterwards, Client, Cut,
+    Client, Cut,
     json::{Job, Submission, Which},
 };
-use freewheel_model::VectorWriter;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::Serialize;
 
 use super::{
-    options::{JobOptions, open_source},
+    options::{JobOptions, Keeping, open_source, read_json},
     solve::embedded,
 };
 use crate::{
     connection::Connection,
     display::{self, Output, Steps},
-    exit::{Context, Exit, Failure, Result},
+    exit::{Exit, Failure, Result},
 };
 
 /// Solve scenarios or time steps, given as small edits to a model
@@ -38,7 +32,8 @@ year.json:  {"storage": [{"capacity": 2}, {"layer": 0, "capacity": 1500}],
              "steps": [{"duration": 30}, {"duration": 30, "edits": [{"layer": 3, "scale": 2}]}]}
 
 An edit has any of row, column, layer and unknown, each an index or [start, end], and one of add, scale, set,
-add_diagonal and scale_couplings. Run again, a series goes on where it stopped.
+add_diagonal and scale_couplings. Run again, a series goes on where it stopped: --discard spares the job that it
+starts from and its last step.
 The exit status is 0 if every job is certified and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes
@@ -56,12 +51,8 @@ pub struct Series {
     from_job: Option<u64>,
     #[command(flatten)]
     job: JobOptions,
-    /// Write each certified result here, as NAME.npy
-    #[arg(long, value_name = "DIR")]
-    out: Option<PathBuf>,
-    /// Delete each job once it has been read, except the first and the last step
-    #[arg(long)]
-    discard: bool,
+    #[command(flatten)]
+    keeping: Keeping,
     #[command(flatten)]
     connection: Connection,
 }
@@ -77,20 +68,13 @@ struct Outcome<'a> {
     wall_s: f64,
 }
 
-pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let flaw = |flaw: &dyn std::fmt::Display| Failure::bad_input(format!("{}: {flaw}", path.display()));
-    serde_json::from_slice(&fs::read(path).map_err(|error| flaw(&error))?).map_err(|error| flaw(&error))
-}
-
 impl Series {
     pub async fn run(self, output: Output) -> Result {
         let (started, series) = (Instant::now(), read_json::<freewheel_api::Series>(&self.file)?);
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a series starts from a certified result; give --from-job, not --x0"));
         }
-        if let Some(folder) = &self.out {
-            fs::create_dir_all(folder).trying_to(format_args!("create {}", folder.display()))?;
-        }
+        self.keeping.create_folder()?;
         let usual = Submission { from_job: self.from_job, ..self.job.submission(&self.model)? };
         let (client, usual) = if self.here {
             self.load_here(usual).await?
@@ -100,23 +84,19 @@ impl Series {
 
         let mut exit = Exit::Done;
         let hear = async |name: &str, job: &Job| {
-            let out = self.out.as_ref().filter(|_| job.certified).map(|folder| folder.join(format!("{name}.npy")));
-            let mut observed = Vec::new();
+            let (mut observed, mut out) = (Vec::new(), None);
             if !job.certified {
                 exit = Exit::NotCertified;
-            } else if out.is_some() || !series.observe.is_empty() {
+            } else if self.keeping.out.is_some() || !series.observe.is_empty() {
                 let reader = client.reader(job.id, Which::default()).await?;
                 observed = reader.zones(&series.observe).await?;
-                if let Some((path, unknowns)) = out.as_ref().zip(Some(reader.layout().unknowns)) {
-                    reader.save(0..unknowns, VectorWriter::create(path, unknowns)?, &Default::default()).await?;
-                }
+                out = self.keeping.save(name, &reader).await?;
             }
             let outcome = Outcome { name, job, observed, out, wall_s: started.elapsed().as_secs_f64() };
             output.result(&outcome, || display::member(name, job, &outcome.observed));
             Ok::<_, Failure>(())
         };
-        let afterwards = if self.discard || self.here { Afterwards::Discard } else { Afterwards::Keep };
-        let origin = client.series(usual, &series, afterwards, hear).await?;
+        let origin = client.series(usual, &series, self.keeping.afterwards(self.here), hear).await?;
         if !origin.certified {
             let why = origin.message.map(|why| format!(": {why}")).unwrap_or_default();
             let failure =

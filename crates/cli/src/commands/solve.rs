@@ -7,7 +7,7 @@ use freewheel_model::{VectorWriter, default_blocks};
 
 use super::{
     blocking, cores,
-    jobs::{Follower, TimedJob},
+    following::{Follower, TimedJob},
     options::{InputOptions, JobOptions, open_vector},
 };
 use crate::{

@@ -1,15 +1,18 @@
-//! Arguments that `solve` shares with `load` and `submit`.
+//! What is to be solved: files, a folder or a gallery name, and how it is to be cut.
 
-use std::path::{Path, PathBuf};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
-use freewheel_api::{Client, Cut, Layered, ReadBy, Source, json::Submission};
-use freewheel_certificate::Norm;
-use freewheel_iteration::Method;
+use freewheel_api::{Client, Cut, Layered, ReadBy, Source};
 use freewheel_model::{Gallery, Links, System, Vector, Web};
+use serde::de::DeserializeOwned;
 
-use super::{blocking, cores};
-use crate::exit::{Failure, Result};
+use crate::{
+    commands::{blocking, cores},
+    exit::{Failure, Result},
+};
 
 const USUAL_DAMPING: f64 = 0.85;
 
@@ -125,59 +128,7 @@ pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<
     blocking(move || Ok(Some(Vector::open_for(path, unknowns)?))).await
 }
 
-#[derive(clap::Args)]
-pub struct JobOptions {
-    /// Certify ‖b − Ax‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − Ax₀‖) [default: 1e-8, or 0 with --reduction or --max-error]
-    #[arg(long, value_name = "R", allow_hyphen_values = true)]
-    rtol: Option<f64>,
-    /// The absolute tolerance [default: 0]
-    #[arg(long, value_name = "T", allow_hyphen_values = true)]
-    atol: Option<f64>,
-    /// The tolerance relative to the starting residual [default: 0]
-    #[arg(long, value_name = "R", allow_hyphen_values = true)]
-    reduction: Option<f64>,
-    /// The norm of those three tolerances [default: two]
-    #[arg(long, value_parser = PossibleValuesParser::new(["two", "max"]).map(|name| if name == "max" { Norm::Max } else { Norm::Two }))]
-    norm: Option<Norm>,
-    /// Certify that no unknown is further than this from the exact solution
-    #[arg(long, value_name = "E", allow_hyphen_values = true)]
-    max_error: Option<f64>,
-    /// A starting guess (.npy or .mtx)
-    #[arg(long, value_name = "FILE")]
-    pub x0: Option<PathBuf>,
-    /// End as not certified after running this long
-    #[arg(long, value_name = "SECONDS", allow_hyphen_values = true)]
-    time_limit: Option<f64>,
-    /// The share of compute for status reports, checkpoints and noticing a stall [default: 0.0125]
-    #[arg(long, value_name = "SHARE")]
-    status_share: Option<f64>,
-    /// Use this method and no other [default: the boldest that works]
-    #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
-    method: Option<Method>,
-}
-
-impl JobOptions {
-    /// Checked here as well as by the server, so that a slip shows before any work is done.
-    pub fn submission(&self, model: &str) -> Result<Submission> {
-        let Self { rtol, atol, reduction, norm, max_error, time_limit, status_share, method, .. } = *self;
-        if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
-            return Err(Failure::bad_input(format!(
-                "--time-limit is {limit}, but must be a positive number of seconds"
-            )));
-        }
-        let submission = Submission {
-            model: model.into(),
-            rtol,
-            atol,
-            reduction,
-            norm,
-            max_error,
-            time_limit_s: time_limit,
-            status_share,
-            method,
-            ..Submission::default()
-        };
-        submission.tolerance().map_err(Failure::bad_input)?;
-        Ok(submission)
-    }
+pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    let flaw = |flaw: &dyn std::fmt::Display| Failure::bad_input(format!("{}: {flaw}", path.display()));
+    serde_json::from_slice(&fs::read(path).map_err(|error| flaw(&error))?).map_err(|error| flaw(&error))
 }
