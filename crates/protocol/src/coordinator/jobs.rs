@@ -1,19 +1,12 @@
 //! Requests about jobs. Each is evaluated again and again until it has an answer, so each is idempotent.
 
-use std::collections::BTreeMap;
-
-use freewheel_iteration::Method;
-use freewheel_model::Hash;
-
 use super::{
     Coordinator,
-    drafts::{JobDraft, Uploads, Wait},
-    requests::{Answer, check_name, invalid},
+    drafts::Uploads,
+    requests::{Answer, check_name},
     sites::Sites,
 };
-use crate::{
-    Dataset, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, Refusal, Reply, Rhs, Time, Upload,
-};
+use crate::{DatasetId, JobId, JobRecord, JobSpec, JobState, ModelId, Refusal, Reply, Rhs, Time};
 
 impl Coordinator {
     pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId) -> Answer {
@@ -74,70 +67,6 @@ impl Coordinator {
         }
     }
 
-    fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
-        check_name("a job's key", &spec.key)?;
-        let (model, options) = (self.model(spec.model)?, spec.options);
-        options.tolerance.validate().map_err(Refusal::Invalid)?;
-        if let Some(share) = options.status_share.filter(|share| !(0.0..=1.0).contains(share)) {
-            return Err(Refusal::Invalid(format!("the status share is {share}, but must be from 0 to 1")));
-        }
-        if let Some(limit) = options.time_limit_s.filter(|limit| !(limit.is_finite() && *limit > 0.0)) {
-            return Err(Refusal::Invalid(format!(
-                "the time limit is {limit}, but must be a positive number of seconds"
-            )));
-        }
-        let layout = self.ledger.wanted.layouts[&model.id].clone();
-        let mut manifests = BTreeMap::new();
-        let mut uploaded = |upload: &Upload, reserved: fn(&Uploads) -> DatasetId| {
-            let uploads = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
-            if uploads.map(reserved) != Some(upload.dataset) {
-                return Err(Refusal::UploadExpired);
-            } else if upload.manifest.len() != layout.blocks.len() {
-                return Err(Refusal::Invalid(format!(
-                    "{} hashes were given for {} blocks",
-                    upload.manifest.len(),
-                    model.blocks
-                )));
-            }
-            manifests.insert(upload.dataset, upload.manifest.clone());
-            Ok(upload.pinned())
-        };
-        let guess =
-            match &spec.guess {
-                Guess::Zero => None,
-                Guess::Uploaded(upload) => Some(uploaded(upload, |uploads| uploads.guess)?),
-                Guess::Result(earlier) => {
-                    let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].is_cut_like(&layout);
-                    let result = self.job(*earlier).filter(is_cut_alike).and_then(|job| job.result);
-                    Some(result.ok_or_else(|| {
-                        Refusal::Invalid(format!("job {earlier} has no certified result on this model"))
-                    })?)
-                }
-            };
-        let (rhs, rhs_gallery) = match &spec.rhs {
-            Rhs::Model => (model.rhs, None),
-            Rhs::Uploaded(upload) => (uploaded(upload, |uploads| uploads.rhs)?, None),
-            Rhs::Gallery(gallery) => {
-                gallery.validate().map_err(invalid)?;
-                if !model.gallery.as_ref().is_some_and(|loaded| loaded.same_matrix(gallery)) {
-                    return Err(Refusal::Invalid(format!(
-                        "model {} does not have the matrix of {gallery}",
-                        model.name
-                    )));
-                }
-                (Dataset { id: DatasetId(self.ledger.take_number()), hash: Hash::default() }, Some(gallery.clone()))
-            }
-        };
-
-        let id = JobId(self.ledger.take_number());
-        let method = options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
-        let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
-        let mut needs = vec![model.rows.id, rhs.id];
-        needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
-        self.drafts.jobs.insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0) });
-        Ok(())
-    }
-
     pub(super) fn watch(&self, id: JobId, after_version: u64) -> Answer {
         self.job(id).ok_or_else(|| no_such_job(id))?;
         Ok(self.agreed_job(id, |job| job.version > after_version || job.state.has_ended()))
@@ -185,12 +114,6 @@ impl Coordinator {
             .get(&id)
             .filter(|job| is_ready(job))
             .map(|job| Reply::Job(Box::new(JobRecord::clone(job))))
-    }
-}
-
-impl Upload {
-    fn pinned(&self) -> Dataset {
-        Dataset { id: self.dataset, hash: Hash::of_list(self.manifest.iter()) }
     }
 }
 

@@ -4,6 +4,8 @@
 //! It hears from the leads alone, and the iteration does not wait for it. Its successor reads the catalog, asks the
 //! leads what is running, and carries on.
 
+mod admission;
+mod calling;
 mod diagnosis;
 mod drafts;
 mod hopeless;

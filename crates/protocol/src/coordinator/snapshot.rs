@@ -1,37 +1,29 @@
-//! From calling a snapshot to a committed report, and from a certificate to the end of the job.
+//! From a snapshot's tally to a committed report, and from a certificate to the end of the job.
 //!
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use std::time::Duration;
-
-use freewheel_certificate::{Demand, Equations, Norm, Residual, Tolerance, Void};
+use freewheel_certificate::{Equations, Residual, Void};
 
 use super::{
     Coordinator, hopeless, newton,
     run::Run,
     sites::Sites,
     supervisor::{Verdict, is_swamped},
-    target::Target,
     timing::Purpose,
 };
 use crate::{
-    Checkpoint, Dataset, JobState, Manifest, Report, SnapshotNumber, Time,
+    Checkpoint, Dataset, JobState, Manifest, Report, Time,
     notice::{self, Aim, SnapshotOrder, Subject},
 };
-
-/// Once a method has failed, a verdict on the next is worth more of the workers' time.
-const TROUBLED_STATUS_SHARE: f64 = 0.06;
-/// Allowed for the tiers to reach an accord, besides a few crossings and sweeps.
-const ACCORD_S: f64 = 0.3;
 
 pub(super) struct Snapshot {
     pub order: SnapshotOrder,
     pub heard_everywhere: Time,
     /// Units have moved since it was called, so some of its frozen values may be gone.
     pub is_doubtful: bool,
-    purpose: Purpose,
-    called_at: Time,
+    pub purpose: Purpose,
+    pub called_at: Time,
     pub tallied: Option<Tallied>,
 }
 
@@ -53,61 +45,7 @@ impl Coordinator {
         if let Some(snapshot) = run.snapshot.take_if(|snapshot| snapshot.is_doubtful || overdue(snapshot)) {
             run.timing.handle_end(now, snapshot.purpose, None, &run.progress);
         }
-        self.call(now, sites);
-    }
-
-    fn call(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let (subject, criterion) = (self.subject()?, self.criterion(self.run.as_ref()?.order.job));
-        let run = self.run.as_mut().filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
-        let options = self.ledger.wanted.jobs[&run.order.job].options;
-        let round_trip = sites.longest_round_trip(&run.layout);
-        let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
-        let origin_norm = self.ledger.wanted.jobs[&run.order.job].checkpoint.map(|origin| origin.residual_norm);
-        let target = run.target(criterion);
-        if target.is_known && run.order.method.lets_blocks_rest() {
-            run.timing.aim_at(target.norm, run.layout.unknowns);
-        }
-        let is_in_doubt = run.job.has_failed || run.supervisor.is_at_the_floor();
-        let status_share = options.status_share.or(is_in_doubt.then_some(TROUBLED_STATUS_SHARE));
-        // A job that runs out of time should have a recent vector to offer.
-        let share_of_limit = options.time_limit_s.and_then(|limit| Duration::try_from_secs_f64(limit / 4.0).ok());
-        let checkpoint_interval =
-            share_of_limit.map_or(self.checkpoint_interval, |it| it.min(self.checkpoint_interval));
-        let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
-        let purpose = match (subject, due) {
-            (Subject::Guess | Subject::Matrix, _) => Purpose::Status,
-            _ if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) => Purpose::Finish,
-            (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
-            (_, due) => due?,
-        };
-        // One that is expected to pass replaces one that is not, unless that one has passed after all.
-        let yields = |snapshot: &Snapshot| {
-            let has_passed = snapshot
-                .tallied
-                .as_ref()
-                .is_some_and(|tallied| run.order.aim != Aim::Solution || criterion.certify(tallied.residual).is_some());
-            purpose == Purpose::Finish && snapshot.purpose != Purpose::Finish && !has_passed
-        };
-        if run.snapshot.as_ref().is_none_or(yields) {
-            let is_of_iterate = subject == Subject::Iterate;
-            if is_of_iterate {
-                run.timing.handle_call(now, purpose, lead_s);
-                run.supervisor.handle_call(run.progress.rounds);
-            }
-            let is_wanted =
-                purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds);
-            let number = SnapshotNumber(self.ledger.take_number());
-            let noise = if is_of_iterate { run.noise(options.tolerance, target.norm) } else { 0.0 };
-            let is_pressing = purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised();
-            let patience = 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (2.0 * run.progress.sweep_s).min(5.0));
-            let order =
-                SnapshotOrder { number, keep: is_of_iterate && is_wanted, noise, is_pressing, patience, subject };
-            tracing::debug!(target: "timeline", "called {number} for {purpose:?}");
-            let heard_everywhere = now + round_trip / 2;
-            run.snapshot =
-                Some(Snapshot { order, heard_everywhere, is_doubtful: false, purpose, called_at: now, tallied: None });
-        }
-        Some(())
+        self.call_snapshot(now, sites);
     }
 
     /// The run's aim, once a snapshot of its iterate has a residual.
@@ -217,40 +155,6 @@ impl Coordinator {
 }
 
 impl Run {
-    /// What trimming may add to each row's residual. Its effect is known only on the 2-norm of a symmetric system.
-    fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
-        let is_plain = self.order.aim == Aim::Solution && tolerance.norm == Norm::Two && tolerance.max_error.is_none();
-        let is_known = is_plain && self.layout.symmetric && self.layout.nonlinear.is_none();
-        if is_known { self.timing.noise(limit) / (self.layout.unknowns as f64).sqrt() } else { 0.0 }
-    }
-
-    /// Ends the snapshot, and learns from it.
-    pub fn judge(
-        &mut self,
-        now: Time,
-        residual: &Residual,
-        demands: &[Demand],
-        fallback_norm: f64,
-    ) -> Option<(Snapshot, Verdict)> {
-        let snapshot = self.snapshot.take()?;
-        self.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &self.progress);
-        self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
-        if self.job.diagnosis.is_unpromising(self.is_last_method) {
-            self.supervisor.hurry(self.order.method);
-        }
-        // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
-        let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
-        let verdict = self.supervisor.judge(residual, demands, fallback_norm);
-        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough);
-        if self.layout.nonlinear.is_none()
-            && !hopeless::has_met_the_floor(residual)
-            && (!is_going_well || self.supervisor.is_worried(self.progress.rounds))
-        {
-            self.job.diagnosis.handle_trouble();
-        }
-        Some((snapshot, self.job.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)))
-    }
-
     fn report(
         &self,
         now: Time,

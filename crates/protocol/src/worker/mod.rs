@@ -1,41 +1,32 @@
 //! One worker: always a host of units, perhaps its site's lead, and then perhaps the coordinator too.
 
+mod beat;
 mod directory;
 mod errands;
 mod offices;
 mod outputs;
+mod registering;
 mod seat;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use beat::BUSY_BEAT;
 pub(crate) use directory::{Directory, Holder};
 use errands::Asked;
 use freewheel_iteration::UnitId;
 pub(crate) use outputs::Outputs;
+use registering::Registering;
 use seat::Seat;
 
 use crate::{
-    BlobName, Catalog, Config, Incarnation, Input, Lineage, Outcome, Output, Refusal, RequestId, Time, Transaction,
-    TransactionId,
-    coordinator::{Coordinator, reserved_by},
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time,
+    coordinator::Coordinator,
     host::Host,
     keys,
     lead::Lead,
     notice::{Bulletin, Routes},
     post::{Errand, Letter, Mailbox, Message, Post},
 };
-
-/// Pulses and timeouts go by beats. During a job the beat is as quick as the lead can comfortably listen to.
-const IDLE_BEAT: Duration = Duration::from_millis(400);
-const BUSY_BEAT: Duration = Duration::from_millis(20);
-const BUSY_BEATS_PER_IDLE: u32 = 9;
-const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
-/// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall...
-const LEAST_SILENT_BEATS: u32 = 10;
-/// ...nor before this many sweeps, which is about what a needless takeover would cost.
-const LEAST_SILENT_SWEEPS: u32 = 6;
-/// A worker that wakes this much later than it meant to was paused or starved.
-const LAPSE: Duration = Duration::from_millis(50);
 
 /// Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out the
 /// outputs, and sleeps until the next input or [`Worker::next_wake`].
@@ -44,16 +35,6 @@ pub struct Worker(Stage);
 enum Stage {
     Registering(Box<Registering>),
     Running(Box<Running>),
-}
-
-/// A worker says nothing to its peers until the store has given it an incarnation.
-struct Registering {
-    config: Config,
-    host: Host,
-    out: Outputs,
-    attempt: Option<TransactionId>,
-    next_attempt: Time,
-    asked: Vec<(RequestId, Time, crate::Request)>,
 }
 
 struct Running {
@@ -90,8 +71,8 @@ impl Worker {
     /// `holdings` are the blobs on its disk, each checked against its hash, and `lineage` is the last that it
     /// [remembered](Output::Remember) there.
     pub fn new(config: Config, holdings: Vec<BlobName>, lineage: Lineage) -> Self {
-        let (host, (out, attempt, next_attempt, asked)) = (Host::new(&config, holdings, lineage), Default::default());
-        Self(Stage::Registering(Box::new(Registering { config, host, out, attempt, next_attempt, asked })))
+        let host = Host::new(&config, holdings, lineage);
+        Self(Stage::Registering(Box::new(Registering::new(config, host))))
     }
 
     pub fn handle(&mut self, now: Time, input: Input) {
@@ -105,9 +86,7 @@ impl Worker {
                 running.directory.learn_from_store(&outcome.entries);
                 self.0 = Stage::Running(Box::new(running));
             }
-            (Stage::Registering(start), Input::Transacted(_, None)) => {
-                (start.attempt, start.next_attempt) = (None, now + IDLE_BEAT);
-            }
+            (Stage::Registering(start), Input::Transacted(_, None)) => start.handle_failure(now),
             (Stage::Registering(start), Input::Request { id, request, patience }) => {
                 start.asked.push((id, now.saturating_add(patience), request));
             }
@@ -135,33 +114,6 @@ impl Worker {
             Stage::Registering(_) => None,
             Stage::Running(running) => running.host.unit_computing(),
         }
-    }
-}
-
-impl Registering {
-    /// Whether its disk knows of something that the store does not.
-    fn is_ahead_of(&self, store: &Outcome) -> bool {
-        if **self.host.lineage() == Lineage::default() {
-            // It may have been lost. Numbers that the store has yet to give out still tell.
-            return self.host.newest_dataset().is_some_and(|dataset| dataset.0 >= reserved_by(store.revision).end);
-        }
-        Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self.host.lineage()))
-    }
-
-    fn poll(&mut self, now: Time) -> Vec<Output> {
-        for (id, ..) in self.asked.extract_if(.., |(_, deadline, _)| now >= *deadline) {
-            self.out.push(Output::Reply(id, Err(Refusal::Unavailable)));
-        }
-        if now >= self.next_attempt {
-            self.next_attempt = now + IDLE_BEAT;
-            let Config { id, site, machine, api, .. } = &self.config;
-            let description = serde_json::json!({ "site": site, "machine": machine, "api": api }).to_string();
-            let writes = vec![(keys::worker(*id), Some(description.into()))];
-            let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
-            let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
-            self.attempt.get_or_insert_with(register);
-        }
-        std::mem::take(&mut self.out.list)
     }
 }
 
@@ -219,14 +171,7 @@ impl Running {
     }
 
     fn poll(&mut self, now: Time) -> Vec<Output> {
-        let beat = now >= self.last_beat + self.beat;
-        if beat {
-            let lapse = now - (self.last_beat + self.beat);
-            if lapse > LAPSE {
-                self.post.forgive_silence(lapse);
-            }
-            self.last_beat = now;
-        }
+        let beat = self.take_beat(now);
         // What one role tells another on this same worker is acted on at once.
         let mut first = true;
         loop {
@@ -245,9 +190,7 @@ impl Running {
             first = false;
         }
         self.dispatch_letters(now);
-        self.beat = self.choose_beat();
-        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.sweep() * LEAST_SILENT_SWEEPS);
-        self.post.suspect_no_sooner_than(least_silence);
+        self.set_beat();
         self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
     }
@@ -294,7 +237,7 @@ impl Running {
                 None => own_lead,
             })
         };
-        let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
+        let members = self.site_size();
         let gap = |letter: &Letter| {
             let gap = letter.relay_gap(members);
             let is_relayed = || self.routes.as_ref().is_some_and(|routes| !routes.hosts.contains_key(&letter.to));
@@ -303,22 +246,9 @@ impl Running {
         self.letters_due = self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
     }
 
-    fn is_busy(&self) -> bool {
-        self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy)
-    }
-
-    fn busy_beat(&self) -> Duration {
-        let members = self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32);
-        (BUSY_BEAT + BEAT_PER_MEMBER * members).min(IDLE_BEAT)
-    }
-
-    fn choose_beat(&self) -> Duration {
-        let vacancy = self.lead_seat.is_vacant() || (self.lead.is_some() && self.coordinator_seat.is_vacant());
-        match (self.is_busy(), vacancy) {
-            (true, _) => self.busy_beat(),
-            (false, true) => IDLE_BEAT / 4,
-            (false, false) => IDLE_BEAT.max(self.busy_beat() * BUSY_BEATS_PER_IDLE),
-        }
+    /// How many workers its site has, as far as it has heard.
+    fn site_size(&self) -> u32 {
+        self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32)
     }
 
     fn next_wake(&self) -> Time {

@@ -40,7 +40,7 @@ impl Running {
 
     /// A large site's lead has bursts of work, such as telling every member a new layout, and is costly to replace.
     fn patience(&self) -> u32 {
-        1 + self.bulletin.as_ref().map_or(0, |bulletin| bulletin.members.len() as u32) / MEMBERS_PER_PATIENCE
+        1 + self.site_size() / MEMBERS_PER_PATIENCE
     }
 
     fn update_directory(&mut self) {

@@ -1,16 +1,47 @@
-//! What follows when a run has been judged: it goes on, goes back, steps down to a safer method, or ends the job.
+//! Judging a run by its snapshot, and what follows: it goes on, goes back, steps down to a safer method, or ends the job.
 
+use freewheel_certificate::{Demand, Residual};
 use freewheel_iteration::Method;
 
+use super::Run;
 use crate::{
     JobState, Report, Time,
-    coordinator::{Coordinator, supervisor::Verdict},
+    coordinator::{Coordinator, hopeless, snapshot::Snapshot, supervisor::Verdict, target::Target},
     notice::Aim,
 };
 
 /// A method that stalls after gaining many digits has met rounding, and can gain more on the error that is left. It may
 /// start again for as long as each start improves on the last by this factor.
 const REFINEMENT_GAIN: f64 = 0.1;
+
+impl Run {
+    /// Ends the snapshot, and learns from it.
+    pub fn judge(
+        &mut self,
+        now: Time,
+        residual: &Residual,
+        demands: &[Demand],
+        fallback_norm: f64,
+    ) -> Option<(Snapshot, Verdict)> {
+        let snapshot = self.snapshot.take()?;
+        self.timing.handle_end(now, snapshot.purpose, Some(residual.norm), &self.progress);
+        self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
+        if self.job.diagnosis.is_unpromising(self.is_last_method) {
+            self.supervisor.hurry(self.order.method);
+        }
+        // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
+        let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
+        let verdict = self.supervisor.judge(residual, demands, fallback_norm);
+        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough);
+        if self.layout.nonlinear.is_none()
+            && !hopeless::has_met_the_floor(residual)
+            && (!is_going_well || self.supervisor.is_worried(self.progress.rounds))
+        {
+            self.job.diagnosis.handle_trouble();
+        }
+        Some((snapshot, self.job.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)))
+    }
+}
 
 impl Coordinator {
     /// Starts the next step of Newton's method from the checkpoint, whose residual has this norm.

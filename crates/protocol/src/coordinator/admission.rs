@@ -1,0 +1,96 @@
+//! Checking what a submission asks for, and drafting the job's record from it.
+
+use std::collections::BTreeMap;
+
+use freewheel_iteration::Method;
+use freewheel_model::{Gallery, Hash, Layout};
+
+use super::{
+    Coordinator,
+    drafts::{JobDraft, Uploads, Wait},
+    requests::{check_name, invalid},
+};
+use crate::{
+    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, ModelRecord, Refusal, Rhs, Time, Upload,
+};
+
+impl Coordinator {
+    pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
+        check_name("a job's key", &spec.key)?;
+        let model = self.model(spec.model)?;
+        check_options(spec.options)?;
+        let layout = self.ledger.wanted.layouts[&model.id].clone();
+        let reserved = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
+        let mut manifests = BTreeMap::new();
+        let mut uploaded = |upload: &Upload, dataset: fn(&Uploads) -> DatasetId| {
+            upload.check(reserved.map(dataset), &layout)?;
+            manifests.insert(upload.dataset, upload.manifest.clone());
+            Ok(upload.pinned())
+        };
+        let guess = match &spec.guess {
+            Guess::Zero => None,
+            Guess::Uploaded(upload) => Some(uploaded(upload, |uploads| uploads.guess)?),
+            Guess::Result(earlier) => Some(self.result_of(*earlier, &layout)?),
+        };
+        let (rhs, rhs_gallery) = match &spec.rhs {
+            Rhs::Model => (model.rhs, None),
+            Rhs::Uploaded(upload) => (uploaded(upload, |uploads| uploads.rhs)?, None),
+            Rhs::Gallery(gallery) => {
+                check_gallery(gallery, &model)?;
+                // Its hash is known only once the workers have made it.
+                (Dataset { id: DatasetId(self.ledger.take_number()), hash: Hash::default() }, Some(gallery.clone()))
+            }
+        };
+
+        let id = JobId(self.ledger.take_number());
+        let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
+        let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
+        let mut needs = vec![model.rows.id, rhs.id];
+        needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
+        self.drafts.jobs.insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0) });
+        Ok(())
+    }
+
+    /// An earlier job's result, if its blocks are those of this layout.
+    fn result_of(&self, earlier: JobId, layout: &Layout) -> Result<Dataset, Refusal> {
+        let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].is_cut_like(layout);
+        let result = self.job(earlier).filter(is_cut_alike).and_then(|job| job.result);
+        result.ok_or_else(|| Refusal::Invalid(format!("job {earlier} has no certified result on this model")))
+    }
+}
+
+fn check_options(options: JobOptions) -> Result<(), Refusal> {
+    options.tolerance.validate().map_err(Refusal::Invalid)?;
+    if let Some(share) = options.status_share.filter(|share| !(0.0..=1.0).contains(share)) {
+        return Err(Refusal::Invalid(format!("the status share is {share}, but must be from 0 to 1")));
+    }
+    if let Some(limit) = options.time_limit_s.filter(|limit| !(limit.is_finite() && *limit > 0.0)) {
+        return Err(Refusal::Invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
+    }
+    Ok(())
+}
+
+fn check_gallery(gallery: &Gallery, model: &ModelRecord) -> Result<(), Refusal> {
+    gallery.validate().map_err(invalid)?;
+    if !model.gallery.as_ref().is_some_and(|loaded| loaded.same_matrix(gallery)) {
+        return Err(Refusal::Invalid(format!("model {} does not have the matrix of {gallery}", model.name)));
+    }
+    Ok(())
+}
+
+impl Upload {
+    pub(super) fn pinned(&self) -> Dataset {
+        Dataset { id: self.dataset, hash: Hash::of_list(self.manifest.iter()) }
+    }
+
+    fn check(&self, reserved: Option<DatasetId>, layout: &Layout) -> Result<(), Refusal> {
+        let (hashes, blocks) = (self.manifest.len(), layout.blocks.len());
+        if reserved != Some(self.dataset) {
+            return Err(Refusal::UploadExpired);
+        }
+        if hashes != blocks {
+            return Err(Refusal::Invalid(format!("{hashes} hashes were given for {blocks} blocks")));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! A worker's heartbeat, by which its pulses and timeouts go. During a job it is as quick as the lead can comfortably
+//! listen to.
+
+use std::time::Duration;
+
+use super::Running;
+use crate::{Time, lead::Lead};
+
+pub(super) const IDLE_BEAT: Duration = Duration::from_millis(400);
+pub(super) const BUSY_BEAT: Duration = Duration::from_millis(20);
+const BUSY_BEATS_PER_IDLE: u32 = 9;
+const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
+/// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall...
+const LEAST_SILENT_BEATS: u32 = 10;
+/// ...nor before this many sweeps, which is about what a needless takeover would cost.
+const LEAST_SILENT_SWEEPS: u32 = 6;
+/// A worker that wakes this much later than it meant to was paused or starved.
+const LAPSE: Duration = Duration::from_millis(50);
+
+impl Running {
+    /// Whether a beat is due. Peers are not blamed for their silence while this worker could not have heard them.
+    pub(super) fn take_beat(&mut self, now: Time) -> bool {
+        let Some(lapse) = now.checked_sub(self.last_beat + self.beat) else { return false };
+        if lapse > LAPSE {
+            self.post.forgive_silence(lapse);
+        }
+        self.last_beat = now;
+        true
+    }
+
+    /// Fits the beat, and the silence that is put up with, to the site's size and its work.
+    pub(super) fn set_beat(&mut self) {
+        self.beat = self.choose_beat();
+        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.sweep() * LEAST_SILENT_SWEEPS);
+        self.post.suspect_no_sooner_than(least_silence);
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy)
+    }
+
+    fn busy_beat(&self) -> Duration {
+        (BUSY_BEAT + BEAT_PER_MEMBER * self.site_size()).min(IDLE_BEAT)
+    }
+
+    fn choose_beat(&self) -> Duration {
+        let vacancy = self.lead_seat.is_vacant() || (self.lead.is_some() && self.coordinator_seat.is_vacant());
+        match (self.is_busy(), vacancy) {
+            (true, _) => self.busy_beat(),
+            (false, true) => IDLE_BEAT / 4,
+            (false, false) => IDLE_BEAT.max(self.busy_beat() * BUSY_BEATS_PER_IDLE),
+        }
+    }
+}
