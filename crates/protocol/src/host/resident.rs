@@ -49,24 +49,26 @@ pub(super) struct Resident {
 
 impl Resident {
     pub fn new(id: UnitId, duty: Duty, setup: SetupId) -> Self {
+        let (unit, equations, progress, cut, stepped_at, failure, rhs_squared, sources, letters_written) =
+            Default::default();
         Self {
             id,
             duty,
             setup,
-            unit: None,
-            equations: None,
+            unit,
+            equations,
             comparison: None,
-            progress: Progress::default(),
-            cut: None,
+            progress,
+            cut,
             trimmer: Arc::default(),
-            stepped_at: Time::ZERO,
+            stepped_at,
             turn: 0,
             has_just_swept: false,
-            failure: None,
-            rhs_squared: 0.0,
+            failure,
+            rhs_squared,
             round_at: Time::ZERO,
-            sources: BTreeMap::new(),
-            letters_written: 0,
+            sources,
+            letters_written,
             said_once: BTreeMap::new(),
         }
     }
@@ -89,6 +91,7 @@ impl Resident {
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.comparison, self.progress) = (begun.comparison, Progress::of(begun.run));
+        self.progress = Progress::of(begun.run);
         self.has_just_swept = false;
         self.sources.clear();
         self.said_once.clear();
