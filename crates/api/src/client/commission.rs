@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::{Call, Client, Progress, upload::Reservation};
 use crate::{
-    Error, ErrorKind, Result,
+    Error, Result,
     json::{BeginLoad, FinishLoad, Loading, Making, Model, Pinned, Place, Recipe},
 };
 
@@ -95,13 +95,8 @@ impl Client {
         recipe: &Recipe,
         progress: &Progress,
     ) -> Result<Model> {
-        let (begin, mut restarts) = (BeginLoad { name: name.into(), layout, gallery: None }, None);
-        loop {
-            match self.store_made_once(&begin, recipe, progress).await {
-                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
-                outcome => return outcome,
-            }
-        }
+        let begin = BeginLoad { name: name.into(), layout, gallery: None };
+        self.until_uploaded(|| self.store_made_once(&begin, recipe, progress)).await
     }
 
     async fn store_made_once(&self, begin: &BeginLoad, recipe: &Recipe, progress: &Progress) -> Result<Model> {

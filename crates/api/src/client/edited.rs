@@ -53,13 +53,7 @@ impl Client {
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {
         let Some(recipe) = rhs else { return self.ask(Call::post("/v1/jobs", &submission)).await };
-        let mut restarts = None;
-        loop {
-            match self.submit_made(submission.clone(), layout.clone(), recipe).await {
-                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
-                outcome => return outcome,
-            }
-        }
+        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe)).await
     }
 
     async fn submit_made(&self, mut submission: Submission, layout: Arc<Layout>, recipe: &Recipe) -> Result<Job> {

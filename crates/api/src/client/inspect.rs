@@ -13,8 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Call, Client, Cut, Layered, Progress, Source, blocks_at_once,
+    cutting::{gallery_layout, layered_layout},
     holders::Holders,
-    load::{gallery_layout, layered_layout},
 };
 use crate::{
     Error, Result, blocking,

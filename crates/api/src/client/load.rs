@@ -1,15 +1,14 @@
-//! Loading a model: deciding its cut, and getting every block onto two machines.
+//! Loading a model: getting every block onto two machines.
 
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use freewheel_layered::Summary;
-use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, Origin, SiteShare, System, default_blocks};
-use freewheel_protocol::MAX_BLOCKS;
+use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, System};
 use serde_json::json;
 
 use super::{
-    Assembly, Call, Client, Layered, Patience, Progress, ReadBy, Transport,
+    Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy,
+    cutting::{gallery_layout, layered_layout},
     upload::{Contents, Reservation},
 };
 use crate::{
@@ -25,13 +24,6 @@ pub enum Source {
     System(System),
     /// Assembled from Zarr.
     Layered(Layered),
-}
-
-/// What is `None` is chosen to suit the system and the cluster.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Cut {
-    pub blocks: Option<u32>,
-    pub overlap: Option<u32>,
 }
 
 impl Source {
@@ -123,46 +115,7 @@ impl Client {
     }
 
     async fn store(&self, begin: BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
-        let mut restarts = None;
-        loop {
-            match self.store_once(&begin, sent.clone(), progress).await {
-                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
-                outcome => return outcome,
-            }
-        }
-    }
-
-    /// How to cut, and whether that was chosen afresh because the cluster had no model of this name.
-    async fn cutting(&self, name: &str, Cut { blocks, overlap }: Cut, unknowns: u64) -> Result<(Cutting, bool)> {
-        let (sites, workers) = match &self.shared.transport {
-            Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
-            Transport::Tls { .. } => match self.model(name).await {
-                Ok(model) => return Ok((as_before(&*self.layout(model.id).await?), false)),
-                Err(error) if error.kind == ErrorKind::NotFound => self.shares().await?,
-                Err(error) => return Err(error),
-            },
-        };
-        let too_many = default_blocks(unknowns, workers) as usize > MAX_BLOCKS;
-        let blocks = blocks.or(too_many.then_some(MAX_BLOCKS as u32));
-        let is_new = matches!(self.shared.transport, Transport::Tls { .. });
-        Ok((Cutting { sites, blocks, overlap, workers, ..Cutting::default() }, is_new))
-    }
-
-    /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
-    async fn shares(&self) -> Result<(Vec<SiteShare>, usize)> {
-        let mut patience = self.patience();
-        loop {
-            let mut sites = self.cluster().await?.sites;
-            sites.retain(|site| site.reachable && site.machines >= 2 && site.speed > 0.0);
-            if !sites.is_empty() {
-                let workers = sites.iter().map(|site| site.workers as usize).sum();
-                let speeds = sites.into_iter().map(|site| (site.name, site.speed));
-                return Ok((SiteShare::by_speed(speeds.collect()), workers));
-            }
-            patience
-                .endure(Error::unavailable("no site has the two machines that two copies need; start more workers"))
-                .await?;
-        }
+        self.until_uploaded(|| self.store_once(&begin, sent.clone(), progress)).await
     }
 
     async fn store_once(&self, begin: &BeginLoad, sent: Option<Sent>, progress: &Progress) -> Result<Model> {
@@ -193,47 +146,6 @@ impl Client {
             // A worker may have died with the only copy of a block.
             rows.deliver(progress).await?;
             rhs.deliver(&Progress::default()).await?;
-        }
-    }
-}
-
-/// A cut depends on the sites' shares only through their numbers of blocks.
-fn as_before(layout: &Layout) -> Cutting {
-    let share = |site: &String| SiteShare { name: site.clone(), share: layout.blocks_at(site).count() as f64 };
-    let (blocks, overlap) = (Some(layout.blocks.len() as u32), Some(layout.overlap));
-    Cutting { sites: layout.sites.iter().map(share).collect(), blocks, overlap, ..Cutting::default() }
-}
-
-pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
-    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(gallery.unknowns(), cutting.workers));
-    let layout = gallery.layout(&cutting.sites, Some(blocks))?;
-    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
-}
-
-pub(super) fn layered_layout(summary: &Summary, origin: Origin, cutting: &Cutting) -> Result<Layout> {
-    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(summary.grid.cells(), cutting.workers));
-    let layout = summary.layout(origin, &cutting.sites, blocks)?;
-    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_recorded_layout_is_enough_to_make_the_same_cut_again() {
-        let sites = [("north", 1.37), ("east", 0.41), ("south", 2.9)];
-        let sites = sites.map(|(name, share)| SiteShare { name: name.into(), share }).to_vec();
-        for name in Gallery::NAMES {
-            let gallery: Gallery = format!("{name}:side=32").parse().unwrap();
-            let system = gallery.system(1).unwrap();
-            for blocks in [None, Some(2), Some(7), Some(23)] {
-                let cutting = Cutting { sites: sites.clone(), blocks, workers: 5, ..Cutting::default() };
-                let layout = gallery_layout(&gallery, &cutting).unwrap();
-                assert_eq!(gallery_layout(&gallery, &as_before(&layout)).unwrap(), layout, "{name}");
-                let input = system.cut(&cutting).unwrap();
-                assert_eq!(system.cut(&as_before(input.layout())).unwrap().layout(), input.layout(), "{name}");
-            }
         }
     }
 }

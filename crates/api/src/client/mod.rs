@@ -1,12 +1,18 @@
 //! A client that goes on through faults. Every request is safe to repeat, so it asks the next worker until one answers.
 
+mod access;
+mod assembly;
+mod call;
 mod commission;
+mod cutting;
 mod edited;
+mod failover;
 mod holders;
 mod inspect;
 mod layered;
 mod load;
 mod map;
+mod patience;
 mod points;
 mod read;
 mod series;
@@ -15,40 +21,37 @@ mod transport;
 mod upload;
 mod verify;
 mod watch;
+mod water;
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
+pub use access::Access;
+pub(crate) use assembly::Assembly;
 use axum::http::Method;
+use call::Call;
+pub use cutting::Cut;
 use freewheel_model::Layout;
 use freewheel_node::Handle;
-pub(crate) use layered::Assembly;
 pub use layered::{Layered, ReadBy};
-pub use load::{Cut, Source};
+pub use load::Source;
+use patience::Patience;
 pub(crate) use points::MOST_VALUES;
 pub use read::Reader;
-use serde::de::DeserializeOwned;
 pub use series::{Afterwards, Member, Series};
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
-use tokio::time::{Instant, sleep};
-pub use transport::Access;
-use transport::{Call, Transport};
+use transport::Transport;
 
 use crate::{
-    Error, Result, hedge,
+    Error, Result,
     json::{Checkup, Cluster, Job, Model},
     server::{Gateway, router},
 };
 
 const DEFAULT_PATIENCE: Duration = Duration::from_secs(60);
-/// How many workers are asked the same thing at once, when the first are slow to answer.
-const MOST_ASKED: usize = 3;
 
 /// Cheap to clone.
 #[derive(Clone)]
@@ -177,104 +180,6 @@ impl Client {
             Err(Error { kind: crate::ErrorKind::NotFound, .. }) => Ok(()),
             outcome => outcome,
         }
-    }
-
-    async fn ask<T: DeserializeOwned>(&self, call: Call) -> Result<T> {
-        let mut patience = self.patience();
-        loop {
-            match self.ask_once(&call).await {
-                Err(error) => patience.endure(error).await?,
-                answer => return answer,
-            }
-        }
-    }
-
-    /// Asks the endpoint in use, and turns to the next if it is of no help. A read that is slow is hedged.
-    async fn ask_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
-        let (first, hedged) = (self.endpoint().turn, MOST_ASKED.min(self.endpoints().len()));
-        let attempt = |turn| async move {
-            let endpoint = self.endpoint_at(turn);
-            match self.bytes_from(endpoint.api, call).await {
-                Err(error) if error.is_passing() => {
-                    endpoint.give_up();
-                    Err(error)
-                }
-                answer => Ok((turn, answer)),
-            }
-        };
-        let turns = first..first + if call.is_read() { hedged } else { 1 };
-        let (turn, answer) = hedge::first_success(turns.map(attempt).collect()).await?;
-        self.shared.failovers.fetch_max(turn, Relaxed);
-        transport::parse(&answer?)
-    }
-
-    fn endpoint(&self) -> Endpoint<'_> {
-        self.endpoint_at(self.shared.failovers.load(Relaxed))
-    }
-
-    fn endpoint_at(&self, turn: usize) -> Endpoint<'_> {
-        let Shared { endpoints, failovers, .. } = &*self.shared;
-        Endpoint { api: &endpoints[turn % endpoints.len()], turn, failovers }
-    }
-
-    /// An upload is forgotten with the coordinator that knew of it. Patience counts from the first time.
-    async fn begin_again(&self, restarts: &mut Option<Patience>, expired: Error) -> Result<()> {
-        restarts.get_or_insert_with(|| self.patience()).endure(Error::unavailable(expired)).await
-    }
-
-    fn patience(&self) -> Patience {
-        Patience::new(self.patience)
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Endpoint<'a> {
-    api: &'a str,
-    turn: usize,
-    failovers: &'a AtomicUsize,
-}
-
-impl Endpoint<'_> {
-    /// Many requests that fail together move on by one endpoint.
-    fn give_up(&self) {
-        self.failovers.fetch_max(self.turn + 1, Relaxed);
-    }
-}
-
-struct Patience {
-    limit: Duration,
-    since: Instant,
-    pause: Duration,
-}
-
-impl Patience {
-    const FIRST_PAUSE: Duration = Duration::from_millis(2);
-    const LONGEST_PAUSE: Duration = Duration::from_millis(200);
-
-    fn new(limit: Duration) -> Self {
-        Self { limit, since: Instant::now(), pause: Self::FIRST_PAUSE }
-    }
-
-    /// Something got through.
-    fn renew(&mut self) {
-        *self = Self::new(self.limit);
-    }
-
-    /// Pauses before another try, or gives the error back if there is to be none.
-    async fn endure(&mut self, error: Error) -> Result<()> {
-        if !error.is_passing() {
-            return Err(error);
-        }
-        if self.since.elapsed() >= self.limit {
-            return Err(Error::unavailable(format!(
-                "gave up after {:.0} s: {error}",
-                self.since.elapsed().as_secs_f64()
-            )));
-        }
-        tracing::debug!("trying again: {error}");
-        sleep(self.pause).await;
-        self.pause = (self.pause * 2).min(Self::LONGEST_PAUSE);
-        Ok(())
     }
 }
 

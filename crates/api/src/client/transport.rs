@@ -1,11 +1,11 @@
 //! One request to one worker: over TLS, or by a function call if the worker is in this process.
 
-use std::{collections::BTreeMap, error::Error as _, fs, path::Path, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, error::Error as _, time::Duration};
 
 use axum::{
     Router,
     body::Body,
-    http::{self, Method, header},
+    http::{self, header},
 };
 use bytes::Bytes;
 use freewheel_node::{Credentials, MAX_BLOB_BYTES};
@@ -14,61 +14,17 @@ use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
-use rustls::{
-    ClientConfig, RootCertStore,
-    pki_types::{CertificateDer, pem::PemObject},
-};
-use serde::{Serialize, de::DeserializeOwned};
+use rustls::ClientConfig;
+use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use tower::ServiceExt;
 
+use super::{Access, Call};
 use crate::{Client, Error, Result, json::Failure};
 
 /// A worker that is slow to answer is asked whether it lives, and given up on if it does not say so.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
-const PROBE_LIMIT: Duration = Duration::from_secs(2);
-/// A probe may have to queue behind blocks on a slow link.
-const BULK_PROBE_LIMIT: Duration = Duration::from_secs(8);
 const ANSWER_LIMIT: Duration = Duration::from_secs(300);
-
-/// All that a client needs to get in: whom to trust, and the token.
-#[derive(Clone)]
-pub struct Access {
-    tls: Arc<ClientConfig>,
-    token: String,
-}
-
-impl Access {
-    /// Reads `authority.pem` and `token` from a credentials folder.
-    pub fn load(folder: &Path) -> Result<Self> {
-        let unreadable = |file: &str, why: &dyn std::fmt::Display| {
-            let path = folder.join(file);
-            Error::invalid(format!("{}: {why}; name the folder that `freewheel authority` made", path.display()))
-        };
-        let token = fs::read_to_string(folder.join("token")).map_err(|why| unreadable("token", &why))?;
-        let authority = CertificateDer::from_pem_file(folder.join("authority.pem"));
-        let mut roots = RootCertStore::empty();
-        roots
-            .add(authority.map_err(|why| unreadable("authority.pem", &why))?)
-            .map_err(|why| unreadable("authority.pem", &why))?;
-        let tls = ClientConfig::builder_with_provider(Arc::new(freewheel_node::tls_provider()))
-            .with_safe_default_protocol_versions()
-            .expect("ring has the default versions")
-            .with_root_certificates(roots)
-            .with_no_client_auth();
-        Ok(Self { tls: Arc::new(tls), token: token.trim().into() })
-    }
-
-    pub fn token(&self) -> &str {
-        &self.token
-    }
-}
-
-impl From<&Credentials> for Access {
-    fn from(credentials: &Credentials) -> Self {
-        Self { tls: credentials.client(), token: credentials.token().into() }
-    }
-}
 
 pub(super) enum Transport {
     Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String },
@@ -90,61 +46,7 @@ impl Transport {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(Duration::from_secs(20))
             .build(connector);
-        Self::Tls { pool: Box::new(pool), authorization: format!("Bearer {}", access.token) }
-    }
-}
-
-/// A request that can be sent any number of times.
-#[derive(Clone)]
-pub(super) struct Call {
-    method: Method,
-    path: String,
-    body: Bytes,
-    content_type: &'static str,
-    probe_limit: Duration,
-}
-
-impl Call {
-    pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self {
-            method,
-            path: path.into(),
-            body: Bytes::new(),
-            content_type: "application/json",
-            probe_limit: PROBE_LIMIT,
-        }
-    }
-
-    pub fn get(path: impl Into<String>) -> Self {
-        Self::new(Method::GET, path)
-    }
-
-    pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
-        Self {
-            body: serde_json::to_vec(body).expect("requests have a JSON form").into(),
-            ..Self::new(Method::POST, path)
-        }
-    }
-
-    pub fn query(self, query: impl Serialize) -> Self {
-        Self {
-            path: format!("{}?{}", self.path, serde_urlencoded::to_string(query).expect("queries are flat")),
-            ..self
-        }
-    }
-
-    pub fn is_read(&self) -> bool {
-        self.method == Method::GET
-    }
-
-    /// For a request that keeps its worker busy.
-    pub fn slow(self) -> Self {
-        Self { probe_limit: BULK_PROBE_LIMIT, ..self }
-    }
-
-    /// For a request or an answer the size of a block.
-    pub fn bulk(self, body: Bytes) -> Self {
-        Self { body, content_type: "application/octet-stream", probe_limit: BULK_PROBE_LIMIT, ..self }
+        Self::Tls { pool: Box::new(pool), authorization: format!("Bearer {}", access.token()) }
     }
 }
 

@@ -18,38 +18,10 @@ type Borders = BTreeMap<BlockId, Bytes>;
 
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
-        let blocks = self.layout.blocks.len();
-        let (mut borders, mut tally) = (vec![Borders::new(); blocks], Tally::default());
-        let (mut done, void) = (0, |why: &dyn std::fmt::Display| Error::conflict(format!("the check is void: {why}")));
-
-        for with_borders in [false, true] {
-            let given = std::mem::replace(&mut borders, vec![Borders::new(); blocks]);
-            let mut given: Vec<_> = self.layout.block_ids().zip(given).collect();
-            given.sort_by_key(|(block, _)| block.0.reverse_bits());
-            let checks: Vec<_> =
-                given.into_iter().map(|(block, it)| self.check(block, with_borders.then_some(it))).collect();
-            let mut checks = stream::iter(checks).buffer_unordered(blocks_at_once());
-            while let Some(checked) = checks.next().await {
-                match checked? {
-                    (from, Checked::Borders(sent)) => {
-                        for (to, border) in sent {
-                            borders
-                                .get_mut(to.index())
-                                .ok_or_else(|| void(&"a border has no block"))?
-                                .insert(from, border);
-                        }
-                    }
-                    (_, Checked::Tally(part)) => tally.merge(&part).map_err(|why| void(&why))?,
-                }
-                done += 1;
-                progress.0(done / 2, blocks);
-            }
-        }
-
-        let residual =
-            tally.residual(&self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(|why| void(&why))?;
+        let tally = self.tally(progress).await?;
+        let residual = tally.residual(&self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(void)?;
         if !residual.is_finite() {
-            return Err(void(&"the residual is not finite"));
+            return Err(void("the residual is not finite"));
         }
         let (job, snapshot) = (&self.job, self.snapshot());
         let latest = job.report.map(|report| (report.snapshot, report.residual.relative_residual));
@@ -69,6 +41,35 @@ impl Reader {
         })
     }
 
+    /// Each block is asked twice: for the borders that it sends, and then, given its neighbours', for its tally.
+    async fn tally(&self, progress: &Progress) -> Result<Tally> {
+        let (blocks, mut done) = (self.layout.blocks.len(), 0);
+        let (mut borders, mut tally) = (vec![Borders::new(); blocks], Tally::default());
+        for with_borders in [false, true] {
+            let given = std::mem::replace(&mut borders, vec![Borders::new(); blocks]);
+            let mut given: Vec<_> = self.layout.block_ids().zip(given).collect();
+            // Spreads the checks over sites and workers.
+            given.sort_by_key(|(block, _)| block.0.reverse_bits());
+            let checks: Vec<_> =
+                given.into_iter().map(|(block, it)| self.check(block, with_borders.then_some(it))).collect();
+            let mut checks = stream::iter(checks).buffer_unordered(blocks_at_once());
+            while let Some(checked) = checks.next().await {
+                match checked? {
+                    (from, Checked::Borders(sent)) => {
+                        for (to, border) in sent {
+                            let received = borders.get_mut(to.index()).ok_or_else(|| void("a border has no block"))?;
+                            received.insert(from, border);
+                        }
+                    }
+                    (_, Checked::Tally(part)) => tally.merge(&part).map_err(void)?,
+                }
+                done += 1;
+                progress.0(done / 2, blocks);
+            }
+        }
+        Ok(tally)
+    }
+
     async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
@@ -76,4 +77,8 @@ impl Reader {
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }
+}
+
+fn void(why: impl std::fmt::Display) -> Error {
+    Error::conflict(format!("the check is void: {why}"))
 }

@@ -11,7 +11,8 @@ use futures::{
 use tokio::time::timeout;
 
 use super::{
-    Call, Client, Endpoint, MOST_ASKED,
+    Call, Client,
+    failover::{Endpoint, MOST_ASKED},
     transport::{parse, silent},
 };
 use crate::{

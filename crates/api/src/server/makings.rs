@@ -28,11 +28,11 @@ async fn make(
     Extension(client): Extension<Client>,
     Json(Making { recipe, datasets, blocks }): Json<Making>,
 ) -> Result<Json<Vec<Vec<Hash>>>> {
-    let making = Store { gateway: &gateway, datasets, blocks };
+    let batch = Batch { gateway: &gateway, datasets, blocks };
     match recipe {
         Recipe::Model { model, edits, step } => {
             let edited = Edited::open(&gateway, model, edits, step).await?;
-            making.each(&edited.layout, |block| edited.clone().model(block)).await
+            batch.each(&edited.layout, |block| edited.clone().model(block)).await
         }
         Recipe::Rhs { model, gallery, edits, step } => {
             let (step, before) = step.unzip();
@@ -40,23 +40,24 @@ async fn make(
             let past = client.result_to_follow(before, &edited.layout).await?;
             let gallery = gallery.map(|name| name.parse::<Gallery>()).transpose()?;
             gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&edited.layout))?;
-            making.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
+            batch.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
         }
         Recipe::Layered(layout) => {
             layout.validate()?;
             let assembly = Assembly::open(&client, layout.clone()).await?;
-            making.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
+            batch.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
         }
     }
 }
 
-struct Store<'a> {
+/// The blocks that one request asks for, each with its mirror.
+struct Batch<'a> {
     gateway: &'a Gateway,
     datasets: Vec<u64>,
     blocks: Vec<(BlockId, Option<WorkerId>)>,
 }
 
-impl Store<'_> {
+impl Batch<'_> {
     /// `make` gives a block's bytes in each dataset.
     async fn each<F: Future<Output = Result<Vec<Bytes>>>>(
         &self,

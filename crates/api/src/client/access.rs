@@ -1,0 +1,50 @@
+//! What a user needs to get into a cluster.
+
+use std::{fs, path::Path, sync::Arc};
+
+use freewheel_node::Credentials;
+use rustls::{
+    ClientConfig, RootCertStore,
+    pki_types::{CertificateDer, pem::PemObject},
+};
+
+use crate::{Error, Result};
+
+/// Whom to trust, and the token.
+#[derive(Clone)]
+pub struct Access {
+    pub(super) tls: Arc<ClientConfig>,
+    token: String,
+}
+
+impl Access {
+    /// Reads `authority.pem` and `token` from a credentials folder.
+    pub fn load(folder: &Path) -> Result<Self> {
+        let unreadable = |file: &str, why: &dyn std::fmt::Display| {
+            let path = folder.join(file);
+            Error::invalid(format!("{}: {why}; name the folder that `freewheel authority` made", path.display()))
+        };
+        let token = fs::read_to_string(folder.join("token")).map_err(|why| unreadable("token", &why))?;
+        let authority = CertificateDer::from_pem_file(folder.join("authority.pem"));
+        let mut roots = RootCertStore::empty();
+        roots
+            .add(authority.map_err(|why| unreadable("authority.pem", &why))?)
+            .map_err(|why| unreadable("authority.pem", &why))?;
+        let tls = ClientConfig::builder_with_provider(Arc::new(freewheel_node::tls_provider()))
+            .with_safe_default_protocol_versions()
+            .expect("ring has the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        Ok(Self { tls: Arc::new(tls), token: token.trim().into() })
+    }
+
+    pub fn token(&self) -> &str {
+        &self.token
+    }
+}
+
+impl From<&Credentials> for Access {
+    fn from(credentials: &Credentials) -> Self {
+        Self { tls: credentials.client(), token: credentials.token().into() }
+    }
+}

@@ -1,0 +1,96 @@
+//! Deciding how a model is cut: as it was before, or else to suit the sites' speeds.
+
+use freewheel_layered::Summary;
+use freewheel_model::{Cutting, Gallery, Layout, Origin, SiteShare, default_blocks};
+use freewheel_protocol::MAX_BLOCKS;
+
+use super::{Client, Transport};
+use crate::{Error, ErrorKind, Result};
+
+/// How the user wants a model cut. What is `None` is chosen to suit the system and the cluster.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cut {
+    pub blocks: Option<u32>,
+    pub overlap: Option<u32>,
+}
+
+impl Client {
+    /// How to cut, and whether that was chosen afresh because the cluster had no model of this name.
+    pub(super) async fn cutting(
+        &self,
+        name: &str,
+        Cut { blocks, overlap }: Cut,
+        unknowns: u64,
+    ) -> Result<(Cutting, bool)> {
+        let (sites, workers) = match &self.shared.transport {
+            Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
+            Transport::Tls { .. } => match self.model(name).await {
+                Ok(model) => return Ok((as_before(&*self.layout(model.id).await?), false)),
+                Err(error) if error.kind == ErrorKind::NotFound => self.shares().await?,
+                Err(error) => return Err(error),
+            },
+        };
+        let too_many = default_blocks(unknowns, workers) as usize > MAX_BLOCKS;
+        let blocks = blocks.or(too_many.then_some(MAX_BLOCKS as u32));
+        let is_new = matches!(self.shared.transport, Transport::Tls { .. });
+        Ok((Cutting { sites, blocks, overlap, workers, ..Cutting::default() }, is_new))
+    }
+
+    /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
+    async fn shares(&self) -> Result<(Vec<SiteShare>, usize)> {
+        let mut patience = self.patience();
+        loop {
+            let mut sites = self.cluster().await?.sites;
+            sites.retain(|site| site.reachable && site.machines >= 2 && site.speed > 0.0);
+            if !sites.is_empty() {
+                let workers = sites.iter().map(|site| site.workers as usize).sum();
+                let speeds = sites.into_iter().map(|site| (site.name, site.speed));
+                return Ok((SiteShare::by_speed(speeds.collect()), workers));
+            }
+            patience
+                .endure(Error::unavailable("no site has the two machines that two copies need; start more workers"))
+                .await?;
+        }
+    }
+}
+
+/// A cut depends on the sites' shares only through their numbers of blocks.
+fn as_before(layout: &Layout) -> Cutting {
+    let share = |site: &String| SiteShare { name: site.clone(), share: layout.blocks_at(site).count() as f64 };
+    let (blocks, overlap) = (Some(layout.blocks.len() as u32), Some(layout.overlap));
+    Cutting { sites: layout.sites.iter().map(share).collect(), blocks, overlap, ..Cutting::default() }
+}
+
+pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
+    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(gallery.unknowns(), cutting.workers));
+    let layout = gallery.layout(&cutting.sites, Some(blocks))?;
+    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
+}
+
+pub(super) fn layered_layout(summary: &Summary, origin: Origin, cutting: &Cutting) -> Result<Layout> {
+    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(summary.grid.cells(), cutting.workers));
+    let layout = summary.layout(origin, &cutting.sites, blocks)?;
+    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_recorded_layout_is_enough_to_make_the_same_cut_again() {
+        let sites = [("north", 1.37), ("east", 0.41), ("south", 2.9)];
+        let sites = sites.map(|(name, share)| SiteShare { name: name.into(), share }).to_vec();
+        for name in Gallery::NAMES {
+            let gallery: Gallery = format!("{name}:side=32").parse().unwrap();
+            let system = gallery.system(1).unwrap();
+            for blocks in [None, Some(2), Some(7), Some(23)] {
+                let cutting = Cutting { sites: sites.clone(), blocks, workers: 5, ..Cutting::default() };
+                let layout = gallery_layout(&gallery, &cutting).unwrap();
+                assert_eq!(gallery_layout(&gallery, &as_before(&layout)).unwrap(), layout, "{name}");
+                let input = system.cut(&cutting).unwrap();
+                assert_eq!(system.cut(&as_before(input.layout())).unwrap().layout(), input.layout(), "{name}");
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! How long a client goes on trying, and how it pauses between tries.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use super::Client;
+use crate::{Error, ErrorKind, Result};
+
+pub(super) struct Patience {
+    limit: Duration,
+    since: Instant,
+    pause: Duration,
+}
+
+impl Patience {
+    const FIRST_PAUSE: Duration = Duration::from_millis(2);
+    const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+
+    pub fn new(limit: Duration) -> Self {
+        Self { limit, since: Instant::now(), pause: Self::FIRST_PAUSE }
+    }
+
+    /// Something got through.
+    pub fn renew(&mut self) {
+        *self = Self::new(self.limit);
+    }
+
+    /// Pauses before another try, or gives the error back if there is to be none.
+    pub async fn endure(&mut self, error: Error) -> Result<()> {
+        if !error.is_passing() {
+            return Err(error);
+        }
+        if self.since.elapsed() >= self.limit {
+            return Err(Error::unavailable(format!(
+                "gave up after {:.0} s: {error}",
+                self.since.elapsed().as_secs_f64()
+            )));
+        }
+        tracing::debug!("trying again: {error}");
+        sleep(self.pause).await;
+        self.pause = (self.pause * 2).min(Self::LONGEST_PAUSE);
+        Ok(())
+    }
+}
+
+impl Client {
+    pub(super) fn patience(&self) -> Patience {
+        Patience::new(self.patience)
+    }
+
+    /// An upload is forgotten with the coordinator that knew of it, and must then be begun again.
+    pub(super) async fn until_uploaded<T, F: Future<Output = Result<T>>>(&self, upload: impl Fn() -> F) -> Result<T> {
+        let mut restarts = None;
+        loop {
+            match upload().await {
+                Err(error) if error.kind == ErrorKind::UploadExpired => self.begin_again(&mut restarts, error).await?,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Pauses before an upload is begun again. Patience counts from the first time that it had to be.
+    pub(super) async fn begin_again(&self, restarts: &mut Option<Patience>, cause: Error) -> Result<()> {
+        restarts.get_or_insert_with(|| self.patience()).endure(Error::unavailable(cause)).await
+    }
+}
