@@ -43,7 +43,7 @@ fn port<const PORT: u16>() -> u16 {
 
 /// Where one worker belongs.
 #[derive(Debug, PartialEq)]
-pub struct Seat {
+pub struct Whereabouts {
     pub site: String,
     pub machine: String,
     pub data: PathBuf,
@@ -87,14 +87,14 @@ impl ClusterFile {
     }
 
     /// On the named machine, or else on the one whose address this computer has.
-    pub fn seat(&self, machine: Option<&str>, slot: u16) -> Result<Seat> {
+    pub fn whereabouts(&self, machine: Option<&str>, slot: u16) -> Result<Whereabouts> {
         let choices = self.machines().map(|(site, name, host)| (name, host, (site, name, host)));
         let (site, machine, host) = choose(choices, machine, "machine")?;
         let port = slot.checked_mul(2).and_then(|offset| self.port.checked_add(offset)).filter(|&port| port < u16::MAX);
         let (ip, port) = (resolve(host)?, port.ok_or(Failure::bad_input(format!("there is no port for slot {slot}")))?);
         let mut members = self.members()?;
         members.sort_by_key(|member| member.name != site);
-        Ok(Seat {
+        Ok(Whereabouts {
             site: site.into(),
             machine: machine.into(),
             data: self.data.join(machine).join(slot.to_string()),
@@ -180,7 +180,7 @@ mod tests {
     fn a_worker_finds_its_machine_by_address_and_asks_its_own_sites_etcd_first() {
         let file = ClusterFile::parse(FILE, Path::new("/etc")).unwrap();
         let at = |address: &str| address.parse().unwrap();
-        let expected = Seat {
+        let expected = Whereabouts {
             site: "west".into(),
             machine: "here".into(),
             data: "/var/data/here/3".into(),
@@ -189,10 +189,12 @@ mod tests {
             etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
             credentials: "/etc/keys".into(),
         };
-        assert_eq!(file.seat(None, 3).unwrap(), expected);
+        assert_eq!(file.whereabouts(None, 3).unwrap(), expected);
         assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://203.0.113.2:7701"]);
         assert!(
-            file.seat(Some("nowhere"), 0).is_err() && file.seat(None, 40_000).is_err() && file.member(None).is_err()
+            file.whereabouts(Some("nowhere"), 0).is_err()
+                && file.whereabouts(None, 40_000).is_err()
+                && file.member(None).is_err()
         );
     }
 

@@ -60,41 +60,21 @@ impl Doctor {
     }
 }
 
+/// A worker's name, and what it found.
+type Examined = (String, Checkup);
+
 async fn examine(client: &Client) -> Result<Vec<Finding>> {
     let cluster = match client.cluster().await {
         Err(error) if !error.is_passing() => return Err(error.into()),
         cluster => cluster,
     };
     // With no coordinator to name the workers, those that we were told of may show why there is none.
-    let named = |worker: &Worker| (format!("{} ({})", worker.machine, worker.id), worker.api.clone());
-    let workers: Vec<_> = match &cluster {
-        Ok(cluster) => cluster.workers.iter().filter(|worker| worker.alive).map(named).collect(),
+    let named_apis: Vec<_> = match &cluster {
+        Ok(cluster) => cluster.workers.iter().filter(|it| it.alive).map(|it| (name_of(it), it.api.clone())).collect(),
         Err(_) => client.endpoints().iter().map(|api| (api.clone(), api.clone())).collect(),
     };
-    let checkups = stream::iter(workers).map(async |(name, api)| (name, client.checkup(&api).await, clock_s()));
-
-    let (mut examined, mut problems) = (Vec::new(), Vec::new());
-    for (name, checkup, our_clock_s) in checkups.buffer_unordered(WORKERS_AT_ONCE).collect::<Vec<_>>().await {
-        match checkup {
-            Ok(checkup) if (checkup.clock_s - our_clock_s).abs() > MOST_CLOCK_ERROR_S => {
-                problems.push(format!("{name}'s clock is {:+.0} s from ours; set it", checkup.clock_s - our_clock_s));
-                examined.push((name, checkup));
-            }
-            Ok(checkup) => examined.push((name, checkup)),
-            Err(error) => problems.push(format!("{name}: {error}; start it, or let clients reach its --api-listen")),
-        }
-    }
-    let versions: Vec<_> =
-        BTreeSet::from_iter(examined.iter().map(|(_, it)| it.version.as_str())).into_iter().collect();
-    problems.extend((versions.len() > 1).then(|| "the workers' versions differ; run one everywhere".into()));
-    let silent = cluster.iter().flat_map(|cluster| &cluster.workers).filter(|worker| !worker.alive && !worker.draining);
-    problems
-        .extend(silent.map(|worker| format!("{} is silent; restart it, unless it is gone for good", named(worker).0)));
-    problems.extend(cluster.as_ref().err().map(|error| format!("no coordinator answers ({error}); see to etcd first")));
-    let summary = format!("{} answered, with version {}", examined.len(), versions.join(" and "));
-
-    let mut findings =
-        vec![Finding::new("workers", if examined.is_empty() { "none answers".into() } else { summary }, problems)];
+    let (examined, problems) = check_up(client, named_apis).await;
+    let mut findings = vec![workers(&cluster, &examined, problems)];
     if !examined.is_empty() {
         findings.extend([certificates(&examined), disks(&examined), etcd(&examined)]);
     }
@@ -104,25 +84,61 @@ async fn examine(client: &Client) -> Result<Vec<Finding>> {
     Ok(findings)
 }
 
+/// Has each worker examine itself. Also returns the problems that only we can see: no answer, or a wrong clock.
+async fn check_up(client: &Client, named_apis: Vec<(String, String)>) -> (Vec<Examined>, Vec<String>) {
+    let checkups = stream::iter(named_apis).map(async |(name, api)| (name, client.checkup(&api).await, clock_s()));
+    let (mut examined, mut problems) = (Vec::new(), Vec::new());
+    for (name, checkup, our_clock_s) in checkups.buffer_unordered(WORKERS_AT_ONCE).collect::<Vec<_>>().await {
+        match checkup {
+            Ok(checkup) => {
+                let ahead_s = checkup.clock_s - our_clock_s;
+                if ahead_s.abs() > MOST_CLOCK_ERROR_S {
+                    problems.push(format!("{name}'s clock is {ahead_s:+.0} s from ours; set it"));
+                }
+                examined.push((name, checkup));
+            }
+            Err(error) => problems.push(format!("{name}: {error}; start it, or let clients reach its --api-listen")),
+        }
+    }
+    (examined, problems)
+}
+
+fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], mut problems: Vec<String>) -> Finding {
+    let versions = Vec::from_iter(BTreeSet::from_iter(examined.iter().map(|(_, it)| it.version.as_str())));
+    problems.extend((versions.len() > 1).then(|| "the workers' versions differ; run one everywhere".into()));
+    let silent = cluster.iter().flat_map(|cluster| &cluster.workers).filter(|worker| !worker.alive && !worker.draining);
+    problems.extend(silent.map(|it| format!("{} is silent; restart it, unless it is gone for good", name_of(it))));
+    problems.extend(cluster.as_ref().err().map(|error| format!("no coordinator answers ({error}); see to etcd first")));
+    let summary = match examined.len() {
+        0 => "none answers".into(),
+        count => format!("{count} answered, with version {}", versions.join(" and ")),
+    };
+    Finding::new("workers", summary, problems)
+}
+
+fn name_of(worker: &Worker) -> String {
+    format!("{} ({})", worker.machine, worker.id)
+}
+
 fn clock_s() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }
 
-fn certificates(examined: &[(String, Checkup)]) -> Finding {
+fn certificates(examined: &[Examined]) -> Finding {
     let expiring = examined.iter().filter(|(_, checkup)| !checkup.certificate_lasts);
     let problems = expiring.map(|(name, _)| format!("that of {name} expires within 30 days; issue a new one"));
     Finding::new("certificates", "from our authority, and the token is accepted".into(), problems.collect())
 }
 
-fn disks(examined: &[(String, Checkup)]) -> Finding {
-    let problem = |(name, checkup): &(String, Checkup)| match checkup.disk? {
+fn disks(examined: &[Examined]) -> Finding {
+    let problem = |(name, checkup): &Examined| match checkup.disk? {
         disk if disk.free_bytes < LEAST_FREE_BYTES => {
             Some(format!("{name} has {} free; delete old jobs, or make room", DecimalBytes(disk.free_bytes)))
         }
         disk => (disk.sync_s > SLOW_SYNC_S)
             .then(|| format!("{name} took {} to sync; give it a local disk", seconds(disk.sync_s))),
     };
-    let unwritable = |(name, checkup): &(String, Checkup)| {
+    let unwritable = |(name, checkup): &Examined| {
         Some(format!(
             "{name} cannot write to its folder: {}; mend it, or drain the worker",
             checkup.disk_trouble.as_ref()?
@@ -135,7 +151,7 @@ fn disks(examined: &[(String, Checkup)]) -> Finding {
     Finding::new("disks", format!("at least {free} free, and a sync takes at most {sync}"), problems.collect())
 }
 
-fn etcd(examined: &[(String, Checkup)]) -> Finding {
+fn etcd(examined: &[Examined]) -> Finding {
     let mut members = BTreeMap::<&str, Vec<&str>>::new();
     for member in examined.iter().flat_map(|(_, checkup)| &checkup.etcd) {
         members.entry(&member.address).or_default().extend(member.trouble.as_deref());

@@ -18,7 +18,7 @@ use tokio::{
 use tracing::level_filters::LevelFilter;
 
 use crate::{
-    cluster_file::{ClusterFile, Seat},
+    cluster_file::{ClusterFile, Whereabouts},
     connection::seconds,
     display::Output,
     exit::{Context, Exit, Failure, Result},
@@ -100,17 +100,17 @@ fn address(text: &str) -> std::result::Result<SocketAddr, String> {
 }
 
 impl Worker {
-    fn seat(&self) -> Result<Seat> {
+    fn whereabouts(&self) -> Result<Whereabouts> {
         let ByHand {
             data: Some(data), site: Some(site), credentials: Some(credentials), listen, api_listen, etcd, ..
         } = &self.by_hand
         else {
             let file = self.cluster.as_deref().expect("one or the other is required");
-            return ClusterFile::read(file)?.seat(self.machine.as_deref(), self.slot);
+            return ClusterFile::read(file)?.whereabouts(self.machine.as_deref(), self.slot);
         };
         let host_name =
             || fs::read_to_string("/proc/sys/kernel/hostname").trying_to("read the host's name; give --machine");
-        Ok(Seat {
+        Ok(Whereabouts {
             site: site.clone(),
             machine: self.machine.clone().map_or_else(host_name, Ok)?.trim().into(),
             data: data.clone(),
@@ -124,7 +124,7 @@ impl Worker {
     pub async fn run(self, output: Output) -> Result {
         let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         logs::start(self.log_format, LevelFilter::INFO);
-        let Seat { site, machine, data, listen, api_listen, etcd, credentials } = self.seat()?;
+        let Whereabouts { site, machine, data, listen, api_listen, etcd, credentials } = self.whereabouts()?;
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let credentials = Credentials::load(&credentials)?;
 
