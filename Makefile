@@ -4,9 +4,9 @@ PYTHON := .venv/bin/python
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build demo test lint compile test-rust test-processes simulate python tools clean
+.PHONY: build demo test lint compile test-rust test-processes simulate cc python tools clean
 
-build:
+build: cc
 	cargo build --release --quiet --bins
 
 # Solves a basin on a small three-site cluster, with a live display, and prints the certificate.
@@ -16,7 +16,8 @@ demo: build tools python
 # All that CI runs.
 test: lint test-rust test-processes
 
-lint: python fuzz/Cargo.lock
+lint: cc python fuzz/Cargo.lock
+	.ci/install linters
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
 	cargo check --release --manifest-path fuzz/Cargo.toml --no-default-features --target-dir $(TARGET)
@@ -25,7 +26,7 @@ lint: python fuzz/Cargo.lock
 	$(PYTHON) -m mypy --no-error-summary
 
 # The programs and the tests at once, which keeps more cores busy than one after the other.
-compile:
+compile: cc
 	cargo build --release --workspace --all-targets
 
 test-rust: compile tools
@@ -37,7 +38,7 @@ test-processes: compile tools python
 	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$(($$(nproc) / 5)) --dist loadfile
 
 # The long forms of what `test` runs a slice of: about two hours of one core.
-simulate:
+simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
 	FREEWHEEL_SEEDS=0..20000 cargo test --release -p freewheel-simulator --test exact -- --nocapture
@@ -46,6 +47,10 @@ simulate:
 # So that the fuzz targets meet the very libraries that the product has.
 fuzz/Cargo.lock: Cargo.lock
 	cp $< $@
+
+# Rust links with it, and TLS and Zarr each have a part in C.
+cc:
+	@.ci/install cc
 
 python: .venv/installed
 
