@@ -26,7 +26,7 @@ pub struct Residual {
     pub total: Size,
     /// The sum of the rows' residuals: in a groundwater model, the error of the water budget.
     pub imbalance: f64,
-    /// Of `x`.
+    /// The least and the greatest entry of `x`.
     pub least_value: f64,
     pub greatest_value: f64,
     pub matrix_hash: Hash,

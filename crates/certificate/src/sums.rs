@@ -24,7 +24,7 @@ pub struct Size {
     pub rounding: f64,
 }
 
-/// A maximum passes over NaN, but the sums of squares do not, and no verdict is given unless they are finite.
+/// The sums over some rows. A maximum passes over NaN, but the sums of squares do not, and a verdict needs them finite.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sums {
     pub rows: u64,

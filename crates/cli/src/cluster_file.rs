@@ -21,7 +21,7 @@ pub struct ClusterFile {
     /// The worker in slot `n` of a machine takes ports `port + 2n` and `port + 2n + 1`, the second for its API.
     #[serde(default = "port::<7700>")]
     port: u16,
-    /// For clients. Its members talk to each other on the next.
+    /// The port on which etcd answers workers. Its members talk to each other on the next.
     #[serde(default = "port::<2379>")]
     etcd_port: u16,
     sites: BTreeMap<String, Site>,
@@ -49,7 +49,7 @@ pub struct Whereabouts {
     pub data: PathBuf,
     pub listen: SocketAddr,
     pub api_listen: SocketAddr,
-    /// That of its own site first.
+    /// The addresses of etcd's members, that of its own site first.
     pub etcd: Vec<SocketAddr>,
     pub credentials: PathBuf,
 }
@@ -86,7 +86,7 @@ impl ClusterFile {
         self.sites.iter().flat_map(|(site, it)| it.machines.iter().map(move |(name, host)| (&**site, &**name, &**host)))
     }
 
-    /// On the named machine, or else on the one whose address this computer has.
+    /// Where a worker belongs: on the named machine, or else on the one whose address this computer has.
     pub fn whereabouts(&self, machine: Option<&str>, slot: u16) -> Result<Whereabouts> {
         let choices = self.machines().map(|(site, name, host)| (name, host, (site, name, host)));
         let (site, machine, host) = choose(choices, machine, "machine")?;
@@ -105,7 +105,7 @@ impl ClusterFile {
         })
     }
 
-    /// Each is named after its site.
+    /// The members of etcd. Each is named after its site.
     pub fn members(&self) -> Result<Vec<Member>> {
         let member = |(site, host): (&str, &str)| {
             let ip = resolve(host)?;

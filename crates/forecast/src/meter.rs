@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use crate::world::World;
 
-/// One worker's.
+/// What one worker has been charged.
 #[derive(Default)]
 pub struct Meter {
     protocol: Duration,

@@ -40,10 +40,10 @@ pub struct Fleet {
     pub workers_a_machine: u16,
     #[arg(long, default_value_t = 1.0)]
     pub cores_a_machine: f64,
-    /// For each pair of sites and direction.
+    /// The rate of the link for each pair of sites and direction.
     #[arg(long, default_value_t = 200.0)]
     pub mbit: f64,
-    /// Between sites, one way.
+    /// The delay between sites, one way.
     #[arg(long, default_value_t = 40.0)]
     pub delay_ms: f64,
     /// A write to the store.

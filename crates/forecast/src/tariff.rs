@@ -22,7 +22,7 @@ pub fn frame_s(bytes: &BytesByClass) -> f64 {
     25e-6 + 2e-9 * bytes.iter().sum::<f64>()
 }
 
-/// On a whole core, for blocks of 250,000 unknowns.
+/// What work costs on a whole core, for blocks of 250,000 unknowns.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Prices {
@@ -83,7 +83,7 @@ impl Tariff {
         }
     }
 
-    /// In seconds of a whole core, as are the others. `timed_s` is what the miniature's took here.
+    /// A task's price, like the others in seconds of a whole core. `timed_s` is what it took here in miniature.
     pub fn task_s(&self, unit: Option<UnitId>, effort: Effort, timed_s: f64) -> f64 {
         let Prices { sweep_ms, set_up_ms, make_ms, freeze_ms, tally_ms, .. } = &self.prices;
         let tier = unit.map_or(0, |unit| usize::from(unit.tier));

@@ -127,7 +127,7 @@ impl User {
         Ok(figures)
     }
 
-    /// Of all the updates that a site has sent to the first.
+    /// The ages on arrival of all the updates that a site has sent to the first site.
     fn ages_at(&mut self, site: usize) -> Result<Value, String> {
         let Reply::Workers(_, links) = self.call(Request::Workers { site: site_name(site) })? else {
             unreachable!("a lead answers so")

@@ -14,7 +14,7 @@ use crate::{
     tariff::{BytesByClass, Tariff, frame_s},
 };
 
-/// Between two machines of a site. It is also the length of a round.
+/// The delay between two machines of a site. It is also the length of a round.
 const NEAR_DELAY: Duration = Duration::from_millis(1);
 const WAKES_WORTH_A_THREAD: usize = 4;
 /// A packet's headers, as a part of it.

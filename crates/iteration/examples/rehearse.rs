@@ -27,13 +27,13 @@ struct Options {
     sites: usize,
     #[arg(long, default_value_t = 24)]
     workers: usize,
-    /// Of every fourth worker.
+    /// How many times slower every fourth worker is.
     #[arg(long, default_value_t = 5.0)]
     slowdown: f64,
     /// How long one step in a hundred is held up.
     #[arg(long, default_value_t = 0.0)]
     stall_ms: f64,
-    /// One way, between sites.
+    /// The delay between sites, one way.
     #[arg(long, default_value_t = 40.0)]
     delay_ms: f64,
     #[arg(long, default_value_t = 200.0)]
@@ -46,7 +46,7 @@ struct Options {
     time_upper: bool,
     #[arg(long, default_value_t = 1e-8)]
     tolerance: f64,
-    /// In simulated seconds.
+    /// The time limit, in simulated seconds.
     #[arg(long, default_value_t = 20.0)]
     limit: f64,
     /// Print the residual this often.

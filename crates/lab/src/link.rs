@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Conditions {
-    /// One way.
+    /// The delay one way.
     pub delay_ms: f64,
     /// Counts whole IP packets, and is shared by all who use the link.
     pub mbit: f64,

@@ -31,7 +31,7 @@ impl Wire {
     }
 }
 
-/// By the site that sends and the site that receives.
+/// Every wire, by the site that sends and the site that receives.
 pub type Wires = BTreeMap<(usize, usize), Wire>;
 
 /// Joins every ordered pair of sites. The links start out cut.

@@ -46,7 +46,7 @@ pub struct Aquifer {
     store: Store,
     pub y: Axis,
     pub x: Axis,
-    /// From the top down.
+    /// The layers' numbers, from the top down.
     pub layers: Vec<f64>,
     /// The end of each step. A steady model has none.
     times: Vec<f64>,

@@ -165,7 +165,7 @@ impl Window<'_> {
         Ok(())
     }
 
-    /// From a cell's centre to a face across an axis. Sideways it is for each unit of the cell's wet thickness.
+    /// The resistance from a cell's centre to a face across an axis. Sideways it is for each unit of the cell's wet thickness.
     fn resistance(&self, cell: Cell, axis: usize) -> f64 {
         let (widths, k) = (self.widths(cell), self.at(&self.fields.k, cell));
         match axis {

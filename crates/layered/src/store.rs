@@ -19,7 +19,7 @@ use zarrs::{
 
 use crate::invalid;
 
-/// In one read, or in one chunk. A few bytes of description could otherwise claim all memory.
+/// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
 
 pub(crate) struct Store {

@@ -23,7 +23,7 @@ pub struct Checkup {
 pub struct Disk {
     pub free_bytes: u64,
     pub total_bytes: u64,
-    /// Of one small file.
+    /// How long it took to sync one small file.
     pub sync: Duration,
 }
 

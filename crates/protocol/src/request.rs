@@ -197,7 +197,7 @@ pub struct BlockView {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkView {
     pub to: String,
-    /// Since this lead began to talk to that one.
+    /// Counted since this lead began to talk to that one.
     pub sent_bytes: u64,
     pub waiting_messages: u32,
     /// The latest, or the time for which an answer has been owed if that is longer.

@@ -20,7 +20,7 @@ pub(super) struct Holders {
     client: Client,
     layout: Arc<Layout>,
     pinned: Pinned,
-    /// By site. A site is asked only when one of its blocks is wanted, so one that is cut off spoils no other's.
+    /// Where each site's blocks lie. A site is asked only when one of them is wanted, so one that is cut off spoils no other's.
     places: Vec<tokio::sync::Mutex<Option<Arc<Vec<Place>>>>>,
     /// Workers that have let us down are asked last.
     suspects: Mutex<BTreeSet<String>>,

@@ -26,7 +26,7 @@ pub struct Layered {
 }
 
 impl Layered {
-    /// For a store that this process can read. So can its workers, if they are threads of it.
+    /// Opens a store that this process can read. So can its workers, if they are threads of it.
     pub async fn here(store: String, read_by: ReadBy) -> Result<Self> {
         let summary = open(&store).await?.summary()?;
         Ok(Self { origin: Origin { store, step: None, after: None }, summary, read_by })
@@ -34,7 +34,7 @@ impl Layered {
 }
 
 impl Client {
-    /// For a store that the workers read, by this path.
+    /// Has a worker open a store, which all the workers must find by this path.
     pub async fn layered(&self, store: String) -> Result<Layered> {
         let summary = self.ask(Call::post("/v1/stores", &Store { path: store.clone() })).await?;
         Ok(Layered { origin: Origin { store, step: None, after: None }, summary, read_by: ReadBy::Workers })

@@ -120,7 +120,7 @@ impl Client {
         self.ask(Call::get("/v1/cluster")).await
     }
 
-    /// One try at the worker with this address.
+    /// Has the worker at this address examine itself. It is asked only once.
     pub async fn checkup(&self, api: &str) -> Result<Checkup> {
         self.json_from(api, &Call::get("/v1/checkup")).await
     }
@@ -129,7 +129,7 @@ impl Client {
         self.ask(Call::get("/v1/models")).await
     }
 
-    /// By name or number.
+    /// Finds a stored model by its name or its number.
     pub async fn model(&self, name: &str) -> Result<Model> {
         self.ask(Call::get(format!("/v1/models/{}", escaped(name)))).await
     }

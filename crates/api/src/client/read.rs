@@ -71,7 +71,7 @@ impl Reader {
         if fits { Ok(()) } else { Err(Error::invalid(format!("rows {range:?} are not within 0..{unknowns}"))) }
     }
 
-    /// For a range that fits in memory.
+    /// Reads a range that fits in memory. [`Self::save`] takes any.
     pub async fn values(&self, range: Range<u64>) -> Result<Vec<f64>> {
         self.check_range(&range)?;
         let window = Arc::new(Mutex::new(vec![f64::NAN; (range.end - range.start) as usize]));

@@ -28,14 +28,14 @@ pub struct Series {
     pub observe: Vec<Zone>,
 }
 
-/// Its edits are to the model as it was stored, and not to the member before.
+/// One scenario or time step. Its edits are to the model as it was stored, and not to the member before.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Member {
     /// The default is its position, from 0.
     pub name: Option<String>,
     pub edits: Vec<Edit>,
-    /// Of a step.
+    /// The length of a time step. A scenario has none.
     pub duration: Option<f64>,
 }
 

@@ -23,14 +23,14 @@ pub struct Checkup {
 pub struct Disk {
     pub free_bytes: u64,
     pub total_bytes: u64,
-    /// To write and sync one small file.
+    /// The seconds that it took to write and sync one small file.
     pub sync_s: f64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct EtcdMember {
     pub address: String,
-    /// To connect and make a linearizable read.
+    /// The seconds that it took to connect and make a linearizable read.
     pub read_s: Option<f64>,
     pub trouble: Option<String>,
 }

@@ -11,7 +11,7 @@ pub struct Cluster {
     pub coordinator_machine: Option<String>,
     pub estimate: Option<Estimate>,
     pub sites: Vec<Site>,
-    /// Those of every site that answered.
+    /// The workers of every site that answered.
     pub workers: Vec<Worker>,
     pub links: Vec<Link>,
 }
@@ -39,7 +39,7 @@ pub struct Worker {
     pub api: String,
     pub alive: bool,
     pub draining: bool,
-    /// As it measured itself. Only ratios mean anything.
+    /// Its speed as it measured it. Only ratios between workers mean anything.
     pub speed: f64,
     /// The blocks that it iterates on.
     pub blocks: Vec<u32>,
@@ -94,7 +94,7 @@ pub struct Estimate {
 }
 
 impl Link {
-    /// Of the live values that it has delivered.
+    /// How old the median live value was when the link delivered it.
     pub fn median_age_s(&self) -> Option<f64> {
         let (all, mut counted) = (self.update_ages.iter().sum::<u64>(), 0);
         let step = self.update_ages.iter().position(|count| {

@@ -12,7 +12,7 @@ use crate::{Error, Result};
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Store {
-    /// Of a Zarr folder, on the worker.
+    /// The path of a Zarr folder, as the worker sees it.
     pub path: String,
 }
 

@@ -39,7 +39,7 @@ pub(crate) struct Gateway {
     /// And for blocks that are being made, which may wait for ranges.
     pub(super) makings: Semaphore,
     pub(super) drained: Notify,
-    /// By name and by number. A model may since have been deleted, but its number is never used again.
+    /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
     /// Those of models that are being loaded, and so are not in the catalog yet.
     pub(super) offered_layouts: Cache<Hash, Arc<Layout>>,

@@ -31,7 +31,7 @@ pub struct Server {
 }
 
 impl Server {
-    /// For the worker that was started with these options.
+    /// A server for the worker that was started with these options.
     pub fn new(handle: Handle, options: NodeOptions) -> Self {
         let credentials = &options.credentials.clone();
         let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));

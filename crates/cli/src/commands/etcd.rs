@@ -48,7 +48,7 @@ impl Etcd {
     }
 }
 
-/// On the path, or where `make tools` puts it.
+/// Looks for etcd on the path, and then where `make tools` puts it.
 pub fn find_etcd() -> Result<PathBuf> {
     let checkout = env::current_exe().ok().and_then(|program| Some(program.ancestors().nth(3)?.join(".tools/usr/bin")));
     let path = env::var_os("PATH").unwrap_or_default();

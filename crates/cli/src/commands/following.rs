@@ -12,7 +12,7 @@ use crate::display::{Descent, Output};
 pub struct TimedJob {
     #[serde(flatten)]
     pub job: Job,
-    /// From the start of the command to its answer.
+    /// Seconds from the start of the command to its answer.
     pub wall_s: f64,
 }
 

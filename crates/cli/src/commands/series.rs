@@ -64,7 +64,7 @@ struct Outcome<'a> {
     job: &'a Job,
     observed: Vec<f64>,
     out: Option<PathBuf>,
-    /// Since the command started.
+    /// Seconds since the command started.
     wall_s: f64,
 }
 

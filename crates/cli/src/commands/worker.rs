@@ -90,7 +90,7 @@ struct ByHand {
     credentials: Option<PathBuf>,
 }
 
-/// Of everything that counts as stored.
+/// How many machines must have something before it counts as stored.
 const COPIES: usize = 2;
 
 fn address(text: &str) -> std::result::Result<SocketAddr, String> {

@@ -31,7 +31,7 @@ pub struct Zone {
 #[derive(Clone, Debug)]
 pub struct Bounds {
     pub unknowns: Range<u64>,
-    /// On a grid: the places, and the layers.
+    /// On a grid: the grid, and the zone's rectangle and layers.
     pub cells: Option<(Grid, Tile, Range<u32>)>,
 }
 
@@ -90,7 +90,7 @@ impl Bounds {
     }
 }
 
-/// As in `row=0:100,column=7,layer=3`.
+/// Reads a zone such as `row=0:100,column=7,layer=3`.
 impl FromStr for Zone {
     type Err = Error;
 

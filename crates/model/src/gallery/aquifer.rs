@@ -18,7 +18,7 @@ pub(super) trait Aquifer {
 pub(super) struct Cell {
     pub across: f64,
     pub down: f64,
-    /// To a body of water whose head is given.
+    /// The conductance to a body of water whose head is given.
     pub bed: f64,
 }
 

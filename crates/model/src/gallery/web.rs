@@ -33,7 +33,7 @@ pub struct Web {
 impl Web {
     pub const NAME: &str = "web";
 
-    /// In order of the page that they lead from.
+    /// All the links, in order of the page that they lead from.
     pub fn links(&self, threads: usize) -> Result<Links> {
         let pieces: Vec<_> = parallel::pieces(self.pages as usize, CHUNK).collect();
         let counts = parallel::map(threads, pieces.clone(), |piece| {

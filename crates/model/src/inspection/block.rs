@@ -13,11 +13,11 @@ pub struct BlockFindings {
     pub(super) signs: Signs,
     pub(super) is_rescaled: bool,
     pub(super) rows: Balance,
-    /// Of the columns in which no other block has entries. The others are the `border`.
+    /// The balance of the columns in which no other block has entries. The others are the `border`.
     pub(super) columns: Balance,
     pub(super) border: Vec<BorderColumn>,
     pub(super) groups: Vec<Group>,
-    /// From a group to one that its rows involve.
+    /// Each leads from a group to one that its rows involve.
     pub(super) links: Vec<(u32, u32)>,
     /// From a group to another block's column, with the weight that it puts there.
     pub(super) reaches: Vec<(u32, u64, f64)>,

@@ -13,7 +13,7 @@ fn budget(entries: u64, blocks: usize) -> u64 {
     entries + entries * 3 / 5 + FREE_ENTRIES * blocks as u64
 }
 
-/// For a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid.
+/// The overlap for a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid.
 pub(crate) fn for_tiles(layout: &Layout) -> u32 {
     let entries = |overlap| -> u64 {
         let tiles = layout.blocks.iter().filter_map(|block| layout.grid.zip(block.tile.as_ref()));

@@ -18,7 +18,7 @@ impl Outline {
         Self::new(&patch.ids, &patch.within, &patch.neighbours)
     }
 
-    /// On a grid it follows from the layout alone.
+    /// On a grid, a block's outline follows from the layout alone.
     pub fn of_tile(layout: &Layout, block: BlockId) -> Option<Self> {
         let points = layout.grid.map(|_| TilePoints::new(layout, block))?;
         Some(Self::new(&points.ids(), &points.within(), &points.neighbours()))

@@ -21,9 +21,9 @@ use crate::{
 /// What a block knows of the remedy. With `W` and `V` for the scales, it may solve `(W A V) y = W b` for `x = V y`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Remedy {
-    /// For each stored row.
+    /// A factor for each stored row.
     pub row_scales: Slab<f64>,
-    /// For each point.
+    /// A factor for each point.
     pub column_scales: Slab<f64>,
     /// Stored rows whose diagonals may be doubled. If the system has solutions, that picks the one that is 0 there.
     pub pins: Slab<u32>,
@@ -41,7 +41,7 @@ impl Remedy {
 /// The remedy for a whole matrix.
 pub(crate) struct Prescription {
     scales: Option<Scales>,
-    /// In order.
+    /// The rows to pin, in ascending order.
     pins: Vec<u32>,
     /// Whether the scaled matrix is symmetric.
     pub symmetric: bool,

@@ -31,7 +31,7 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    /// In the background, and only now and then.
+    /// Brings etcd's leadership to our nearest member: in the background, and only now and then.
     pub fn attract(&self, gateway: &Arc<Gateway>) {
         let mut checked = self.checked.lock().unwrap();
         if gateway.endpoints.len() > 1 && checked.is_none_or(|at| at.elapsed() > CHECK_GAP) {

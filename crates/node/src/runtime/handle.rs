@@ -32,7 +32,7 @@ pub(super) struct Running {
 }
 
 impl Handle {
-    /// Its speed is the one that was measured at the start.
+    /// The worker's settings. The speed in them is the one that was measured at the start.
     pub fn config(&self) -> &Config {
         &self.0.config
     }

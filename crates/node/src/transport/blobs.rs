@@ -28,7 +28,7 @@ use crate::storage::{MAX_BLOB_BYTES, off_thread, unpacked, verified};
 const TRANSFERS_PER_PEER: usize = 4;
 /// Further offers are dropped, and the protocol repeats them.
 const MAX_OFFERS: usize = 4096;
-/// Of blobs on their way in. A larger blob has it all to itself.
+/// The memory for blobs on their way in. A larger blob has it all to itself.
 const ARRIVING_BYTES: usize = 96 << 20;
 /// Blobs being read from the disk and sent.
 const MAX_DEPARTURES: usize = 8;

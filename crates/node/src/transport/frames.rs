@@ -20,7 +20,7 @@ use super::{
     wire::{self, Purpose},
 };
 
-/// For each peer. Beyond it the oldest frames are dropped.
+/// The limit for each peer. Beyond it the oldest frames are dropped.
 const MAX_QUEUED_BYTES: usize = 8 << 20;
 /// What a frame costs besides its bytes, so that tiny ones are bounded too.
 const FRAME_OVERHEAD_BYTES: usize = 64;
@@ -138,7 +138,7 @@ impl Queue {
         Some(frame)
     }
 
-    /// Of frames that are still worth sending.
+    /// Drops the frames that are too old to be worth sending, and says whether that leaves none.
     fn is_empty(&mut self, now: Instant) -> bool {
         while self.frames.front().is_some_and(|&(queued, _)| now > queued + MAX_AGE) {
             self.pop();

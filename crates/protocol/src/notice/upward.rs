@@ -17,7 +17,7 @@ use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term};
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Profile {
-    /// That of the lead that it follows.
+    /// The term of the lead that it follows.
     pub term: Term,
     pub machine: String,
     pub api: String,
@@ -44,7 +44,7 @@ pub(crate) struct Pulse {
     pub steps: u64,
     /// How long it takes over one block at present.
     pub block_sweep_s: Option<f64>,
-    /// Those that have completed a cycle in this run.
+    /// Its middle blocks and tops that have completed a cycle in this run.
     pub upper_units: Vec<UnitId>,
     /// These go no further than the lead, unless a client asks.
     pub blocks: Vec<BlockView>,

@@ -14,7 +14,7 @@ impl Equations<'_> {
         }
     }
 
-    /// Until every row is right to its rounding.
+    /// Iterates until every row is right to its rounding.
     fn iterate_values(&self, mut x: Vec<f64>) -> Vec<f64> {
         let mut has_moved = true;
         while std::mem::take(&mut has_moved) {

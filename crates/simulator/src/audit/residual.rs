@@ -44,7 +44,7 @@ impl<'a> Equations<'a> {
         Recomputed { rows, rounding: roundings.into_iter().fold(0.0, f64::hypot) }
     }
 
-    /// And a bound on its rounding.
+    /// One row's residual, and a bound on its rounding.
     pub fn row_residual(&self, row: usize, x: &[f64]) -> (f64, f64) {
         let (entries, b) = (&self.problem.matrix[row], self.b[row]);
         let unknown = |entry: usize| x[entries[entry].0 as usize];

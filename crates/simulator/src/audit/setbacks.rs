@@ -16,7 +16,7 @@ const CAUSES: [&str; 6] =
 
 #[derive(Clone)]
 pub struct Setback {
-    /// It can be tried again by itself.
+    /// What the job asked for, so that it can be tried again by itself.
     pub order: Rc<Order>,
     pub method: Method,
     /// It came before the first fault.

@@ -15,7 +15,7 @@ use crate::{
 
 const MOST_JOBS: usize = 6;
 
-/// They keep the cluster busy at least until a time.
+/// The users keep the cluster busy at least until this time.
 pub(super) async fn work(simulation: &Simulation, until: Duration, mut dice: Dice) -> Result<(), Breach> {
     let fleet = simulation.world().fleet.clone();
     let sites = fleet.shares();

@@ -14,7 +14,7 @@ pub struct Fleet {
     pub blocks: usize,
     /// Whether its users bring nonlinear systems and every kind of tolerance, and its operator a backup.
     pub is_varied: bool,
-    /// One way, between sites.
+    /// The delay between sites, one way.
     pub far_delay: Duration,
     /// Shared by all that one site sends to another.
     pub far_bytes_per_s: f64,
@@ -24,7 +24,7 @@ pub struct Fleet {
     pub task: Duration,
     pub sync: Duration,
     pub transaction: Duration,
-    /// From an input to the worker's next poll. Inputs that come meanwhile are handled together.
+    /// The time from an input to the worker's next poll. Inputs that come meanwhile are handled together.
     pub reaction: Duration,
     pub checkpoint_interval: Duration,
 }
@@ -59,7 +59,7 @@ impl Fleet {
         ["north", "east", "west"][site].into()
     }
 
-    /// Those that join later have this number or more.
+    /// How many machines it starts with. Those that join later are numbered from there.
     pub fn machines(&self) -> usize {
         self.sites.iter().map(Vec::len).sum()
     }

@@ -61,7 +61,7 @@ impl InputOptions {
         open_source(&input, rhs, cluster).await
     }
 
-    /// The same, but a matrix file needs no right-hand side.
+    /// As [`Self::open`], but a matrix file needs no right-hand side.
     pub async fn open_matrix(&self) -> Result<Source> {
         let has_form = self.fixed_point || self.pagerank || self.damping.is_some();
         if has_form || self.rhs.is_some() || !self.input.is_file() {
@@ -76,7 +76,7 @@ impl InputOptions {
     }
 }
 
-/// Without a cluster, it is for workers on this machine.
+/// Opens a model of any kind. With no `cluster`, its workers are taken to be on this machine.
 pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Client>) -> Result<Source> {
     if input.extension().is_some_and(|extension| extension == "zarr" || extension == "nc") {
         let has_its_own = Failure::bad_input("a layered model has its own right-hand side");
@@ -96,7 +96,7 @@ pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Laye
     })
 }
 
-/// As the workers will be told it. The folder need not exist on this machine.
+/// The absolute path that the workers will be told. The folder need not exist on this machine.
 pub fn store_path(store: &Path) -> Result<String> {
     let path = std::path::absolute(store).ok().and_then(|path| path.into_os_string().into_string().ok());
     path.ok_or_else(|| Failure::bad_input(format!("the workers cannot be told the path {}", store.display())))
