@@ -106,7 +106,7 @@ function showRecord(job) {
     ["snapshot", job.snapshot],
     ["absolute residual", `${scientific(job.absolute_residual)} ± ${scientific(job.rounding_bound, 0)}`],
     ["worst row", `${scientific(job.worst_residual)} in row ${count(job.worst_row)}`],
-    ...(job.error_bound ? [["error at most", `${scientific(job.error_bound)}${job.amplification ? `, by ${job.amplification.proof.replace("-", " ")}` : ""}`]] : []),
+    ...(job.error_bound ? [["error at most", `${scientific(job.error_bound)}${job.amplification ? `, by ${job.amplification.proof.replace("-", " ")}` : job.enclosure ? ", by fences" : ""}`]] : []),
     ["budget error", scientific(job.budget_error)],
     ["work on snapshots", `${(100 * job.detection_share).toFixed(1)}%`],
     ["hash of A", hash(job.matrix_hash)],

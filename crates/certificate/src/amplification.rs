@@ -109,6 +109,6 @@ impl Equations {
         }
         let rhs = (0..patch.stored_rows()).map(|row| patch.diagonal(row).abs()).collect();
         let patch = Arc::new(Patch { values: values.into(), ..Patch::clone(patch) });
-        Self { patch, patch_hash: self.patch_hash, rhs, rhs_hash: Self::diagonal_hash() }
+        Self::new(patch, self.patch_hash, rhs, Self::diagonal_hash())
     }
 }

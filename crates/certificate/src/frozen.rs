@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
 
-use crate::{Tally, checksum::Checksum, rows::Rows};
+use crate::{Fencing, Tally, checksum::Checksum, rows::Rows};
 
 /// A block's equations as they were stored, and the hashes that they were read under.
 #[derive(Clone, Debug)]
@@ -13,6 +13,8 @@ pub struct Equations {
     pub patch_hash: Hash,
     pub rhs: Slab<f64>,
     pub rhs_hash: Hash,
+    /// Present if they are [shifted](Self::shifted).
+    pub fencing: Option<Fencing>,
 }
 
 /// Values for a block's own rows that can no longer change.
@@ -28,6 +30,10 @@ pub struct Frozen {
 pub struct BadBorder(pub BlockId);
 
 impl Equations {
+    pub fn new(patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
+        Self { patch, patch_hash, rhs, rhs_hash, fencing: None }
+    }
+
     /// This block's part of the squared norm that a relative tolerance is relative to.
     pub fn rhs_squared(&self) -> f64 {
         let (own, mut room) = (self.rhs[..self.patch.own_rows()].iter().enumerate(), Vec::new());
@@ -65,7 +71,7 @@ impl Frozen {
     ///
     /// A nonlinear row has `b − f(x)` instead, and the residual of zero in the place of `b`.
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
-        let Equations { patch, patch_hash, rhs, rhs_hash } = &self.equations;
+        let Equations { patch, patch_hash, rhs, rhs_hash, fencing } = &self.equations;
         let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
         let mut tally =
             Tally::of_block(patch.block, self.hash, Checksum::of_input(patch.block, *patch_hash, *rhs_hash));
@@ -84,6 +90,7 @@ impl Frozen {
         }
 
         tally.sums = Rows::new(patch, rhs, &self.values, &outside).sums();
+        tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, &outside));
         Ok(tally)
     }
 

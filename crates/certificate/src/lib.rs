@@ -13,10 +13,12 @@
 //! held a block, or what was lost on the way.
 //!
 //! A bound on the error needs an [`Amplification`] too, which is proved once for a matrix by a snapshot of the same kind.
+//! A nonlinear system that has none may have an [`Enclosure`], which is proved for one vector by two more.
 
 mod amplification;
 mod checksum;
 mod dominance;
+mod enclosure;
 mod frozen;
 mod norm;
 mod residual;
@@ -28,6 +30,7 @@ mod verdict;
 
 pub use amplification::{Amplification, Proof};
 pub use dominance::{Dominance, Weighed};
+pub use enclosure::{Clearance, Enclosure, Fence, Fencing, Side};
 pub use frozen::{BadBorder, Equations, Frozen};
 pub use residual::Residual;
 pub use sums::Size;

@@ -35,10 +35,27 @@ impl<'a> Rows<'a> {
             }
         } else {
             for row in rows {
-                sums.include(self.nonlinear(row, &mut near).unwrap_or_else(|| self.linear(row)));
+                sums.include(self.any(row, &mut near));
             }
         }
         sums
+    }
+
+    /// `near` is room to work in.
+    pub fn any(&self, row: usize, near: &mut Vec<f64>) -> Row {
+        self.nonlinear(row, near).unwrap_or_else(|| self.linear(row))
+    }
+
+    /// See [`Kind::reach`](freewheel_model::kind::Kind::reach).
+    pub fn reach(&self, row: usize, near: &mut Vec<f64>) -> f64 {
+        let (columns, entries) = self.patch.row(row);
+        let Some((kind, equation)) = self.patch.nonlinear_row(row) else {
+            let never_rises = columns.iter().zip(entries).all(|(&j, &entry)| j as usize == row || entry <= 0.0);
+            return if never_rises { f64::INFINITY } else { 0.0 };
+        };
+        near.clear();
+        near.extend(columns.iter().map(|&column| self.x(column)));
+        kind.reach(equation, near)
     }
 
     #[inline(always)]

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{Dominance, Residual, Weighed, checksum::Checksum, sums::Sums};
+use crate::{Dominance, Residual, Weighed, checksum::Checksum, enclosure::Standing, sums::Sums};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
@@ -16,6 +16,7 @@ pub struct Tally {
     pub(crate) borders_used: Checksum,
     pub(crate) sums: Sums,
     pub(crate) dominance: Dominance,
+    pub(crate) standing: Option<Standing>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -53,6 +54,12 @@ impl Tally {
         self.borders_used += other.borders_used;
         self.sums.merge(other.sums);
         self.dominance.merge(other.dominance);
+        if let Some(theirs) = other.standing {
+            match &mut self.standing {
+                Some(ours) => ours.merge(theirs),
+                None => self.standing = Some(theirs),
+            }
+        }
         Ok(())
     }
 

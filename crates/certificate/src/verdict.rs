@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Amplification, Norm, Residual, Size, Tolerance};
+use crate::{Amplification, Enclosure, Norm, Residual, Size, Tolerance};
 
 /// A tolerance, and what has been proved so far that bears on it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -11,6 +11,7 @@ pub struct Criterion {
     /// The starting residual is [at least](Residual::at_least) this.
     pub start: Option<f64>,
     pub amplification: Option<Amplification>,
+    pub enclosure: Option<Enclosure>,
 }
 
 /// A residual that meets a criterion. [`Criterion::certify`] is the only way to make one.
@@ -33,12 +34,13 @@ pub struct Demand {
 pub enum Quantity {
     Residual(Norm),
     Error,
+    /// The residual of a witness, or of a fence.
     Witness,
 }
 
 impl From<Tolerance> for Criterion {
     fn from(tolerance: Tolerance) -> Self {
-        Self { tolerance, start: None, amplification: None }
+        Self { tolerance, start: None, amplification: None, enclosure: None }
     }
 }
 
@@ -63,7 +65,8 @@ impl Criterion {
 
     fn error(&self, residual: &Residual) -> Size {
         let unbounded = Size { computed: f64::INFINITY, rounding: 0.0 };
-        self.amplification.map_or(unbounded, |amplification| amplification.error(residual))
+        let enclosed = self.enclosure.map(|enclosure| enclosure.error(residual));
+        enclosed.or(self.amplification.map(|amplification| amplification.error(residual))).unwrap_or(unbounded)
     }
 }
 

@@ -33,7 +33,7 @@ impl Chain {
         let parts = System::from_triplets(&entries, rhs).unwrap().cut_by(&owners, 1).unwrap().parts().unwrap();
         let equations = parts.patches.into_iter().zip(parts.rhs).map(|(patch, rhs)| {
             let (patch_hash, rhs_hash) = (Hash::of(&patch.encode()), Hash::of(rhs.bytes()));
-            Equations { patch: Arc::new(patch), patch_hash, rhs, rhs_hash }
+            Equations::new(Arc::new(patch), patch_hash, rhs, rhs_hash)
         });
         Self(equations.collect())
     }

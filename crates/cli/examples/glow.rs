@@ -39,7 +39,13 @@ impl Kind for Glow {
         slopes[row.own] += 4.0 * row.terms[0] * x[row.own].abs().powi(3);
     }
 
-    // The rest is optional. The first lets a grid use the quickest method, and the second saves many steps.
+    // The rest is optional. The first allows `--max-error`, the second lets a grid use the quickest method, and the third
+    // saves many steps.
+
+    fn reach(&self, row: Row, _: &[f64]) -> f64 {
+        let never_rises = row.entries.iter().enumerate().all(|(at, &entry)| at == row.own || entry <= 0.0);
+        if never_rises { f64::INFINITY } else { 0.0 }
+    }
 
     fn keeps_symmetry(&self, _: Row) -> bool {
         true

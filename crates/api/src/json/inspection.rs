@@ -90,7 +90,11 @@ fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (bo
     let is_contraction = |balance: inspection::Balance| balance.worst_ratio <= Amplification::LEAST_DOMINANCE;
     match (&layout.nonlinear, proved) {
         (Some(nonlinear), _) if nonlinear.margin > 0.0 => (true, "the map is a contraction", FREE),
-        (Some(_), _) => (false, "Newton's method is tried, under supervision", "the map is not a contraction"),
+        (Some(_), _) => (
+            false,
+            "Newton's method is tried, under supervision",
+            "a fence is sought on each side of the answer: about one more solve, for every job",
+        ),
         (_, Some(Proof::Witness)) => {
             (true, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")
         }

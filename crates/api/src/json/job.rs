@@ -6,7 +6,7 @@ use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Amplification, Estimate, Report, Residual};
+use super::{Amplification, Enclosure, Estimate, Report, Residual};
 
 /// A job as it was committed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -37,6 +37,8 @@ pub struct Job {
     pub starting_residual: Option<f64>,
     /// What the certificate's `error_bound` rests on.
     pub amplification: Option<Amplification>,
+    /// What it rests on instead, for a nonlinear system that is no contraction.
+    pub enclosure: Option<Enclosure>,
     /// For progress bars: about the relative residual at which the tolerance will be met. Nothing is promised of it.
     pub target_relative_residual: f64,
     pub time_limit_s: Option<f64>,
@@ -111,7 +113,12 @@ impl Job {
     pub fn criterion(&self) -> Criterion {
         let Self { rtol: relative, atol: absolute, reduction, norm, max_error, .. } = *self;
         let tolerance = Tolerance { relative, absolute, reduction, norm, max_error };
-        Criterion { tolerance, start: self.starting_residual, amplification: self.amplification.map(Into::into) }
+        Criterion {
+            tolerance,
+            start: self.starting_residual,
+            amplification: self.amplification.map(Into::into),
+            enclosure: self.enclosure.map(Into::into),
+        }
     }
 
     /// The largest residual that meets the tolerance, in its norm, for a right-hand side like that of `residual`.
@@ -158,6 +165,7 @@ impl From<&JobRecord> for Job {
             max_error,
             starting_residual: record.start,
             amplification: record.certificate.and_then(|it| it.criterion.amplification).map(Into::into),
+            enclosure: record.certificate.and_then(|it| it.criterion.enclosure).map(Into::into),
             target_relative_residual: Some(rtol.max(reduction)).filter(|&relative| relative > 0.0).unwrap_or(1e-8),
             time_limit_s: record.options.time_limit_s,
             report: record.report.map(Report::from),

@@ -19,7 +19,7 @@ pub use job::{Event, Job, JobState, Milestone, News};
 pub(crate) use layered::{BlockBudget, Store};
 pub use layered::{Heads, Selection, Well};
 pub use map::Map;
-pub use model::{Amplification, GalleryLoad, Model};
+pub use model::{Amplification, Enclosure, GalleryLoad, Model};
 pub use report::{Report, Residual, Verification};
 pub use submission::Submission;
 pub(crate) use transfer::*;

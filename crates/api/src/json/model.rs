@@ -47,6 +47,27 @@ impl From<Amplification> for certificate::Amplification {
     }
 }
 
+/// Some exact solution is within `radius` of the result, in every unknown.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Enclosure {
+    pub radius: f64,
+    /// Of the matrix's, the right-hand side's and the vector's hashes together.
+    #[schema(value_type = String)]
+    pub subject_hash: Hash,
+}
+
+impl From<certificate::Enclosure> for Enclosure {
+    fn from(certificate::Enclosure { radius, subject_hash }: certificate::Enclosure) -> Self {
+        Self { radius, subject_hash }
+    }
+}
+
+impl From<Enclosure> for certificate::Enclosure {
+    fn from(Enclosure { radius, subject_hash }: Enclosure) -> Self {
+        Self { radius, subject_hash }
+    }
+}
+
 /// A gallery model for the workers to generate.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -61,7 +61,8 @@ fn aside(text: String) -> impl std::fmt::Display {
 }
 
 fn error(job: &Job, bound: Option<f64>) -> Option<(&'static str, String)> {
-    let proof = job.amplification.map_or("proved", |amplification| match amplification.proof {
+    let otherwise = if job.enclosure.is_some() { "proved by a fence on each side" } else { "proved" };
+    let proof = job.amplification.map_or(otherwise, |amplification| match amplification.proof {
         Proof::DominantRows => "proved by dominant rows",
         Proof::DominantColumns => "proved by dominant columns",
         Proof::Witness => "proved by a witness",

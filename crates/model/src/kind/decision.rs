@@ -96,8 +96,7 @@ impl Kind for Decision {
 
     fn margin(&self, row: Row) -> f64 {
         let most = actions(row).map(Action::probability).reduce(Rounded::max).expect("a state has an action");
-        let margin = Rounded::exact(1.0) - most * row.terms[0];
-        margin.value() - margin.error()
+        (Rounded::exact(1.0) - most * row.terms[0]).least()
     }
 
     /// Solves the state's own equation exactly. A Newton step would do that too, but for the best action alone, and

@@ -143,6 +143,30 @@ impl Term {
         if let Self::Face { beyond, .. } | Self::Fall { beyond, .. } = self { Some(beyond) } else { None }
     }
 
+    /// See [`Kind::reach`].
+    fn reach(self, row: Row, x: &[f64]) -> f64 {
+        let (head, exact) = (x[row.own], Rounded::exact);
+        match self {
+            // A head beyond that rises lowers the drop, but thickens the water. The first outweighs the second while the
+            // drop is less than that thickness. Moving both heads changes the one by twice as much as the other.
+            Self::Face { beyond: Beyond::Entry(entry), extent, .. } if extent.bottom > f64::NEG_INFINITY => {
+                let height = exact(x[entry]) - extent.bottom;
+                let while_gentle = (extent.wet(x[entry], LEAST_WET) - (exact(head) - x[entry])) / 3.0;
+                let (while_full, while_dry) = (height - extent.thickness, exact(extent.thickness) * LEAST_WET - height);
+                while_gentle.least().max(while_full.least()).max(while_dry.least())
+            }
+            Self::Fall { beyond, is_upper, top, lip, .. } if lip != top => {
+                let lower = match (is_upper, beyond) {
+                    (false, _) => head,
+                    (true, Beyond::Entry(entry)) => x[entry],
+                    (true, Beyond::Fixed(_)) => return f64::INFINITY,
+                };
+                (exact(lower) - top).least_size()
+            }
+            _ => f64::INFINITY,
+        }
+    }
+
     /// What the row's cell loses by this term.
     pub fn flow(self, row: Row, x: &[f64]) -> Flow {
         let (head, exact) = (x[row.own], Rounded::exact);
@@ -216,12 +240,17 @@ fn own_extent(row: Row) -> Option<Extent> {
     if let Some(Term::Cell(extent)) = Term::all(row).next() { Some(extent) } else { None }
 }
 
-fn flows(row: Row, x: &[f64]) -> impl Iterator<Item = Flow> {
+/// The entries of other cells that no term names.
+fn plain_entries(row: Row) -> impl Iterator<Item = usize> {
     let is_named = move |entry: usize| {
         let mut terms = row.terms.as_chunks::<{ Term::WIDTH }>().0.iter();
         terms.any(|&[tag, named, ..]| (tag == 2.0 || tag == 3.0) && named == entry as f64)
     };
-    let plain = (0..x.len()).filter(move |&entry| entry != row.own && !is_named(entry)).map(move |entry| {
+    (0..row.entries.len()).filter(move |&entry| entry != row.own && !is_named(entry))
+}
+
+fn flows(row: Row, x: &[f64]) -> impl Iterator<Item = Flow> {
+    let plain = plain_entries(row).map(move |entry| {
         let conductance = -row.entries[entry];
         let out = (Rounded::exact(x[row.own]) - x[entry]) * conductance;
         Flow { out, beyond: Some(Beyond::Entry(entry)), own_slope: conductance, other_slope: -conductance }
@@ -259,6 +288,12 @@ impl Kind for Groundwater {
                 slopes[entry] += flow.other_slope;
             }
         }
+    }
+
+    fn reach(&self, row: Row, x: &[f64]) -> f64 {
+        let of_plain = if plain_entries(row).all(|entry| row.entries[entry] <= 0.0) { f64::INFINITY } else { 0.0 };
+        // An overflow may give NaN, which `min` would pass over.
+        Term::all(row).map(|term| term.reach(row, x).max(0.0)).fold(of_plain, f64::min)
     }
 
     fn keeps_symmetry(&self, row: Row) -> bool {

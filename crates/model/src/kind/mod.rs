@@ -33,8 +33,8 @@ pub struct Row<'a> {
 
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
 ///
-/// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) too. The rest is
-/// advice to the methods: a mistake there may cost time, but never gives a wrong answer.
+/// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) or
+/// [`reach`](Kind::reach) too. The rest is advice to the methods: a mistake there may cost time, but never gives a wrong answer.
 pub trait Kind: Sync {
     /// What stored models call it.
     fn name(&self) -> &'static str;
@@ -52,6 +52,12 @@ pub trait Kind: Sync {
     /// If every row has a positive one and `f` is continuous, the residual bounds the error. For `x − g(x)`, it is 1 less
     /// `g`'s contraction.
     fn margin(&self, _row: Row) -> f64 {
+        0.0
+    }
+
+    /// How far every unknown may move from `x` with `fᵢ` still continuous, and never rising with any unknown but its own.
+    /// Where there is no margin, this lets the error be bounded by a vector on each side of the answer.
+    fn reach(&self, _row: Row, _x: &[f64]) -> f64 {
         0.0
     }
 

@@ -39,6 +39,11 @@ impl Rounded {
         (self.value.abs() - self.error).max(0.0)
     }
 
+    /// The exact number is at least this.
+    pub fn least(self) -> f64 {
+        self.value - self.error
+    }
+
     pub fn max(self, other: impl Into<Self>) -> Self {
         let other = other.into();
         let (larger, smaller) = if self.value > other.value { (self, other) } else { (other, self) };

@@ -11,7 +11,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use freewheel_model::Layout;
 pub use lineage::Lineage;
-pub use records::{Checkpoint, Dataset, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Report};
+pub use records::{
+    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Report,
+};
 use serde::Serialize;
 
 use crate::{DatasetId, Entry, JobId, ModelId};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_certificate::{Amplification, Certificate, Residual};
+use freewheel_certificate::{Amplification, Certificate, Clearance, Enclosure, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,8 @@ pub struct JobRecord {
     pub events: Vec<Event>,
     /// The best snapshot that is stored. Not certified.
     pub checkpoint: Option<Checkpoint>,
+    /// While the checkpoint's error is being bounded by fences.
+    pub enclosing: Option<Enclosing>,
     /// Under audit, the frozen vector of every report.
     pub audited: Vec<Dataset>,
     /// These two are present exactly when the job has converged.
@@ -140,6 +142,15 @@ pub struct Checkpoint {
     pub residual_norm: f64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Enclosing {
+    pub shift: f64,
+    /// The latest stored step towards a fence.
+    pub origin: Option<Checkpoint>,
+    pub above: Option<Clearance>,
+    pub enclosure: Option<Enclosure>,
+}
+
 impl JobRecord {
     pub(crate) fn queued(id: JobId, spec: &JobSpec, rhs: Dataset, method: Method) -> Self {
         Self {
@@ -162,6 +173,7 @@ impl JobRecord {
             history: Vec::new(),
             events: Vec::new(),
             checkpoint: None,
+            enclosing: None,
             audited: Vec::new(),
             certificate: None,
             result: None,
@@ -189,18 +201,27 @@ impl JobRecord {
     }
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
-        (self.state, self.message, self.missing_blocks) = (state, message, Vec::new());
+        (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
+    }
+
+    /// The stored vector that is nearest to what the job is now solving for.
+    pub(crate) fn origin(&self) -> Option<Checkpoint> {
+        self.enclosing.and_then(|enclosing| enclosing.origin).or(self.checkpoint)
     }
 
     /// Where a new run starts.
     pub(crate) fn best_guess(&self) -> Option<DatasetId> {
-        self.checkpoint.map(|checkpoint| checkpoint.vector).or(self.guess).map(|guess| guess.id)
+        self.origin().map(|origin| origin.vector).or(self.guess).map(|guess| guess.id)
     }
 
     /// The datasets that must be kept for this job's sake.
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
         let guess = self.guess.filter(|_| !self.state.has_ended());
-        let checkpoint = self.checkpoint.map(|checkpoint| checkpoint.vector);
-        [Some(self.rhs), guess, checkpoint, self.result].into_iter().flatten().chain(self.audited.iter().copied())
+        let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
+        let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
+        [Some(self.rhs), guess, checkpoint, origin, self.result]
+            .into_iter()
+            .flatten()
+            .chain(self.audited.iter().copied())
     }
 }

@@ -20,7 +20,7 @@ impl Coordinator {
         let (subject, criterion) = (self.subject()?, self.criterion(self.run.as_ref()?.order.job));
         let run = self.run.as_mut().filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
         let job = &self.ledger.wanted.jobs[&run.order.job];
-        let (options, origin_norm) = (job.options, job.checkpoint.map(|origin| origin.residual_norm));
+        let (options, origin_norm) = (job.options, job.origin().map(|origin| origin.residual_norm));
         let round_trip = sites.longest_round_trip(&run.layout);
         // From the call until the blocks have frozen.
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
@@ -33,7 +33,7 @@ impl Coordinator {
         let checkpoint_interval = checkpoint_interval(self.checkpoint_interval, options.time_limit_s);
         let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
         let purpose = match (subject, due) {
-            (Subject::Guess | Subject::Matrix, _) => Purpose::Status,
+            (Subject::Guess | Subject::Centre | Subject::Matrix, _) => Purpose::Status,
             _ if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) => Purpose::Finish,
             (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
             (_, due) => due?,

@@ -8,6 +8,7 @@ mod admission;
 mod calling;
 mod diagnosis;
 mod drafts;
+mod enclosing;
 mod hopeless;
 mod jobs;
 mod ledger;

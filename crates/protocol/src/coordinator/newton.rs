@@ -48,11 +48,12 @@ pub(super) struct Newton {
 }
 
 impl Newton {
-    pub fn new() -> Self {
+    /// For a job that has made so many sweeps already.
+    pub fn after(sweeps: f64) -> Self {
         Self {
             least_norm: f64::INFINITY,
             futile_steps: 0,
-            sweeps: 0.0,
+            sweeps,
             peak: 0.0,
             has_stalled: false,
             had_stalled: false,

@@ -37,7 +37,7 @@ impl Coordinator {
                 ample_squared,
             },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
-            checkpoint: job.and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.vector.id),
+            checkpoint: job.and_then(|job| job.origin()).map(|origin| origin.vector.id),
         });
         // Our own site hears of a snapshot when the others do. Frozen sooner, its values would be the worst of all.
         let mut own_orders = orders.clone();

@@ -13,7 +13,7 @@ use freewheel_model::inspection::Island;
 
 use super::{Coordinator, diagnosis::Diagnosis, sites::Sites, supervisor::Verdict};
 use crate::{
-    Dataset, DatasetId, JobId, JobState, Time,
+    Dataset, DatasetId, JobId, JobRecord, JobState, Time,
     notice::{Aim, Subject},
 };
 
@@ -21,17 +21,20 @@ impl Coordinator {
     pub(super) fn criterion(&self, id: JobId) -> Criterion {
         let job = self.job(id).expect("only a known job is judged");
         let amplification = self.ledger.wanted.models[&job.model].amplification;
-        Criterion { tolerance: job.options.tolerance, start: job.start, amplification }
+        let enclosure = job.enclosing.and_then(|enclosing| enclosing.enclosure);
+        Criterion { tolerance: job.options.tolerance, start: job.start, amplification, enclosure }
     }
 
     /// What the running job's next snapshot must be of.
     pub(super) fn subject(&self) -> Option<Subject> {
         let (order, diagnosis) = self.run.as_ref().map(|run| (run.order, &run.job.diagnosis))?;
-        let Criterion { tolerance, start, amplification } = self.criterion(order.job);
+        let Criterion { tolerance, start, amplification, enclosure } = self.criterion(order.job);
         Some(match order.aim {
             Aim::Solution if tolerance.reduction > 0.0 && start.is_none() => Subject::Guess,
+            Aim::Solution if self.needs_fences() => Subject::Iterate,
             Aim::Solution if tolerance.max_error.is_some() && amplification.is_none() => Subject::Matrix,
             Aim::Solution if matches!(diagnosis, Diagnosis::Wanted) => Subject::Matrix,
+            Aim::Fence { .. } if enclosure.is_some() => Subject::Centre,
             _ => Subject::Iterate,
         })
     }
@@ -74,7 +77,7 @@ impl Coordinator {
         match Amplification::by_dominance(dominance, self.ledger.wanted.models[&run.order.model].rows.hash) {
             Some(amplification) => self.record(amplification, None),
             None if dominance.is_nonlinear => {
-                let why = "no bound on the error can be proved, since the system is nonlinear and not a contraction; \
+                let why = "no bound on the error can be proved, since the map contracts by less than float64 can show; \
                            give a tolerance on the residual instead";
                 self.end(now, JobState::NotCertified, Some(why.into()));
             }
@@ -106,11 +109,13 @@ impl Coordinator {
         Some(())
     }
 
-    /// An inherited run may still be seeking what has been recorded.
-    pub(super) fn leave_finished_search(&mut self, now: Time) {
-        let order = self.run.as_ref().map(|run| run.order);
-        if order.is_some_and(|order| order.aim != Aim::Solution && self.criterion(order.job).amplification.is_some()) {
-            self.turn_to(now, Aim::Solution);
+    /// Turns the run to what the records call for. An inherited one may be seeking something else.
+    pub(super) fn follow_the_record(&mut self, now: Time) {
+        let Some(order) = self.run.as_ref().map(|run| run.order) else { return };
+        let lacks_witness = order.aim.is_witness() && self.criterion(order.job).amplification.is_none();
+        let aim = self.job(order.job).and_then(JobRecord::fence).unwrap_or(Aim::Solution);
+        if aim != order.aim && !lacks_witness {
+            self.turn_to(now, aim);
         }
     }
 

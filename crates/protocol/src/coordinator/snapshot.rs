@@ -3,15 +3,9 @@
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use freewheel_certificate::{Equations, Residual, Void};
+use freewheel_certificate::{Clearance, Equations, Residual, Void};
 
-use super::{
-    Coordinator, hopeless, newton,
-    run::Run,
-    sites::Sites,
-    supervisor::{Verdict, is_swamped},
-    timing::Purpose,
-};
+use super::{Coordinator, hopeless, newton, run::Run, sites::Sites, supervisor::is_swamped, timing::Purpose};
 use crate::{
     Checkpoint, Dataset, JobState, Manifest, Report, Time,
     notice::{self, Aim, SnapshotOrder, Subject},
@@ -30,6 +24,8 @@ pub(super) struct Snapshot {
 pub(super) struct Tallied {
     at: Time,
     pub residual: Residual,
+    /// If it is a fence.
+    pub clearance: Option<Clearance>,
     frozen: Manifest,
 }
 
@@ -38,6 +34,7 @@ impl Coordinator {
         match self.read_tally(now, sites) {
             Some(Aim::Solution) => self.conclude(now, sites),
             Some(Aim::Witness | Aim::WitnessByComparison) => self.conclude_witness(now, sites),
+            Some(Aim::Fence { fence, .. }) => self.conclude_fence(now, sites, fence),
             None => None,
         };
         let Some(run) = &mut self.run else { return };
@@ -48,7 +45,7 @@ impl Coordinator {
         self.call_snapshot(now, sites);
     }
 
-    /// The run's aim, once a snapshot of its iterate has a residual.
+    /// What the snapshot's vector is meant to be, once it has a residual.
     fn read_tally(&mut self, now: Time, sites: &Sites) -> Option<Aim> {
         let run = self.run.as_ref()?;
         if let Some(snapshot) = run.snapshot.as_ref().filter(|snapshot| snapshot.tallied.is_none()) {
@@ -59,27 +56,33 @@ impl Coordinator {
             }
         }
         let run = self.run.as_ref()?;
-        run.snapshot.as_ref()?.tallied.as_ref().map(|_| run.order.aim)
+        let Snapshot { order, tallied, .. } = run.snapshot.as_ref()?;
+        tallied.as_ref().map(|_| if order.subject == Subject::Centre { Aim::Solution } else { run.order.aim })
     }
 
     fn handle_tally(&mut self, now: Time, subject: Subject, sum: &notice::Tallied) -> Result<(), Void> {
         let notice::Tallied { tally, islands, .. } = sum;
         let (run, manifests) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted.manifests);
-        let rows = &manifests[&run.order.rows];
-        let residual = || match run.order.aim {
-            Aim::Solution => tally.residual(rows, &manifests[&run.order.rhs]),
-            _ => tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()]),
-        };
+        let (rows, rhs) = (&manifests[&run.order.rows], &manifests[&run.order.rhs]);
         match subject {
-            Subject::Iterate => {
+            Subject::Iterate | Subject::Centre => {
+                let (residual, clearance) = match run.order.aim {
+                    Aim::Fence { fence, centre } if subject == Subject::Iterate => {
+                        tally.fence(fence, [rows, rhs, &manifests[&centre]])?
+                    }
+                    aim if aim.is_witness() => {
+                        (tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()])?, None)
+                    }
+                    _ => (tally.residual(rows, rhs)?, None),
+                };
                 let tallied =
-                    Tallied { at: now, residual: residual()?, frozen: tally.frozen().values().copied().collect() };
+                    Tallied { at: now, residual, clearance, frozen: tally.frozen().values().copied().collect() };
                 let snapshot = run.snapshot.as_mut().expect("it was just tallied");
                 tracing::debug!(target: "timeline", "summed {} to {:.1e}", snapshot.order.number, tallied.residual.relative());
                 snapshot.tallied = Some(tallied);
             }
             Subject::Guess => {
-                let residual = residual()?;
+                let residual = tally.residual(rows, rhs)?;
                 run.snapshot = None;
                 self.handle_start(now, residual);
             }
@@ -111,7 +114,9 @@ impl Coordinator {
         let certificate = criterion.certify(residual);
 
         let fallback_norm = job.checkpoint.map_or(10.0 * residual.rhs_norm, |checkpoint| checkpoint.residual_norm);
-        let demands = Vec::from_iter(criterion.demands(&residual));
+        let on_centre = self.demands_on_centre(&residual);
+        let is_centre = on_centre.as_ref().is_some_and(|demands| demands.iter().all(|&demand| residual.meets(demand)));
+        let demands = on_centre.unwrap_or_else(|| criterion.demands(&residual).collect());
         let may_be_last = run.is_troubled() || hopeless::below_rounding(&residual, &demands).is_some();
         let is_wanted = snapshot.purpose == Purpose::Checkpoint || options.audit || may_be_last;
         // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
@@ -120,7 +125,7 @@ impl Coordinator {
         // A vector that has run away can round to a small residual. It would pass for the best, and point at the wrong row.
         let is_mirage = certificate.is_none() && !is_linearised && job.report.is_some() && is_swamped(&residual);
         let is_better = residual.is_finite() && residual.norm < fallback_norm && !is_mirage;
-        let is_checkpoint = ends_step || !is_linearised && is_better && is_wanted;
+        let is_checkpoint = is_centre || ends_step || !is_linearised && is_better && is_wanted;
         self.run.as_mut()?.snapshot.as_mut()?.order.is_pressing |= certificate.is_some();
         let mut vector = None;
         if certificate.is_some() || is_checkpoint || (options.audit && residual.is_finite()) {
@@ -142,14 +147,12 @@ impl Coordinator {
                 (job.certificate, job.result, job.checkpoint) = (certificate, vector, None);
                 self.end(now, JobState::Converged, None);
                 return Some(());
+            } else if is_centre {
+                self.begin_enclosing(now, &residual);
+                return Some(());
             }
         }
-        match verdict {
-            Verdict::Hopeless(_) => self.follow(now, verdict),
-            _ if ends_step => self.step_on(now, residual.norm),
-            Verdict::CarryOn if is_last_of_step => self.follow(now, Verdict::Failed("diverged")),
-            _ => self.follow(now, verdict),
-        }
+        self.follow_step(now, verdict, is_last_of_step, &residual);
         Some(())
     }
 }

@@ -37,6 +37,8 @@ impl Run {
             }
             (Aim::Solution, None, Norm::Max) => tolerance.limit(rhs_norm, start) * (self.layout.unknowns as f64).sqrt(),
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
+            // Its steps end by themselves, and relaxation is looked at often enough.
+            (Aim::Fence { .. }, ..) => 0.0,
             _ => FIRST_LOOK_AT_WITNESS * rhs_norm,
         };
         self.job.shown_target.unwrap_or(Target { norm: first_look, is_known: false })

@@ -24,8 +24,8 @@ pub(super) struct Resident {
     /// Absent before the first run, and while a task has it.
     pub unit: Option<Box<dyn Unit>>,
     pub equations: Option<Equations>,
-    /// What its values are judged by instead, while the run seeks a witness.
-    pub comparison: Option<Equations>,
+    /// What its values are judged by instead, while the run seeks a witness or a fence.
+    pub aside: Option<Equations>,
     /// In the run that it has begun.
     pub progress: Progress,
     pub cut: Option<Cut>,
@@ -57,7 +57,7 @@ impl Resident {
             setup,
             unit,
             equations,
-            comparison: None,
+            aside: None,
             progress,
             cut,
             trimmer: Arc::default(),
@@ -90,8 +90,7 @@ impl Resident {
 
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
-        (self.comparison, self.progress) = (begun.comparison, Progress::of(begun.run));
-        self.progress = Progress::of(begun.run);
+        (self.aside, self.progress) = (begun.aside, Progress::of(begun.run));
         self.has_just_swept = false;
         self.sources.clear();
         self.said_once.clear();

@@ -68,7 +68,7 @@ impl Host {
         }
         // Blocks freeze before any tallies, since the borders have far to go.
         if let Some(resident) = unfrozen {
-            let equations = resident.comparison.clone().or(resident.equations.clone())?;
+            let equations = resident.aside.clone().or(resident.equations.clone())?;
             let work = match (subject, run.guess) {
                 (Subject::Iterate, _) => {
                     let (unit, trimmer) = (resident.unit.take()?, resident.trimmer.clone());
@@ -78,6 +78,11 @@ impl Host {
                 (Subject::Guess, Some(_)) => {
                     Work::FreezeGuess(Some(self.shelf.fetch(resident.duty.guess?, out)?), equations, number)
                 }
+                (Subject::Centre, _) => Work::FreezeGuess(
+                    Some(equations.fencing?.centre().bytes().clone()),
+                    resident.equations.clone()?,
+                    number,
+                ),
                 (Subject::Matrix, _) => Work::Weigh(equations, number),
             };
             return Some((resident.id, work));
@@ -107,8 +112,12 @@ impl Host {
             let own_rhs = self.made.get(&(run.rhs, block)).and_then(|(name, _)| *name).map(|name| name.hash);
             let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
             let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
-            if let (Some(rows), Some(rhs), None | Some(Some(_))) = (rows, rhs, &guess) {
-                ready.get_or_insert((id, Some(BlockBlobs { rows, rhs, guess: guess.flatten() })));
+            let centre = run.aim.centre().map(|_| self.shelf.fetch(duty.centre?, out));
+            if let (Some(rows), Some(rhs), None | Some(Some(_)), None | Some(Some(_))) = (rows, rhs, &guess, &centre) {
+                ready.get_or_insert((
+                    id,
+                    Some(BlockBlobs { rows, rhs, guess: guess.flatten(), centre: centre.flatten() }),
+                ));
             }
         }
         let (id, blobs) = ready?;

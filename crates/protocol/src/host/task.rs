@@ -61,6 +61,7 @@ pub(super) struct BlockBlobs {
     pub rows: (Hash, Bytes),
     pub rhs: (Hash, Bytes),
     pub guess: Option<Bytes>,
+    pub centre: Option<Bytes>,
 }
 
 pub(super) struct Freezing {
@@ -74,7 +75,7 @@ pub(super) struct Begun {
     pub run: RunId,
     pub unit: Box<dyn Unit>,
     pub equations: Option<Equations>,
-    pub comparison: Option<Equations>,
+    pub aside: Option<Equations>,
     pub rhs_squared: f64,
 }
 
@@ -132,18 +133,27 @@ impl Beginning {
     fn begin(self) -> Result<Begun, String> {
         let Self { run, id, method, aim, layout, unit, patch, blobs, late } = self;
         let (mut start, mut equations, mut rhs_squared) = (Start { late, ..Start::default() }, None, 0.0);
-        if let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess }) = blobs {
+        let mut aside = None;
+        if let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess, centre }) = blobs {
             let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
             let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
             let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
             start.guess = guess.and_then(|guess| vector(guess, patch.own_rows()));
             start.rhs = Some(rhs.clone());
-            rhs_squared = equations.insert(Equations { patch, patch_hash, rhs, rhs_hash }).rhs_squared();
+            let centre = centre.and_then(|centre| vector(centre, patch.own_rows()));
+            let equations = equations.insert(Equations::new(patch, patch_hash, rhs, rhs_hash));
+            rhs_squared = equations.rhs_squared();
+            if let Aim::Fence { fence, .. } = aim {
+                let shifted = aside.insert(equations.shifted(fence, centre.ok_or("its centre has the wrong length")?));
+                let fencing = shifted.fencing.as_ref().expect("they are shifted");
+                start.guess = Some(start.guess.map_or(fencing.centre().clone(), |guess| fencing.to_its_side(&guess)));
+                start.rhs = Some(shifted.rhs.clone());
+            }
         } else if !method.roles(&layout).iter().any(|role| role.unit == id) {
             return Err(format!("the {method} method has no such unit"));
         }
         let mut patch = equations.as_ref().map(|equations| equations.patch.clone());
-        let comparison = equations.as_ref().filter(|_| aim != Aim::Solution).map(Equations::comparison);
+        let comparison = equations.as_ref().filter(|_| aim.is_witness()).map(Equations::comparison);
         if let (Some(patch), Some(comparison)) = (&mut patch, &comparison) {
             if aim == Aim::WitnessByComparison {
                 let remedy = patch.remedy.as_ref().map(Remedy::unsigned);
@@ -154,7 +164,7 @@ impl Beginning {
         }
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
         unit.begin(start);
-        Ok(Begun { run, unit, equations, comparison, rhs_squared })
+        Ok(Begun { run, unit, equations, aside: aside.or(comparison), rhs_squared })
     }
 }
 

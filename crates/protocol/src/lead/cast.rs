@@ -123,15 +123,16 @@ impl Lead {
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
-            let needs = [(home, rows), (host, rows), (host, rhs), (host, guess.filter(|_| orders.work.running))];
-            for (worker, name) in needs {
+            let centre = run.aim.centre().and_then(blob);
+            let vectors = [guess, centre].map(|vector| (host, vector.filter(|_| orders.work.running)));
+            for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
                     plan.copy(name, self.census.holders(name), worker);
                 }
             }
             let (rows, rhs) = (rows.map(|name| name.hash), rhs.map(|name| name.hash));
             let mirror = if host == home { place.mirror } else { Some(home) };
-            plan.of(host).duties.insert(unit, Duty { tenure: part.tenure, late, rows, rhs, guess, mirror });
+            plan.of(host).duties.insert(unit, Duty { tenure: part.tenure, late, rows, rhs, guess, centre, mirror });
         }
         if moved > 0 && orders.work.running {
             let news = match self.lately_lost.take() {

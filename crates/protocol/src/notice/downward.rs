@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use freewheel_certificate::Fence;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
@@ -55,13 +56,28 @@ pub(crate) struct RunOrder {
 }
 
 /// What a run solves for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Aim {
     Solution,
     /// A witness for the error bound. The matrix is its own comparison matrix, but for the signs of whole rows.
     Witness,
     /// The same, where the comparison matrix is another matrix and needs a set-up of its own.
     WitnessByComparison,
+    /// A vector on one side of the centre, for the error bound of a nonlinear system.
+    Fence {
+        fence: Fence,
+        centre: DatasetId,
+    },
+}
+
+impl Aim {
+    pub fn is_witness(self) -> bool {
+        matches!(self, Self::Witness | Self::WitnessByComparison)
+    }
+
+    pub fn centre(self) -> Option<DatasetId> {
+        if let Self::Fence { centre, .. } = self { Some(centre) } else { None }
+    }
 }
 
 impl RunOrder {
@@ -92,6 +108,8 @@ pub(crate) enum Subject {
     Iterate,
     /// The vector that the run started from.
     Guess,
+    /// The vector that fences have been put around.
+    Centre,
     /// No vector: the dominance of the rows and columns.
     Matrix,
 }
@@ -199,6 +217,7 @@ pub(crate) struct Duty {
     pub rows: Option<Hash>,
     pub rhs: Option<Hash>,
     pub guess: Option<BlobName>,
+    pub centre: Option<BlobName>,
     pub mirror: Option<WorkerId>,
 }
 

@@ -101,7 +101,7 @@ impl Cut {
     fn real_tally(&self, term: &Term) -> Tally {
         let (patch, rhs) = (&self.parts.patches[usize::from(term.block)], &self.parts.rhs[usize::from(term.block)]);
         let (patch_hash, rhs_hash) = Default::default();
-        let equations = Equations { patch: patch.clone().into(), patch_hash, rhs: rhs.clone(), rhs_hash };
+        let equations = Equations::new(patch.clone().into(), patch_hash, rhs.clone(), rhs_hash);
         let sides = [(term.block.wrapping_sub(1), term.left), (term.block + 1, term.right)].into_iter();
         let borders = sides.filter_map(|(block, value)| Some((BlockId(block.into()), vec![f64::from(value?)].into())));
         Frozen::new(equations, vec![f64::from(term.value)].into()).tally(&borders.collect()).unwrap()

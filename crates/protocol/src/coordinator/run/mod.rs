@@ -112,7 +112,8 @@ impl Coordinator {
         } else if outranking.is_some() || self.has_lost_its_origin(sites) {
             self.restart(now, None, true);
         }
-        self.leave_finished_search(now);
+        self.abandon_lost_centre(now, sites);
+        self.follow_the_record(now);
         self.observe(now, sites);
         if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
             self.tend_snapshot(now, sites);

@@ -55,7 +55,7 @@ impl Coordinator {
             shown_target: None,
             diagnosis: Diagnosis::default(),
             has_failed: false,
-            newton: Newton::new(),
+            newton: Newton::after(0.0),
         };
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
         let order = inherited.unwrap_or_else(|| self.new_order(id, method, Aim::Solution, false, so_far.clock.1));
@@ -85,7 +85,8 @@ impl Coordinator {
             _ => run.order.method,
         };
         let order = self.new_order(run.order.job, method, aim, false, run.elapsed_s(now));
-        self.begin(now, order, run.layout, JobSoFar { reprieved: false, shown_target: None, ..run.job });
+        let newton = Newton::after(if aim.is_witness() || run.order.aim.is_witness() { 0.0 } else { run.sweeps() });
+        self.begin(now, order, run.layout, JobSoFar { reprieved: false, shown_target: None, newton, ..run.job });
     }
 
     fn new_order(&mut self, id: JobId, method: Method, aim: Aim, set_up_anew: bool, began_s: f64) -> RunOrder {
@@ -93,7 +94,7 @@ impl Coordinator {
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
         let guess = job.best_guess();
         let set_up_anew = set_up_anew || method.linearises(&self.ledger.wanted.layouts[&model]);
-        let guess = guess.filter(|_| aim == Aim::Solution);
+        let guess = guess.filter(|_| !aim.is_witness());
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method);
         let kept = self.latest_run.filter(|last| fits(last) && !set_up_anew);

@@ -6,7 +6,7 @@ use freewheel_iteration::Method;
 use super::Run;
 use crate::{
     JobState, Report, Time,
-    coordinator::{Coordinator, hopeless, snapshot::Snapshot, supervisor::Verdict, target::Target},
+    coordinator::{Coordinator, hopeless, newton, snapshot::Snapshot, supervisor::Verdict, target::Target},
     notice::Aim,
 };
 
@@ -44,8 +44,18 @@ impl Run {
 }
 
 impl Coordinator {
-    /// Starts the next step of Newton's method from the checkpoint, whose residual has this norm.
-    pub(in crate::coordinator) fn step_on(&mut self, now: Time, norm: f64) {
+    /// Follows the verdict on a snapshot that may be the last of a step of Newton's method, and is then stored if sound.
+    pub(in crate::coordinator) fn follow_step(&mut self, now: Time, verdict: Verdict, is_last: bool, end: &Residual) {
+        match verdict {
+            Verdict::Hopeless(_) => self.follow(now, verdict),
+            _ if is_last && !newton::has_run_away(end) => self.step_on(now, end.norm),
+            Verdict::CarryOn if is_last => self.follow(now, Verdict::Failed("diverged")),
+            _ => self.follow(now, verdict),
+        }
+    }
+
+    /// Starts the next step from its origin, whose residual has this norm.
+    fn step_on(&mut self, now: Time, norm: f64) {
         let run = self.run.as_ref().expect("only a run takes steps");
         // Every other method would take the same steps.
         let last = self.methods_after(run.order, &run.layout).last().copied();
@@ -64,8 +74,7 @@ impl Coordinator {
     pub(in crate::coordinator) fn follow(&mut self, now: Time, verdict: Verdict) {
         let run = self.run.as_ref().expect("only a run is judged");
         let (method, next) = (run.order.method, self.methods_after(run.order, &run.layout).first().copied());
-        let stored_norm =
-            self.job(run.order.job).and_then(|job| job.checkpoint).map(|checkpoint| checkpoint.residual_norm);
+        let stored_norm = self.job(run.order.job).and_then(|job| job.origin()).map(|origin| origin.residual_norm);
         let run = self.run.as_mut().expect("only a run is judged");
         let is_excused =
             verdict == Verdict::Failed("diverged") && run.is_linearised() && run.job.newton.excuses_divergence();
@@ -117,10 +126,11 @@ impl Coordinator {
     }
 
     /// The latest report may be of a vector that has diverged, so the message tells of the best.
-    pub(super) fn give_up(&mut self, now: Time, mut why: String) {
-        if self.run.as_ref().is_some_and(|run| run.order.aim != Aim::Solution) {
+    pub(in crate::coordinator) fn give_up(&mut self, now: Time, mut why: String) {
+        if let Some(aim) = self.run.as_ref().map(|run| run.order.aim).filter(|&aim| aim != Aim::Solution) {
+            let proof = if aim.is_witness() { "a witness" } else { "fences" };
             why = format!(
-                "no bound on the error could be proved, for want of a witness: {why}. A tolerance on the residual needs none"
+                "no bound on the error could be proved, for want of {proof}: {why}. A tolerance on the residual needs none"
             );
         }
         let best = self.edit_running_job(now).best.map(|Report { residual, .. }| {
