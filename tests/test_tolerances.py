@@ -84,11 +84,19 @@ def test_a_matrix_that_is_no_h_matrix_is_solved_but_its_error_is_not_bounded():
         solve(a, np.ones(300), max_error=1e-3)
 
 
-def test_a_nonlinear_error_is_bounded_only_for_a_contraction():
+def test_a_contractions_error_is_bounded_by_its_residual():
     close, rough = (solve("fishery:side=40", None, max_error=max_error) for max_error in (1e-7, 1e-2))
     assert abs(close.x - rough.x).max() - 1e-7 <= rough.certificate.error_bound <= 1e-2
-    with pytest.raises(freewheel.NotCertified, match="nonlinear and not a contraction"):
-        solve("wetland:side=30", None, max_error=1e-3)
+
+
+def test_a_water_table_is_fenced_in_or_else_told_how_closely_it_can_be():
+    with pytest.raises(freewheel.NotCertified, match=r"an error of (\S+) or more can be certified") as refusal:
+        solve("wetland:side=30", None, max_error=1e-12)
+    advice = float(str(refusal.value).split("an error of ")[1].split()[0])
+    fenced, usual = solve("wetland:side=30", None, max_error=advice), solve("wetland:side=30", None)
+    assert fenced.certificate.error_bound == pytest.approx(fenced.job.json["enclosure"]["radius"])
+    assert fenced.certificate.error_bound <= advice < 1e-5 and abs(fenced.x - usual.x).max() < 1e-5
+    assert usual.certificate.error_bound is None
 
 
 def test_an_error_below_what_float64_can_prove_is_answered_with_one_that_it_can():

@@ -1,17 +1,45 @@
 //! How far a vector is from the exact solution, found by solving for it.
 
+use freewheel_model::kind::{Row, Terms};
+
 use super::residual::{Equations, largest};
 
 impl Equations<'_> {
-    /// The largest error of any unknown. `None` for a system whose solution need not be unique.
+    /// The largest error of any unknown. `None` if no solution is found near it.
     pub fn error(&self, x: &[f64]) -> Option<f64> {
         match &self.problem.terms {
             None => Some(largest(eliminate(&self.problem.matrix, self.residual(x).rows).into_iter())),
             Some(terms) if terms.kind.name() == "decision" => {
                 Some(largest(self.iterate_values(x.to_vec()).iter().zip(x).map(|(exact, x)| exact - x)))
             }
-            Some(_) => None,
+            Some(terms) => Some(largest(self.refine(terms, x.to_vec())?.iter().zip(x).map(|(exact, x)| exact - x))),
         }
+    }
+
+    /// Takes Newton's steps, until one is taken from a vector whose every row is right to its rounding.
+    fn refine(&self, terms: &Terms, mut x: Vec<f64>) -> Option<Vec<f64>> {
+        for _ in 0..30 {
+            let (residual, roundings): (Vec<_>, Vec<_>) = (0..x.len()).map(|row| self.row_residual(row, &x)).unzip();
+            let is_last = residual.iter().zip(roundings).all(|(residual, rounding)| residual.abs() <= rounding);
+            let slopes = Vec::from_iter((0..x.len()).map(|row| self.slopes(terms, row, &x)));
+            x.iter_mut().zip(eliminate(&slopes, residual)).for_each(|(x, step)| *x += step);
+            if is_last {
+                return Some(x);
+            }
+        }
+        None
+    }
+
+    fn slopes(&self, terms: &Terms, row: usize, x: &[f64]) -> Vec<(u64, f64)> {
+        let (columns, entries): (Vec<_>, Vec<_>) = self.problem.matrix[row].iter().copied().unzip();
+        let mut slopes = entries.clone();
+        if !terms.of(row).is_empty() {
+            let own = columns.iter().position(|&column| column == row as u64).expect("every row has a diagonal");
+            let near = Vec::from_iter(columns.iter().map(|&column| x[column as usize]));
+            slopes.fill(0.0);
+            terms.kind.slopes(Row { entries: &entries, own, terms: terms.of(row) }, &near, &mut slopes);
+        }
+        columns.into_iter().zip(slopes).collect()
     }
 
     /// Iterates until every row is right to its rounding.

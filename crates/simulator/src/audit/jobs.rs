@@ -119,6 +119,9 @@ impl Auditor {
             self.results.insert(id, x);
             self.judge_stored(result, asked_at, world)?;
             self.count(format!("jobs certified by {}", job.method));
+            if job.certificate.is_some_and(|certificate| certificate.criterion.enclosure.is_some()) {
+                self.count("results fenced in");
+            }
             order
                 .problem
                 .terms

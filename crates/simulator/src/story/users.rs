@@ -112,12 +112,10 @@ pub(super) fn draw_order(
 
 fn draw_tolerance(factor: f64, problem: &Problem, guess: &Source, dice: &mut Dice) -> Tolerance {
     let none = Tolerance { norm: dice.pick(&[Norm::Two, Norm::Max]), ..Tolerance::default() };
-    // Groundwater is no contraction, so nothing can be proved of its error.
-    let has_bound = problem.terms.as_ref().is_none_or(|terms| terms.kind.name() == "decision");
     match dice.count(0..=3) {
         // An earlier result may be so good that float64 leaves nothing to gain.
         0 if !matches!(guess, Source::ResultOf(_)) => Tolerance { reduction: factor, ..none },
-        1 if has_bound => {
+        1 => {
             // On a basin, rounding alone makes the bound some millimetres.
             let max_error = Some(dice.scale(1.0, 100.0) * if problem.is_easy { 1e-6 } else { 0.1 });
             Tolerance { relative: dice.pick(&[0.0, factor]), max_error, ..none }

@@ -3,6 +3,8 @@
 //! A seed is one system on one fleet, and four jobs. A tame job must be certified; a wild one may well not be.
 //! Under audit, the bound of every report on the way is judged too.
 
+mod formulas;
+mod nonlinear;
 mod rational;
 mod specimens;
 
@@ -17,21 +19,32 @@ use specimens::Specimen;
 const JOBS: usize = 4;
 const LONGEST_JOB: Duration = Duration::from_secs(90);
 
-/// `FREEWHEEL_SEEDS=0..20000` tries more, and `17..18` replays one with its trace.
+type Draw = fn(usize, bool, &mut Dice) -> Specimen;
+
 #[test]
 fn a_few_hundred_systems() {
-    let seeds = std::env::var("FREEWHEEL_SEEDS").unwrap_or("0..300".into());
+    examine_many("0..300", Specimen::draw, &["DominantRows", "DominantColumns", "Witness"]);
+}
+
+#[test]
+fn a_few_hundred_nonlinear_jobs() {
+    examine_many("0..100", Specimen::draw_nonlinear, &["DominantRows", "fences, of Switches", "fences, of WaterTable"]);
+}
+
+/// `FREEWHEEL_SEEDS=0..20000` tries more, and `17..18` replays one with its trace.
+fn examine_many(usual_seeds: &str, draw: Draw, proofs: &[&str]) {
+    let seeds = std::env::var("FREEWHEEL_SEEDS").unwrap_or(usual_seeds.into());
     let seeds = seeds.split_once("..").and_then(|(start, end)| Some(start.parse().ok()?..end.parse().ok()?));
     let seeds: Range<u64> = seeds.expect("a range such as 0..1000");
     if seeds.end == seeds.start + 1 {
         freewheel_simulator::print_trace(tracing::Level::INFO);
-        return drop(examine(seeds.start).unwrap());
+        return drop(examine(seeds.start, draw).unwrap());
     }
     let (seeds, total, breaches) = (Mutex::new(seeds), Mutex::new(Statistics::default()), Mutex::new(Vec::new()));
     let next = || seeds.lock().unwrap().next().filter(|_| breaches.lock().unwrap().len() < 5);
     let work = || {
         while let Some(seed) = next() {
-            match examine(seed) {
+            match examine(seed, draw) {
                 Ok(statistics) => total.lock().unwrap().include(statistics),
                 Err(breach) => breaches.lock().unwrap().push(format!("seed {seed}: {breach}")),
             }
@@ -47,29 +60,30 @@ fn a_few_hundred_systems() {
     // A solver that certified nothing would claim nothing false.
     assert!(2 * (counts["tame jobs certified"] + counts["wild jobs certified"]) > counts["jobs"]);
     assert!(3 * counts["wild jobs certified"] > counts["jobs"] - counts["tame jobs certified"]);
-    for proof in ["DominantRows", "DominantColumns", "Witness"] {
+    for proof in proofs {
         assert!(counts.contains_key(&format!("bounds by {proof}")));
     }
     assert!(counts.contains_key("bounds less than twice the error"));
 }
 
-fn examine(seed: u64) -> Result<Statistics, Breach> {
+fn examine(seed: u64, draw: Draw) -> Result<Statistics, Breach> {
     let mut dice = Dice::new(seed);
     let drawn = Fleet::draw(&mut dice);
     // A quick one, since a hopeless job takes some thousands of rounds to end.
     let (far_delay, task) = (Duration::from_millis(1), Duration::from_micros(500));
     let fleet = Fleet { sites: vec![vec![(1, 1.0); 2]; drawn.sites.len()], far_delay, task, ..drawn };
     let blocks = fleet.sites.len() + dice.count(0..=3);
-    let specimen = Specimen::draw(blocks + dice.count(0..=14), dice.chance(0.35), &mut dice);
+    let specimen = draw(blocks + dice.count(0..=14), dice.chance(0.35), &mut dice);
     let mut problem =
         Problem::in_strips("specimen", &specimen.system, blocks, dice.count(0..=2) as u32, &fleet.shares());
     problem.is_wild = true;
-    tracing::info!("{:?}: {:?} x = {:?}", specimen.kind, problem.matrix, problem.rhs);
+    tracing::info!("{:?}: {:?} x = {:?}, with {:?}", specimen.kind, problem.matrix, problem.rhs, problem.terms);
 
     let counts = Rc::new(Mutex::new(Statistics::default()));
     let shared = counts.clone();
     Simulation::run(&fleet, dice.fork(), async move |simulation| {
-        let (client, exact) = (Client::new(&simulation, dice.fork()), Exact::new(&problem.matrix, &problem.rhs));
+        let (client, exact) =
+            (Client::new(&simulation, dice.fork()), Exact::new(&problem.matrix, problem.terms.clone(), &problem.rhs));
         let examiner = Examiner { simulation, client, specimen, problem: Rc::new(problem), exact, counts: shared };
         examiner.work(dice).await
     })?;
@@ -92,7 +106,8 @@ impl Examiner {
         let (model, mut latest) = (client.load(problem).await?, None);
         for number in 0..JOBS {
             let is_tame = specimen.is_tame && dice.chance(0.8);
-            let random = Vec::from_iter(specimen.sizes.iter().map(|size| size * dice.between(-1.0, 1.0)));
+            let random =
+                Vec::from_iter(specimen.sizes.iter().map(|size| specimen.level + size * dice.between(-1.0, 1.0)));
             let (guess, x0) = match (dice.count(0..=3), latest.clone()) {
                 (0, _) => (Source::File(random.clone()), random),
                 // To gain several digits on an earlier result may be beyond float64.
@@ -116,11 +131,16 @@ impl Examiner {
                 self.count(&format!("certified of {:?}", specimen.kind));
                 let amplification = job.certificate.and_then(|certificate| certificate.criterion.amplification);
                 amplification.inspect(|amplification| self.count(&format!("bounds by {:?}", amplification.proof)));
+                if job.certificate.is_some_and(|certificate| certificate.criterion.enclosure.is_some()) {
+                    self.count(&format!("bounds by fences, of {:?}", specimen.kind));
+                }
                 latest = Some((job.id, x));
             } else if is_tame {
                 return Err(Promise::Progress.broken(format!("a tame job was not certified: {:?}", job.message)));
             } else {
                 let why = job.message.unwrap_or("it was still creeping along".into());
+                let why = why.split_once("fences: ").map_or(why.clone(), |(_, why)| format!("no fences as {why}"));
+                let why = why.replace(|it: char| it.is_ascii_digit(), "");
                 self.count(&format!("not certified: {}", why.split([';', ':', '.', ',']).next().unwrap_or_default()));
             }
         }

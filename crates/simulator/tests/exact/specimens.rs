@@ -16,14 +16,19 @@ pub enum Kind {
     PageRank,
     /// Any entries at all.
     Arbitrary,
+    Decision,
+    /// A confined aquifer with drains and rivers.
+    Switches,
+    WaterTable,
 }
 
 pub struct Specimen {
     pub kind: Kind,
     pub system: System,
-    /// About how large each unknown is, and a right-hand side's entries.
+    /// Where the unknowns lie, about how far each is from there, and how large a right-hand side's entries are.
+    pub level: f64,
     pub sizes: Vec<f64>,
-    rhs_size: f64,
+    pub rhs_size: f64,
     /// An H-matrix that is far from singular, in ordinary units. Any tame tolerance must be certified on it.
     pub is_tame: bool,
 }
@@ -60,6 +65,7 @@ impl Specimen {
         Self {
             kind,
             system: System::from_triplets(&entries, rhs).expect("it is well formed"),
+            level: 0.0,
             sizes,
             rhs_size,
             is_tame,

@@ -1,0 +1,75 @@
+//! The built-in nonlinear kinds in rational arithmetic, written from `docs/nonlinear.md` and sharing no code with them.
+
+use dashu_ratio::RBig;
+
+use crate::rational::exactly;
+
+/// One equation, with the unknown of each of its entries.
+pub struct Equation<'a> {
+    pub terms: &'a [f64],
+    pub entries: Vec<&'a RBig>,
+    pub x: Vec<&'a RBig>,
+    pub own: usize,
+}
+
+impl Equation<'_> {
+    pub fn value(&self, kind: &str) -> RBig {
+        match kind {
+            _ if self.terms.is_empty() => sum(self.entries.iter().zip(&self.x).map(|(&entry, &x)| entry * x)),
+            "decision" => self.x[self.own] - self.best_worth(),
+            _ => self.outflow(),
+        }
+    }
+
+    fn best_worth(&self) -> RBig {
+        let (mut actions, mut worths) = (&self.terms[1..], Vec::new());
+        while let [reward, count, rest @ ..] = actions {
+            let outcomes;
+            (outcomes, actions) = rest.split_at(2 * *count as usize);
+            let expected = sum(outcomes.chunks(2).map(|outcome| exactly(outcome[1]) * self.x[outcome[0] as usize]));
+            worths.push(exactly(*reward) + exactly(self.terms[0]) * expected);
+        }
+        worths.into_iter().max().expect("a state has an action")
+    }
+
+    fn outflow(&self) -> RBig {
+        let terms = self.terms.as_chunks().0;
+        let is_named = |entry| terms.iter().any(|term| matches!(term[0], 2.0 | 3.0) && term[1] == entry as f64);
+        let unnamed = (0..self.x.len()).filter(|&entry| !is_named(entry));
+        let plain = unnamed.map(|entry| self.entries[entry] * (self.x[entry] - self.x[self.own]));
+        sum(terms.iter().map(|term| self.loss(term)).chain(plain))
+    }
+
+    fn loss(&self, &[tag, a, b, c, d, e, f, g]: &[f64; 8]) -> RBig {
+        let (head, bottom, thickness) = (self.x[self.own], self.terms[1], self.terms[2]);
+        let beyond = || if a < 0.0 { exactly(b) } else { self.x[a as usize].clone() };
+        match tag {
+            0.0 => RBig::ZERO,
+            1.0 if c.is_infinite() => exactly(a) * (head - exactly(b)),
+            1.0 => exactly(a) * (exactly(c).max(head.clone()) - exactly(b)),
+            2.0 => {
+                let (here, there) = (wet(head, bottom, thickness, 1e-6), wet(&beyond(), c, d, 1e-6));
+                (head - beyond()) / (exactly(e) / &here + exactly(f) / &there + exactly(2.0 * g) / (here + there))
+            }
+            3.0 => {
+                let lower = |head: RBig| if head < exactly(e) { exactly(f) } else { head };
+                exactly(c) * if d == 0.0 { lower(head.clone()) - beyond() } else { head - lower(beyond()) }
+            }
+            4.0 => {
+                let wet = wet(head, a, b, 0.0);
+                let pressure = head - exactly(a) - &wet / exactly(2.0);
+                exactly(c) * &wet / exactly(b) * pressure + exactly(d) * wet - exactly(e)
+            }
+            _ => exactly(a) * (wet(head, bottom, thickness, 0.0) / (exactly(thickness) * exactly(1e-3))).min(RBig::ONE),
+        }
+    }
+}
+
+fn wet(head: &RBig, bottom: f64, thickness: f64, least_part: f64) -> RBig {
+    let full = exactly(thickness);
+    if bottom.is_infinite() { full } else { (head - exactly(bottom)).clamp(&full * exactly(least_part), full) }
+}
+
+fn sum(terms: impl Iterator<Item = RBig>) -> RBig {
+    terms.fold(RBig::ZERO, |sum, term| sum + term)
+}
