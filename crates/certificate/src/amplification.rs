@@ -100,15 +100,18 @@ impl Equations {
 
     /// `M v = d`. Only signs change, so nothing is rounded.
     pub fn comparison(&self) -> Self {
-        let (patch, mut values) = (&self.patch, Vec::with_capacity(self.patch.values.len()));
-        for row in 0..patch.stored_rows() {
-            let (columns, entries) = patch.row(row);
-            let compared =
-                |(&column, entry): (&u32, &f64)| if column as usize == row { entry.abs() } else { -entry.abs() };
-            values.extend(columns.iter().zip(entries).map(compared));
-        }
-        let rhs = (0..patch.stored_rows()).map(|row| patch.diagonal(row).abs()).collect();
-        let patch = Arc::new(Patch { values: values.into(), ..Patch::clone(patch) });
-        Self::new(patch, self.patch_hash, rhs, Self::diagonal_hash())
+        let compared = self.patch.rows().enumerate().flat_map(|(row, (columns, entries))| {
+            let signs = columns.iter().map(move |&column| if column as usize == row { 1.0 } else { -1.0 });
+            entries.iter().zip(signs).map(|(&entry, sign)| (entry, entry.copysign(sign)))
+        });
+        // An M-matrix is its own, and a copy of it would be as large as all else that a block holds.
+        let patch = match compared.clone().all(|(entry, compared)| entry == compared) {
+            true => self.patch.clone(),
+            false => Arc::new(Patch {
+                values: compared.map(|(_, compared)| compared).collect(),
+                ..Patch::clone(&self.patch)
+            }),
+        };
+        Self::new(patch, self.patch_hash, self.patch.diagonals().map(f64::abs).collect(), Self::diagonal_hash())
     }
 }

@@ -71,8 +71,10 @@ impl Weighed {
     pub fn new(equations: Equations) -> Self {
         let patch = &equations.patch;
         let (mut of_rows, mut column_sums) = (Dominance::default(), vec![0.0; patch.within[1] as usize]);
-        for row in 0..patch.own_rows() {
-            let ((columns, entries), diagonal, mut sum) = (patch.row(row), patch.diagonal(row), 0.0);
+        for (row, ((columns, entries), diagonal)) in
+            patch.rows().zip(patch.diagonals()).take(patch.own_rows()).enumerate()
+        {
+            let mut sum = 0.0;
             if let Some((kind, equation)) = patch.nonlinear_row(row) {
                 let margin = (kind.margin(equation).max(0.0) / diagonal.abs()).min(1.0);
                 raise(&mut of_rows.row_ratio, 1.0 - margin + 2.0 * f64::EPSILON);
@@ -119,8 +121,7 @@ impl Weighed {
         }
         tally.dominance = self.of_rows;
         let parts = patch.neighbours.len() + 1;
-        for (column, &sum) in sums[..patch.own_rows()].iter().enumerate() {
-            let diagonal = patch.diagonal(column);
+        for (&sum, diagonal) in sums[..patch.own_rows()].iter().zip(patch.diagonals()) {
             raise(&mut tally.dominance.column_ratio, ratio(sum, parts, diagonal));
             lower(&mut tally.dominance.column_margin, diagonal.abs() - rounded_up(sum, parts));
         }

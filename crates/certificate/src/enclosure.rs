@@ -104,9 +104,9 @@ impl Equations {
     /// `f(x) = b ± shift · |diag A|`. The centre has a value for each own row.
     pub fn shifted(&self, fence: Fence, centre: Slab<f64>) -> Self {
         assert_eq!(centre.len(), self.patch.own_rows());
-        let shifted = |(row, b): (usize, &f64)| b + fence.side.sign() * fence.shift * self.patch.diagonal(row).abs();
+        let shifted = |(b, diagonal): (&f64, f64)| b + fence.side.sign() * fence.shift * diagonal.abs();
         Self {
-            rhs: self.rhs.iter().enumerate().map(shifted).collect(),
+            rhs: self.rhs.iter().zip(self.patch.diagonals()).map(shifted).collect(),
             rhs_hash: fence.rhs_hash(self.rhs_hash, Hash::of(centre.bytes())),
             fencing: Some(Fencing { side: fence.side, centre, true_rhs: self.rhs.clone() }),
             ..self.clone()

@@ -48,6 +48,7 @@ pub struct Pieces {
     /// For its own points and those next to them: the first own point of the piece.
     labels: Arc<[u32]>,
     column_sums: Arc<[f64]>,
+    diagonals: Arc<[f64]>,
     pieces: BTreeMap<u32, Island>,
 }
 
@@ -55,22 +56,35 @@ impl Pieces {
     pub fn new(patch: Arc<Patch>, rhs: &[f64]) -> Self {
         let points = patch.within[1] as usize;
         let (mut forest, mut column_sums) = (Forest::new(points), vec![0.0; points]);
-        for row in 0..patch.own_rows() {
-            let (columns, entries) = patch.row(row);
+        let (mut sums_to_zero, mut diagonals) = (Vec::new(), Vec::new());
+        for (row, (columns, entries)) in patch.rows().take(patch.own_rows()).enumerate() {
+            let (mut root, mut diagonal) = (forest.root(row), 0.0);
             for (&column, &entry) in columns.iter().zip(entries).filter(|&(_, &entry)| entry != 0.0) {
-                forest.join(row, column as usize);
+                root = forest.join_root(root, column as usize);
                 column_sums[column as usize] += entry;
+                diagonal = if column as usize == row { entry } else { diagonal };
             }
+            sums_to_zero.push(is_zero(entries.iter().sum(), diagonal));
+            diagonals.push(diagonal);
         }
         let (labels, mut pieces) =
-            (Arc::from_iter((0..points).map(|point| forest.root(point) as u32)), BTreeMap::new());
-        for (row, &source) in rhs[..patch.own_rows()].iter().enumerate() {
-            let rows_sum_to_zero = is_zero(patch.row(row).1.iter().sum(), &patch, row);
-            let (first_row, source_size) = (patch.ids[row], source.abs());
-            let one = Island { rows: 1, first_row, rows_sum_to_zero, columns_sum_to_zero: true, source, source_size };
-            pieces.entry(labels[row]).and_modify(|piece: &mut Island| piece.merge(one)).or_insert(one);
+            (Arc::<[u32]>::from_iter((0..points).map(|point| forest.root(point) as u32)), BTreeMap::new());
+        let mut rows =
+            patch.ids.iter().zip(rhs).zip(sums_to_zero).map(|((&first_row, &source), rows_sum_to_zero)| Island {
+                rows: 1,
+                first_row,
+                rows_sum_to_zero,
+                columns_sum_to_zero: true,
+                source,
+                source_size: source.abs(),
+            });
+        // Most blocks are one piece, so it is looked up once for each run of rows.
+        for run in labels[..patch.own_rows()].chunk_by(u32::eq) {
+            let first = rows.next().expect("a run has a row");
+            let piece = pieces.entry(run[0]).and_modify(|piece: &mut Island| piece.merge(first)).or_insert(first);
+            rows.by_ref().take(run.len() - 1).for_each(|row| piece.merge(row));
         }
-        Self { patch, labels, column_sums: column_sums.into(), pieces }
+        Self { patch, labels, column_sums: column_sums.into(), diagonals: diagonals.into(), pieces }
     }
 
     /// Two numbers for each of a neighbour's columns: the sum that this block puts there, and the piece that does.
@@ -93,7 +107,7 @@ impl Pieces {
             }
         }
         let mut pieces = self.pieces.clone();
-        for column in (0..patch.own_rows()).filter(|&column| !is_zero(column_sums[column], patch, column)) {
+        for column in (0..patch.own_rows()).filter(|&column| !is_zero(column_sums[column], self.diagonals[column])) {
             pieces.entry(self.labels[column]).and_modify(|piece| piece.columns_sum_to_zero = false);
         }
         let closed = pieces.into_iter().filter(|(_, piece)| piece.is_closed()).take(MOST_REPORTED);
@@ -105,8 +119,8 @@ impl Pieces {
     }
 }
 
-fn is_zero(sum: f64, patch: &Patch, point: usize) -> bool {
-    sum.abs() <= ROUNDING * patch.diagonal(point).abs()
+fn is_zero(sum: f64, diagonal: f64) -> bool {
+    sum.abs() <= ROUNDING * diagonal.abs()
 }
 
 impl Island {

@@ -55,7 +55,17 @@ impl Forest {
     }
 
     pub fn join(&mut self, one: usize, other: usize) {
-        let (one, other) = (self.root(one), self.root(other));
-        self.0[one.max(other)] = one.min(other);
+        let root = self.root(one);
+        self.join_root(root, other);
+    }
+
+    /// Returns the root of the two together.
+    pub fn join_root(&mut self, root: usize, member: usize) -> usize {
+        if self.0[member] == root {
+            return root;
+        }
+        let other = self.root(member);
+        self.0[root.max(other)] = root.min(other);
+        root.min(other)
     }
 }

@@ -79,9 +79,25 @@ impl Patch {
         (&self.columns[entries.clone()], &self.values[entries])
     }
 
+    /// Each stored row in turn, at much less cost than asking for each.
+    pub fn rows(&self) -> impl Iterator<Item = (&[u32], &[f64])> + Clone {
+        let (columns, values) = (&*self.columns, &*self.values);
+        let spans = self.starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+        spans.map(move |span| (&columns[span.clone()], &values[span]))
+    }
+
+    /// The diagonal entry of each stored row in turn.
+    pub fn diagonals(&self) -> impl Iterator<Item = f64> {
+        self.rows().enumerate().map(|(point, row)| diagonal_of(point, row))
+    }
+
     /// The diagonal entry of one stored row.
     pub fn diagonal(&self, point: usize) -> f64 {
-        let (columns, values) = self.row(point);
-        columns.iter().position(|&column| column as usize == point).map_or(0.0, |at| values[at])
+        diagonal_of(point, self.row(point))
     }
+}
+
+#[inline]
+fn diagonal_of(point: usize, (columns, values): (&[u32], &[f64])) -> f64 {
+    columns.iter().position(|&column| column as usize == point).map_or(0.0, |at| values[at])
 }

@@ -159,7 +159,7 @@ impl Beginning {
                 let remedy = patch.remedy.as_ref().map(Remedy::unsigned);
                 *patch = Arc::new(Patch { remedy, ..Patch::clone(&comparison.patch) });
             }
-            start.rhs = Some((0..patch.stored_rows()).map(|row| patch.diagonal(row)).collect());
+            start.rhs = Some(patch.diagonals().collect());
             rhs_squared = comparison.rhs[..patch.own_rows()].iter().map(|d| d * d).sum();
         }
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
