@@ -119,6 +119,16 @@ fn any_block_of_two_billion_unknowns_can_be_made_by_itself() {
 }
 
 #[test]
+fn a_cut_whose_blocks_are_too_large_with_their_overlap_is_refused_at_once() {
+    let cube: Gallery = "cube:side=1014".parse().unwrap();
+    let refusals = (1..=9).filter_map(|blocks| match cube.layout(&three_sites()[..1], Some(blocks)) {
+        Ok(layout) => layout.validate().map(|()| None).unwrap(),
+        Err(error) => Some(error.to_string()),
+    });
+    assert!(Vec::from_iter(refusals).iter().any(|why| why.contains("too large with its overlap")));
+}
+
+#[test]
 fn a_model_survives_text_json_and_the_wire() {
     for model in small_models() {
         assert_eq!(model.to_string().parse::<Gallery>().unwrap(), model);

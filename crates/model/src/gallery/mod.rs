@@ -102,7 +102,9 @@ impl Gallery {
     /// Cuts the model into so many blocks, or into a number that suits its size, without making any of them.
     pub fn layout(&self, sites: &[SiteShare], blocks: Option<u32>) -> Result<Layout> {
         self.validate()?;
-        self.source().layout(sites, blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len())))
+        let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len()));
+        let layout = self.source().layout(sites, blocks)?;
+        layout.validate().map(|()| layout)
     }
 
     /// Checks that a valid layout is one that [`patch`](Self::patch) and [`rhs`](Self::rhs) can follow.
