@@ -20,6 +20,8 @@ use crate::{
 
 /// A site that takes longer is shown without its workers.
 const SITE_PATIENCE: Duration = Duration::from_millis(1500);
+/// A site that the coordinator cannot reach may still answer us, but the others' news should not wait long for it.
+const SILENT_SITE_PATIENCE: Duration = Duration::from_millis(300);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -38,7 +40,10 @@ async fn cluster(State(gateway): Worker) -> Result<Json<Cluster>> {
 
 pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
     let view = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view)?;
-    let ask = |site: &SiteView| gateway.handle.request(Request::Workers { site: site.name.clone() }, SITE_PATIENCE);
+    let ask = |site: &SiteView| {
+        let patience = if site.reachable { SITE_PATIENCE } else { SILENT_SITE_PATIENCE };
+        gateway.handle.request(Request::Workers { site: site.name.clone() }, patience)
+    };
     let (mut workers, mut links) = (Vec::new(), Vec::new());
     for (site, reply) in view.sites.iter().zip(join_all(view.sites.iter().map(ask).collect::<Vec<_>>()).await) {
         if let Ok(Reply::Workers(its_workers, its_links)) = reply {

@@ -19,6 +19,8 @@ pub(super) struct Suspicion {
     pub least: Duration,
     /// The slowest recent answer and when it came, for near and for far peers.
     slowest: [(Duration, Time); 2],
+    /// When a far answer last lengthened the timeout by overrunning it.
+    overrun_at: Time,
 }
 
 impl Suspicion {
@@ -27,6 +29,13 @@ impl Suspicion {
     }
 
     pub fn note_answer(&mut self, now: Time, far: bool, wait: Duration) {
+        if far && wait > self.timeout(now, far) {
+            // One pause, or one cut, makes every site's answer late. It is no reason to triple the timeout for each.
+            if now < self.overrun_at + wait {
+                return;
+            }
+            self.overrun_at = now;
+        }
         // A peer that was paused for a minute says no more about the next one than a peer that was just too late.
         let wait = wait.min(self.timeout(now, far));
         if wait > self.slowest(now, far) {
@@ -37,5 +46,21 @@ impl Suspicion {
     fn slowest(&self, now: Time, far: bool) -> Duration {
         let (wait, when) = self.slowest[usize::from(far)];
         wait.mul_f64((-now.saturating_sub(when).div_duration_f64(HALF_LIFE)).exp2())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_pause_lengthens_the_timeout_between_sites_once_and_the_next_pause_again() {
+        let (mut suspicion, pause) = (Suspicion::default(), Duration::from_secs(7));
+        let mut timeout_after_answer_at = |seconds| {
+            suspicion.note_answer(Time::from_secs(seconds), true, pause);
+            suspicion.timeout(Time::from_secs(seconds), true)
+        };
+        assert_eq!([10, 10, 10].map(&mut timeout_after_answer_at), [MARGIN * FAR_ALLOWANCE; 3]);
+        assert!(timeout_after_answer_at(17) > MARGIN * FAR_ALLOWANCE);
     }
 }
