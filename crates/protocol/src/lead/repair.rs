@@ -31,6 +31,8 @@ impl Lead {
         self.awaits_roll_call = false;
         let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
         let mut short_since = BTreeMap::new();
+        // Then a copy that there once was is not coming back.
+        let is_everybody_here = self.members.alive.len() == self.members.known.len();
         let mut datasets: Vec<_> = orders.datasets.iter().collect();
         datasets.sort_by_key(|(_, order)| !order.awaited);
         for (&dataset, order) in datasets {
@@ -64,7 +66,7 @@ impl Lead {
                 let since = *short_since.entry(name).or_insert(self.short_since.get(&name).copied().unwrap_or(now));
                 short.push((name, place, since));
                 let draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
-                if (now >= since + GRACE || draining || (order.awaited && order.pinned))
+                if (now >= since + GRACE || draining || order.pinned && (order.awaited || is_everybody_here))
                     && let Some(to) = self.spare_worker(name, place)
                 {
                     plan.copy(name, self.census.holders(name), to);
