@@ -60,7 +60,7 @@ impl Coordinator {
         let snapshot = run.snapshot.as_ref()?;
         let (trial, clearance) = snapshot.tallied.as_ref().map(|tallied| (tallied.residual, tallied.clearance))?;
         let is_last_of_step = run.is_linearised() && snapshot.purpose == Purpose::Finish;
-        let ends_step = is_last_of_step && !newton::has_run_away(&trial);
+        let ends_step = is_last_of_step && !newton::has_blown_up(&trial);
         // The fence above is where the search for the other begins.
         if clearance.map_or(ends_step, |clearance| clearance.side == Side::Above) {
             let origin = Checkpoint { vector: self.store_snapshot(sites)?, residual_norm: trial.norm };

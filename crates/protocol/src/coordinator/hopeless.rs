@@ -4,6 +4,8 @@ use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 
 /// A residual within this factor of its rounding bound is of a vector whose bound will change no more.
 const NEAR_THE_FLOOR: f64 = 10.0;
+/// Sweeps of Gauss-Seidel would be slow to win back more than this.
+const FAR_FROM_THE_FLOOR: f64 = 1e3;
 
 /// For a system in which no `x` changes the sum of the residuals.
 pub(super) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<String> {
@@ -45,4 +47,8 @@ pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
 /// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.
 pub(super) fn has_met_the_floor(residual: &Residual) -> bool {
     residual.is_finite() && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound && residual.relative() < 1e-6
+}
+
+pub(super) fn has_left_the_floor(residual: &Residual) -> bool {
+    !(residual.norm <= FAR_FROM_THE_FLOOR * residual.rounding_bound)
 }

@@ -21,13 +21,13 @@ const PROGRESS: f64 = 0.9;
 const PATIENCE: u32 = 20;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
 /// the linear method that has broken down.
-const RUNAWAY: f64 = 1e13;
+const BLOW_UP: f64 = 1e13;
 /// Units also move in peace, so a bad method must not be excused for ever.
 const MOST_EXCUSES: u32 = 3;
 
 /// Whether a step's end is no place to go on from.
-pub(super) fn has_run_away(residual: &Residual) -> bool {
-    !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > RUNAWAY * residual.rhs_norm
+pub(super) fn has_blown_up(residual: &Residual) -> bool {
+    !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > BLOW_UP * residual.rhs_norm
 }
 
 pub(super) struct Newton {
@@ -40,8 +40,9 @@ pub(super) struct Newton {
     /// Whether its linear method has stalled, and whether the last step's did.
     has_stalled: bool,
     had_stalled: bool,
-    /// The blocks of its origin that have no copy, and so start where their kind would have them.
-    gaps: Vec<BlockId>,
+    /// The blocks of its origin that have no copy, and so start where their kind would have them. Only the coordinator
+    /// that began the step knows.
+    gaps: Option<Vec<BlockId>>,
     /// Whether units may have had successors in this step.
     pub is_unsettled: bool,
     excuses: u32,
@@ -57,7 +58,7 @@ impl Newton {
             peak: 0.0,
             has_stalled: false,
             had_stalled: false,
-            gaps: Vec::new(),
+            gaps: Some(Vec::new()),
             is_unsettled: false,
             excuses: 0,
         }
@@ -67,8 +68,8 @@ impl Newton {
         (self.peak, self.has_stalled, self.is_unsettled) = (0.0, false, false);
     }
 
-    /// Returns whether to take a step that diverged again. A successor that began while no copy of its origin was in
-    /// sight has other slopes than the rest of the set-up, and nobody can tell afterwards.
+    /// Returns whether to take a step that diverged again. A move should not make one diverge, but a method is judged
+    /// only by a step in which nothing moved.
     pub fn excuses_divergence(&mut self) -> bool {
         self.excuses += u32::from(self.is_unsettled);
         self.is_unsettled && self.excuses <= MOST_EXCUSES
@@ -81,9 +82,18 @@ impl Newton {
         self.has_stalled
     }
 
-    /// Returns whether they are other than when the step began.
+    pub fn gaps(&self) -> &[BlockId] {
+        self.gaps.as_deref().unwrap_or_default()
+    }
+
+    /// Another coordinator began this step.
+    pub fn handle_inheritance(&mut self) {
+        self.gaps = None;
+    }
+
+    /// Returns whether they may be other than when the step began.
     pub fn handle_gaps(&mut self, gaps: Vec<BlockId>) -> bool {
-        std::mem::replace(&mut self.gaps, gaps) != self.gaps
+        self.gaps.replace(gaps) != self.gaps
     }
 
     /// Whether the step should end. To be called with progress from every block, and the residual of the origin if known.
@@ -97,12 +107,31 @@ impl Newton {
 
     /// Notes the true residual at the end of a step, and says whether another is worth taking.
     pub fn goes_on(&mut self, norm: f64) -> bool {
-        self.gaps.clear();
+        self.gaps = Some(Vec::new());
         self.had_stalled = self.has_stalled;
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
             (self.least_norm, self.futile_steps) = (norm, 0);
         }
         self.futile_steps < PATIENCE
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_step_that_diverges_is_taken_again_only_if_units_moved_in_it_and_not_for_ever() {
+        let mut newton = Newton::after(0.0);
+        let mut is_excused = |have_units_moved| {
+            newton.handle_run();
+            newton.is_unsettled |= have_units_moved;
+            newton.excuses_divergence()
+        };
+        for _ in 0..MOST_EXCUSES {
+            assert!(is_excused(true) && !is_excused(false));
+        }
+        assert!(!is_excused(true));
     }
 }

@@ -7,7 +7,7 @@ use freewheel_model::Layout;
 use super::{Coordinator, sites::Sites};
 use crate::{
     DatasetId, ModelId, Time,
-    notice::{DatasetOrder, Live, ModelOrder, Notice, Orders, Recipe, Work},
+    notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, Work},
     post::Post,
 };
 
@@ -21,6 +21,10 @@ impl Coordinator {
         let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
         let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
         let ample_squared = self.run.as_ref().map_or(0.0, |run| run.timing.ample_squared);
+        let guessing = match self.run.as_ref().filter(|run| run.is_linearised()) {
+            Some(run) => Guessing::Strict { gaps: run.job.newton.gaps().to_vec() },
+            None => Guessing::Loose { checkpoint: job.and_then(|job| job.origin()).map(|it| it.vector.id) },
+        };
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {
@@ -37,7 +41,7 @@ impl Coordinator {
                 ample_squared,
             },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
-            checkpoint: job.and_then(|job| job.origin()).map(|origin| origin.vector.id),
+            guessing,
         });
         // Our own site hears of a snapshot when the others do. Frozen sooner, its values would be the worst of all.
         let mut own_orders = orders.clone();

@@ -121,7 +121,7 @@ impl Coordinator {
         let is_wanted = snapshot.purpose == Purpose::Checkpoint || options.audit || may_be_last;
         // A linearised run's checkpoint is its origin, where a successor takes its slopes. Only the step's end replaces it.
         let is_last_of_step = is_linearised && snapshot.purpose == Purpose::Finish;
-        let ends_step = is_last_of_step && !newton::has_run_away(&residual);
+        let ends_step = is_last_of_step && !newton::has_blown_up(&residual);
         // A vector that has run away can round to a small residual. It would pass for the best, and point at the wrong row.
         let is_mirage = certificate.is_none() && !is_linearised && job.report.is_some() && is_swamped(&residual);
         let is_better = residual.is_finite() && residual.norm < fallback_norm && !is_mirage;

@@ -18,7 +18,7 @@ const JITTER: f64 = 100.0;
 const ROUNDS_TO_STAY_ROUGH: u64 = 6;
 const ROUNDS_TO_DIVERGE: u64 = 8;
 /// Rounding that is this part of `‖b‖` comes from a vector that has run away, not from a tolerance that is too tight.
-const RUNAWAY_ROUNDING: f64 = 1e-2;
+const OVERSIZED_ROUNDING: f64 = 1e-2;
 
 /// A residual that stands still, with its worst in one place, is given this part of the usual patience.
 const STANDSTILL: f64 = 1.0 / 8.0;
@@ -26,13 +26,13 @@ const STANDSTILL: f64 = 1.0 / 8.0;
 const STILL_SNAPSHOTS: u32 = 3;
 const SHORT_PATIENCE: u64 = 100;
 
-fn has_run_away(residual: &Residual) -> bool {
-    residual.rhs_norm > 0.0 && residual.rounding_bound > RUNAWAY_ROUNDING * residual.rhs_norm
+fn is_oversized(residual: &Residual) -> bool {
+    residual.rhs_norm > 0.0 && residual.rounding_bound > OVERSIZED_ROUNDING * residual.rhs_norm
 }
 
 /// Whether a vector is so large that its computed residual says nothing.
 pub(super) fn is_swamped(residual: &Residual) -> bool {
-    has_run_away(residual) && residual.rounding_bound > residual.norm
+    is_oversized(residual) && residual.rounding_bound > residual.norm
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -44,6 +44,8 @@ pub(super) enum Verdict {
     Stalled,
     /// The 2-norm can fall no further, and the worst rows have stopped falling too.
     Rough,
+    /// It was being polished, and is now too far from the floor for that, with a residual of this norm.
+    Scratched(f64),
     /// This method will not do it.
     Failed(&'static str),
     /// No method will.
@@ -166,7 +168,7 @@ impl Supervisor {
             return Verdict::Hopeless(why);
         }
         if let Some(why) = hopeless::below_rounding(residual, demands) {
-            return if has_run_away(residual) { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
+            return if is_oversized(residual) { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
         }
         if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
             return Verdict::Rough;

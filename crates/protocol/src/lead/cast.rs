@@ -10,7 +10,7 @@ use freewheel_iteration::UnitId;
 use super::{Lead, plan::Plan};
 use crate::{
     BlobName, DatasetId, RunId, SetupId, WorkerId,
-    notice::{Duty, Library, Orders, Routes, RunOrder, Tenure},
+    notice::{Duty, Guessing, Library, Orders, Routes, RunOrder, Tenure},
     post::Post,
 };
 
@@ -117,9 +117,13 @@ impl Lead {
             part.hosted_in = run.run;
             let (host, late) = (part.host.expect("it has a host now"), part.late_in == Some(run.run));
 
-            // A guess only saves time, so one that is lost is done without.
-            let guesses = [orders.checkpoint.filter(|_| late), run.guess].into_iter().flatten().filter_map(blob);
-            let guess = guesses.into_iter().find(|&name| self.census.holders(name).next().is_some());
+            let guess = match &orders.guessing {
+                Guessing::Loose { checkpoint } => {
+                    let mut guesses = [checkpoint.filter(|_| late), run.guess].into_iter().flatten().filter_map(blob);
+                    guesses.find(|&name| self.census.holders(name).next().is_some())
+                }
+                Guessing::Strict { gaps } => run.guess.and_then(blob).filter(|name| !gaps.contains(&name.block)),
+            };
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));

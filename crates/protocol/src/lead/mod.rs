@@ -33,7 +33,7 @@ use placement::Placement;
 use plan::Plan;
 
 use crate::{
-    BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
+    BlobName, Config, DatasetId, ModelId, RunId, SetupId, Term, Time, WorkerId,
     notice::{Briefing, Bulletin, Notice, Orders, Routes, RunOrder, Storage, Tallied, Warm},
     post::Post,
     worker::Directory,
@@ -271,7 +271,12 @@ impl Lead {
             let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
             let has_layout =
                 |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.is_dead(run.model.0);
-            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(has_layout)
+            // Orders overtake manifests. Without this one, blocks would start as if there were no guess.
+            let is_on_its_way = |guess: &DatasetId| {
+                orders.datasets.get(guess).is_some_and(|it| it.pinned) && !post.library.manifests.contains_key(guess)
+            };
+            let is_known = |run: RunOrder| has_layout(run) && !run.guess.iter().any(is_on_its_way);
+            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(is_known)
         };
         let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
         newest.filter(can_follow).or(self.planned.as_ref()).cloned()

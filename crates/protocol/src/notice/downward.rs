@@ -24,8 +24,17 @@ pub(crate) struct Orders {
     pub work: Work,
     /// Blocks have swept, so any unit that starts now is late.
     pub underway: bool,
-    /// A better guess than the run's for those that are.
-    pub checkpoint: Option<DatasetId>,
+    pub guessing: Guessing,
+}
+
+/// How strictly a block is held to the run's guess.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Guessing {
+    /// A guess only saves time, so one that is lost is done without. A late block does better from the `checkpoint`.
+    Loose { checkpoint: Option<DatasetId> },
+    /// It is the origin of a step of Newton's, where a successor must find the very slopes that its predecessor did. So
+    /// every block waits for it, except those that had no copy when the step began.
+    Strict { gaps: Vec<BlockId> },
 }
 
 /// What every worker should be doing.
@@ -45,6 +54,8 @@ pub(crate) struct RunOrder {
     pub job: JobId,
     pub model: ModelId,
     pub method: Method,
+    /// The job's own method, while Gauss-Seidel only puts the worst rows of its vector right.
+    pub polishes: Option<Method>,
     pub setup: SetupId,
     pub run: RunId,
     pub rows: DatasetId,
@@ -81,6 +92,10 @@ impl Aim {
 }
 
 impl RunOrder {
+    pub fn method_of_job(&self) -> Method {
+        self.polishes.unwrap_or(self.method)
+    }
+
     /// A worker never goes back to a lower rank, since it has thrown away that run's letters.
     pub fn rank(&self) -> (SetupId, RunId) {
         (self.setup, self.run)

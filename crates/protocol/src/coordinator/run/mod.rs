@@ -47,6 +47,7 @@ pub(super) struct JobSoFar {
     reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: f64,
+    polishings: u32,
     pub shown_target: Option<Target>,
     pub diagnosis: Diagnosis,
     /// Some method has failed it.

@@ -28,7 +28,8 @@ impl Coordinator {
             None => (JobState::Running, None, Vec::new()),
         };
         let has_old_news = run.job.events.first().is_some_and(|event| run.elapsed_s(now) > event.elapsed_s + 1.0);
-        if (job.state, &job.message, &job.missing_blocks, job.method) != (state, &message, &missing, run.order.method)
+        if (job.state, &job.message, &job.missing_blocks, job.method)
+            != (state, &message, &missing, run.order.method_of_job())
             || has_old_news
         {
             let job = self.edit_running_job(now);
@@ -40,7 +41,7 @@ impl Coordinator {
     pub(in crate::coordinator) fn edit_running_job(&mut self, now: Time) -> &mut JobRecord {
         let run = self.run.as_mut().expect("a job is running");
         let job = self.ledger.edit_job(run.order.job).expect("it has been acknowledged");
-        (job.elapsed_s, job.method) = (run.elapsed_s(now), run.order.method);
+        (job.elapsed_s, job.method) = (run.elapsed_s(now), run.order.method_of_job());
         run.job.events.drain(..).for_each(|event| job.add_event(event));
         job
     }

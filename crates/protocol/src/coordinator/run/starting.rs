@@ -52,6 +52,7 @@ impl Coordinator {
             stuck_after: STUCK,
             reprieved: false,
             refined_from: f64::INFINITY,
+            polishings: 0,
             shown_target: None,
             diagnosis: Diagnosis::default(),
             has_failed: false,
@@ -60,20 +61,30 @@ impl Coordinator {
         let (method, was_running) = (job.method, is_old && job.state != JobState::Queued);
         let order = inherited.unwrap_or_else(|| self.new_order(id, method, Aim::Solution, false, so_far.clock.1));
         self.begin(now, order, layout, so_far);
+        if let (Some(run), Some(_)) = (&mut self.run, inherited) {
+            run.job.newton.handle_inheritance();
+        }
         if let (Some(run), true) = (&mut self.run, was_running) {
             let how = if inherited.is_some() { "took the job over" } else { "resumed the job from what was stored" };
             run.note(now, format!("worker {} became coordinator, and {how}", self.me));
             run.supervisor.handle_upset();
-            run.job.newton.is_unsettled = inherited.is_some();
         }
     }
 
     /// A new run from the best stored vector, by this method or else the same one.
     pub(in crate::coordinator) fn restart(&mut self, now: Time, method: Option<Method>, set_up_anew: bool) {
         let run = self.run.take().expect("only a run is restarted");
-        let (RunOrder { job, aim, .. }, method) = (run.order, method.unwrap_or(run.order.method));
-        let order = self.new_order(job, method, aim, set_up_anew, run.elapsed_s(now));
-        self.begin(now, order, run.layout, run.job);
+        let RunOrder { job, aim, polishes, .. } = run.order;
+        let order = self.new_order(job, method.unwrap_or(run.order.method), aim, set_up_anew, run.elapsed_s(now));
+        self.begin(now, RunOrder { polishes: polishes.filter(|_| method.is_none()), ..order }, run.layout, run.job);
+    }
+
+    /// A run of Gauss-Seidel from the best stored vector. The job keeps its method, in case more than polish is needed.
+    pub(super) fn polish(&mut self, now: Time) {
+        let run = self.run.take().expect("only a run is polished");
+        let RunOrder { job, aim, method, .. } = run.order;
+        let order = self.new_order(job, Method::GaussSeidel, aim, false, run.elapsed_s(now));
+        self.begin(now, RunOrder { polishes: Some(method), ..order }, run.layout, run.job);
     }
 
     /// A new run with another aim. What the methods did on one matrix says nothing of another.
@@ -103,6 +114,7 @@ impl Coordinator {
             job: id,
             model,
             method,
+            polishes: None,
             setup,
             run: RunId(self.ledger.take_number()),
             rows,

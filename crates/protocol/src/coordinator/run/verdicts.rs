@@ -13,6 +13,8 @@ use crate::{
 /// A method that stalls after gaining many digits has met rounding, and can gain more on the error that is left. It may
 /// start again for as long as each start improves on the last by this factor.
 const REFINEMENT_GAIN: f64 = 0.1;
+/// Gauss-Seidel itself may be what drives a vector from the floor, so the job does not go to and fro for ever.
+const MOST_POLISHINGS: u32 = 3;
 
 impl Run {
     /// Ends the snapshot, and learns from it.
@@ -28,6 +30,9 @@ impl Run {
         self.job.shown_target = Target::shown_by(residual, demands).or(self.job.shown_target);
         if self.job.diagnosis.is_unpromising(self.is_last_method) {
             self.supervisor.hurry(self.order.method);
+        }
+        if self.order.polishes.is_some() && hopeless::has_left_the_floor(residual) {
+            return Some((snapshot, Verdict::Scratched(residual.norm)));
         }
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
@@ -48,7 +53,7 @@ impl Coordinator {
     pub(in crate::coordinator) fn follow_step(&mut self, now: Time, verdict: Verdict, is_last: bool, end: &Residual) {
         match verdict {
             Verdict::Hopeless(_) => self.follow(now, verdict),
-            _ if is_last && !newton::has_run_away(end) => self.step_on(now, end.norm),
+            _ if is_last && !newton::has_blown_up(end) => self.step_on(now, end.norm),
             Verdict::CarryOn if is_last => self.follow(now, Verdict::Failed("diverged")),
             _ => self.follow(now, verdict),
         }
@@ -86,6 +91,7 @@ impl Coordinator {
                 run.note(now, "went back to the best stored vector, since a fault had spoilt the live one".into());
                 self.restart(now, None, false);
             }
+            (Verdict::Scratched(norm), _) => self.leave_polishing(now, norm),
             (verdict @ (Verdict::Stalled | Verdict::Rough), _) => {
                 if run.is_linearised() && run.job.newton.forgives_stall() {
                     return;
@@ -94,13 +100,10 @@ impl Coordinator {
                     norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
                 };
                 let Some(norm) = stored_norm.filter(gained) else {
-                    if verdict == Verdict::Stalled {
-                        return self.follow(now, Verdict::Failed("stalled"));
-                    }
-                    let news =
-                        format!("the {method} method left some rows rough, so the job stepped down to gauss-seidel");
-                    run.note(now, news);
-                    return self.restart(now, Some(Method::GaussSeidel), false);
+                    return match verdict {
+                        Verdict::Rough => self.follow_roughness(now),
+                        _ => self.follow(now, Verdict::Failed("stalled")),
+                    };
                 };
                 run.job.refined_from = norm;
                 run.note(
@@ -123,6 +126,31 @@ impl Coordinator {
             }
             (Verdict::Hopeless(why), _) => self.give_up(now, why),
         }
+    }
+
+    fn follow_roughness(&mut self, now: Time) {
+        let run = self.run.as_mut().expect("only a run is judged");
+        let news = format!("the {} method left some rows rough", run.order.method);
+        run.job.polishings += 1;
+        if run.job.polishings <= MOST_POLISHINGS {
+            run.note(now, format!("{news}, so sweeps of gauss-seidel began to polish them"));
+            self.polish(now);
+        } else {
+            run.note(now, format!("{news} again, so the job stepped down to gauss-seidel"));
+            self.restart(now, Some(Method::GaussSeidel), false);
+        }
+    }
+
+    fn leave_polishing(&mut self, now: Time, norm: f64) {
+        let run = self.run.as_mut().expect("only a run is judged");
+        let method = run.order.method_of_job();
+        run.note(now, format!("the vector needed more than polishing, so the {method} method took it up again"));
+        // The checkpoint may have lost a block. Then no later one should have to beat what it once was.
+        run.job.refined_from = f64::INFINITY;
+        if let Some(checkpoint) = self.edit_running_job(now).checkpoint.as_mut().filter(|_| norm.is_finite()) {
+            checkpoint.residual_norm = norm;
+        }
+        self.restart(now, Some(method), false);
     }
 
     /// The latest report may be of a vector that has diverged, so the message tells of the best.
