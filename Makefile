@@ -40,6 +40,7 @@ test-processes: compile tools python
 # The long forms of what `test` runs a slice of: about two hours of one core.
 simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --series
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
 	FREEWHEEL_SEEDS=0..20000 cargo test --release -p freewheel-simulator --test exact -- --nocapture
 	bench/sabotage

@@ -1,9 +1,9 @@
 //! A slice of the search that `simulate` makes.
 
-use freewheel_simulator::{Statistics, VARIED_EVERY, simulate};
+use freewheel_simulator::{Breach, Statistics, VARIED_EVERY, simulate, simulate_series};
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
-fn assert_clean(seeds: Vec<u64>, having: &[&str]) {
+fn assert_clean(simulate: fn(u64) -> Result<Statistics, Breach>, seeds: Vec<u64>, having: &[&str]) {
     let run = |seeds: &[u64]| {
         let verdicts =
             seeds.iter().map(|&seed| simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}")));
@@ -23,7 +23,7 @@ fn assert_clean(seeds: Vec<u64>, having: &[&str]) {
 fn the_first_seeds_keep_every_promise() {
     let having = ["reports recomputed", "jobs paused", "workers drained", "jobs certified by tiers"];
     let aims = ["faults aimed at the host of an upper tier", "faults before a running job's first report"];
-    assert_clean((0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
+    assert_clean(simulate, (0..160).collect(), &[&having[..], &aims, &["faults: Destroy", "faults: Rot"]].concat());
 }
 
 #[test]
@@ -35,7 +35,13 @@ fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
         "error bounds checked",
         "workers that refused a backup",
     ];
-    assert_clean((16..96).map(|seed| seed * VARIED_EVERY).collect(), &having);
+    assert_clean(simulate, (16..96).map(|seed| seed * VARIED_EVERY).collect(), &having);
+}
+
+#[test]
+fn and_so_do_time_steps() {
+    let having = ["steps from a result on another model", "steps discarded", "jobs paused"];
+    assert_clean(simulate_series, (0..80).collect(), &having);
 }
 
 #[test]
@@ -52,7 +58,7 @@ fn the_seeds_that_once_found_bugs_are_clean() {
     for seed in [
         41, 123, 139, 173, 387, 444, 1196, 1358, 1392, 1487, 3029, 4493, 4757, 5656, 9217, 9505, 15052, 15639, 16569,
         34718, 37844, 41357, 308, 522, 550, 622, 2420, 2650, 2880, 5820, 10180, 10480, 22010, 20142, 26878, 102418,
-        118573, 118730, 112212, 51524, 61249, 186, 7310,
+        118573, 118730, 112212, 51524, 61249, 186, 7310, 4520, 49910, 52300,
     ] {
         simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }

@@ -11,7 +11,7 @@ use std::{
 };
 
 use clap::Parser;
-use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate};
+use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate, simulate_series};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,9 @@ struct Arguments {
     /// Runs only every tenth of them: those with nonlinear systems, every kind of tolerance, and restored backups.
     #[arg(long)]
     varied: bool,
+    /// Takes each seed's fleet through a series of time steps instead.
+    #[arg(long, conflicts_with = "varied")]
+    series: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -51,9 +54,11 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, varied, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
+    let Arguments { seeds, varied, series, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let (simulate, command): (fn(_) -> _, _) =
+        if series { (simulate_series, "simulate --series") } else { (simulate, "simulate") };
     let step = if varied { VARIED_EVERY } else { 1 };
     let (began, next, totals) =
         (Instant::now(), AtomicU64::new(seeds.start.next_multiple_of(step)), Mutex::new(Totals::default()));
@@ -64,7 +69,10 @@ fn main() -> ExitCode {
             match verdict {
                 Ok(statistics) => {
                     if stalls_over.is_some_and(|seconds| statistics.longest_stall.as_secs_f64() > seconds) {
-                        println!("simulate --replay {seed}  # clean, but stalled for {:.1?}", statistics.longest_stall);
+                        println!(
+                            "{command} --replay {seed}  # clean, but stalled for {:.1?}",
+                            statistics.longest_stall
+                        );
                     }
                     (totals.clean, totals.slowest) =
                         (totals.clean + 1, totals.slowest.max((statistics.longest_stall, seed)));
@@ -72,7 +80,7 @@ fn main() -> ExitCode {
                 }
                 Err(breach) => {
                     totals.failed += 1;
-                    println!("simulate --replay {seed}  # {breach}");
+                    println!("{command} --replay {seed}  # {breach}");
                 }
             }
         }

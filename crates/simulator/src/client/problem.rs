@@ -52,9 +52,28 @@ impl Problem {
         } else {
             dice.pick(&[basin.clone(), basin, Gallery::Cube { side, seed, night: 0 }])
         };
+        let problem = Self::from_gallery(name, gallery, blocks, sites);
+        Self { gallery: problem.gallery.filter(|_| dice.chance(0.7)), ..problem }
+    }
+
+    pub fn from_gallery(name: &str, gallery: Gallery, blocks: usize, sites: &[SiteShare]) -> Self {
         let layout = gallery.layout(sites, Some(blocks as u32)).expect("the gallery can cut its own models");
         let system = gallery.system(1).expect("the gallery's models are valid");
-        Self::new(name, &system, gallery.parts(&layout), dice.chance(0.7).then_some(gallery), false)
+        Self::new(name, &system, gallery.parts(&layout), Some(gallery), false)
+    }
+
+    /// One system with each of these added to its diagonal, as time steps of several lengths have. All are cut alike.
+    pub fn draw_alike(shifts: &[f64], sites: &[SiteShare], dice: &mut Dice) -> Vec<Self> {
+        let (blocks, overlap) = (sites.len() + dice.count(0..=4), dice.count(0..=3) as u32);
+        let system = m_matrix(blocks * dice.count(1..=24) + 1, dice.scale(0.15, 1.0), dice.chance(0.6), dice);
+        let shifted = |&shift: &f64| {
+            let entry =
+                |i: u64, (j, entry): (u64, f64)| (i as u32, j as u32, if i == j { entry + shift } else { entry });
+            let entries = (0..system.unknowns()).flat_map(|i| system.row(i).map(move |it| entry(i, it)));
+            let system = System::from_triplets(&Vec::from_iter(entries), rhs_of(&system)).expect("it is well formed");
+            Self::in_strips(&format!("shifted by {shift}"), &system, blocks, overlap, sites)
+        };
+        shifts.iter().map(shifted).collect()
     }
 
     /// Cuts a system into runs of consecutive rows.

@@ -2,10 +2,16 @@
 
 mod backup;
 mod faults;
+#[cfg(test)]
+mod scenes;
+mod series;
 mod trials;
 mod users;
 
-use std::{panic::catch_unwind, time::Duration};
+use std::{
+    panic::{UnwindSafe, catch_unwind},
+    time::Duration,
+};
 
 use futures::future::try_join;
 
@@ -18,12 +24,33 @@ pub const VARIED_EVERY: u64 = 10;
 const RETRIALS: usize = 12;
 
 pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
-    let run = || {
+    simulate_story(seed, tell)
+}
+
+/// The seed's fleet goes through a series of time steps in a storm.
+pub fn simulate_series(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (last_fault, storm) = faults::storm(simulation, dice.fork());
+        try_join(series::step_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+fn simulate_story(
+    seed: u64,
+    story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
+) -> Result<Statistics, Breach> {
+    let run = move || {
         let mut dice = Dice::new(seed);
         let fleet = Fleet { is_varied: seed.is_multiple_of(VARIED_EVERY), ..Fleet::draw(&mut dice) };
         tracing::info!("{fleet:?}");
-        let (world_dice, story_dice) = (dice.fork(), dice.fork());
-        let mut ending = Simulation::run(&fleet, world_dice, async |simulation| tell(&simulation, story_dice).await)?;
+        let (world_dice, mut story_dice) = (dice.fork(), dice.fork());
+        let mut ending = Simulation::run(&fleet, world_dice, async move |simulation| {
+            let client = Client::new(&simulation, story_dice.fork());
+            story(&simulation, &client, story_dice).await?;
+            settle(&simulation).await?;
+            delete_everything(&simulation, &client).await?;
+            settle(&simulation).await
+        })?;
         for setback in &ending.setbacks {
             let happens_in_peace = setback.was_in_peace || recurs_in_peace(&fleet, setback, &mut dice)?;
             require!(Progress, happens_in_peace, "never in peace, but here, {setback}");
@@ -37,21 +64,17 @@ pub fn simulate(seed: u64) -> Result<Statistics, Breach> {
     })
 }
 
-async fn tell(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
-    let client = Client::new(simulation, dice.fork());
+async fn tell(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
     let is_varied = simulation.world().fleet.is_varied;
     match dice.count(0..=19) {
-        0 => trials::pause_one_worker(simulation, &client, dice).await?,
-        1 => trials::lose_every_copy(simulation, &client, dice).await?,
-        2 | 3 if is_varied => backup::restore_the_store(simulation, &client, dice).await?,
+        0 => trials::pause_one_worker(simulation, client, dice).await,
+        1 => trials::lose_every_copy(simulation, client, dice).await,
+        2 | 3 if is_varied => backup::restore_the_store(simulation, client, dice).await,
         _ => {
             let (last_fault, storm) = faults::storm(simulation, dice.fork());
-            try_join(users::work(simulation, last_fault, dice), storm).await?;
+            try_join(users::work(simulation, last_fault, dice), storm).await.map(drop)
         }
     }
-    settle(simulation).await?;
-    delete_everything(simulation, &client).await?;
-    settle(simulation).await
 }
 
 /// Whether the same method fails the same job for the same cause, without any fault. An asynchronous method may do so

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// A worker with nothing new to work on rests for 25 ms. Any timeout that it might wait for is longer than this.
-const LONGEST_REST: Duration = Duration::from_millis(200);
+pub(super) const LONGEST_REST: Duration = Duration::from_millis(200);
 const TIME_TO_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {

@@ -18,6 +18,8 @@ use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
 use process::Process;
+#[cfg(test)]
+pub(crate) use process::SCRUB_INTERVAL;
 use store::Store;
 
 use crate::{Dice, trace};

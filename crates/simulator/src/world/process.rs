@@ -8,7 +8,7 @@ use futures::channel::oneshot;
 use super::{Fleet, Happening, Life, Node, Sighting, World};
 
 /// Long enough that jobs still come upon rotten blobs first.
-const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(10);
 
 pub(super) struct Process {
     life: Life,

@@ -1,0 +1,76 @@
+//! Every block of a step of Newton's must take its slopes at the same origin, and so must its successor.
+
+use std::time::Duration;
+
+use freewheel_protocol::{JobOptions, JobRecord};
+
+use super::{order, play, problem, see_certified, submit, tells_of};
+use crate::{
+    Breach, Client, Dice, Node, Order, Simulation,
+    world::{Cue, Death},
+};
+
+/// Orders overtake hashes on their way to a lead, and a new one is owed those of every model before the origin's.
+#[test]
+fn a_new_lead_starts_no_block_before_it_knows_the_origin() {
+    play(0..3, &[3, 3], async |simulation, client, dice| {
+        client.load(&wetland(simulation).problem).await?;
+        for seed in 0..6 {
+            client.load(&problem(simulation, &format!("cube:side=10,seed={seed}"), 100)).await?;
+        }
+        let job = reach_the_third_step(simulation, client, dice).await?;
+        let lead = far_lead(simulation);
+        simulation.world().crash(lead, Death::Killed);
+
+        let job = see_certified(client, job).await?;
+        let steps = Vec::from_iter(job.history.iter().map(|milestone| milestone.relative_residual));
+        assert!(steps.is_sorted_by(|before, after| after < before), "as in peace, each step should gain: {steps:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_step_whose_origin_has_lost_a_block_is_taken_again_without_it() {
+    play(0..3, &[2, 4], async |simulation, client, dice| {
+        let job = reach_the_third_step(simulation, client, dice).await?;
+        let origin = job.checkpoint.expect("two steps have been taken").vector.id;
+        let lost = *simulation.auditor().names(origin).last().expect("it has blocks");
+        let holders = {
+            let mut world = simulation.world();
+            let holders = Vec::from_iter(world.nodes().filter(|&node| world[node].disk.synced.contains_key(&lost)));
+            for &node in &holders {
+                world.crash(node, Death::Killed);
+                world[node].disk.rotten.insert(lost);
+            }
+            holders
+        };
+        simulation.sleep(dice.seconds(0.01, 1.0)).await;
+        holders.into_iter().for_each(|node| simulation.world().start(node));
+
+        let job = see_certified(client, job).await?;
+        assert!(!tells_of(&job, "went back"), "{:?}", job.events);
+        Ok(())
+    });
+}
+
+/// Only the ends of its steps are reported.
+fn wetland(simulation: &Simulation) -> Order {
+    let order = order("steps", &problem(simulation, "wetland:side=20,seed=1", 6));
+    Order { options: JobOptions { status_share: Some(0.0), ..order.options }, ..order }
+}
+
+async fn reach_the_third_step(simulation: &Simulation, client: &Client, dice: &mut Dice) -> Result<JobRecord, Breach> {
+    let job = submit(client, &wetland(simulation)).await?;
+    let recorded = || JobRecord::clone(&simulation.auditor().catalog.jobs[&job.id]);
+    while recorded().history.len() < 2 {
+        simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
+    }
+    simulation.sleep(dice.seconds(0.08, 0.25)).await;
+    Ok(recorded())
+}
+
+fn far_lead(simulation: &Simulation) -> Node {
+    let world = simulation.world();
+    let (coordinator, leads) = (world.seated("coordinator"), world.seated("lead/"));
+    leads.into_iter().find(|lead| !coordinator.contains(lead)).expect("there are two sites")
+}

@@ -1,0 +1,63 @@
+//! Polishing the worst rows at float64's floor is a part of the job's own method, and no way down from it.
+
+use std::time::Duration;
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_protocol::{JobOptions, JobRecord};
+
+use super::{order, play, problem, see_certified, submit, tells_of};
+use crate::{Breach, Client, Node, Order, Simulation};
+
+const POLISHED: &str = "began to polish";
+const TAKEN_UP: &str = "took it up again";
+
+#[test]
+fn a_job_that_is_polished_keeps_its_method() {
+    let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
+        let job = submit_at_the_floor(simulation, client).await?;
+        see_certified_and_count(simulation, client, job, POLISHED).await
+    });
+    assert!(statistics.counts.contains_key(POLISHED), "every job was lucky enough to need no polishing");
+}
+
+/// Gauss-Seidel alone would take hours from there.
+#[test]
+fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
+    let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
+        let job = submit_at_the_floor(simulation, client).await?;
+        let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
+        while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
+            for node in (0..4).map(Node) {
+                let disk = &mut simulation.world()[node].disk;
+                disk.rotten.extend(disk.synced.keys().filter(|name| name.dataset.0 > job.id.0 && name.block.0 == 0));
+            }
+            simulation.sleep(Duration::from_millis(5)).await;
+        }
+        see_certified_and_count(simulation, client, job, TAKEN_UP).await
+    });
+    assert!(statistics.counts.contains_key(TAKEN_UP), "every job was lucky enough to need no polishing");
+}
+
+/// An earlier job has left a witness.
+async fn submit_at_the_floor(simulation: &Simulation, client: &Client) -> Result<JobRecord, Breach> {
+    let basin = problem(simulation, "basin:side=8,seed=688820,climate=wet", 4);
+    let bounded = |key, max_error, method| {
+        let (order, tolerance) = (order(key, &basin), Tolerance { max_error: Some(max_error), ..Tolerance::default() });
+        Order { options: JobOptions { tolerance, method, ..order.options }, ..order }
+    };
+    see_certified(client, submit(client, &bounded("loose", 1e3, Some(Method::Tiers))).await?).await?;
+    submit(client, &bounded("rough", 0.04, None)).await
+}
+
+async fn see_certified_and_count(
+    simulation: &Simulation,
+    client: &Client,
+    job: JobRecord,
+    words: &str,
+) -> Result<(), Breach> {
+    if tells_of(&see_certified(client, job).await?, words) {
+        simulation.auditor().count(words);
+    }
+    Ok(())
+}

@@ -1,0 +1,57 @@
+//! Iteration never waits for the store.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_iteration::Method;
+use freewheel_model::BlockId;
+use freewheel_protocol::{JobOptions, Reply, Request};
+
+use super::{order, play, problem, see_certified, submit};
+use crate::{Breach, Client, Fleet, Order, story::trials::LONGEST_REST};
+
+#[test]
+fn blocks_iterate_on_while_nobody_can_reach_a_majority() {
+    for method in [Method::Tiers, Method::Plain] {
+        play(0..3, &[2, 2], async move |simulation, client, _| {
+            let order = order("unheard", &problem(simulation, "cube:side=14,seed=1", 8));
+            let options = JobOptions { method: Some(method), status_share: Some(1.0), ..order.options };
+            let order = Order { options, ..order };
+            let nodes = Vec::from_iter(simulation.world().nodes());
+            nodes.iter().for_each(|&node| simulation.world().set_slowdown(node, 40.0));
+            let job = submit(client, &order).await?;
+            simulation.world().store.out_of_reach.extend(&nodes);
+            // The coordinator's next write fails, and it leaves an office that nobody can take.
+            while client.ask_once(Request::Cluster).await?.is_ok() {}
+            let before = block_residuals(client).await?;
+            nodes.iter().for_each(|&node| _ = simulation.world().take_longest_rest(node));
+
+            simulation.sleep(Duration::from_secs(30)).await;
+            assert!(client.ask_once(Request::Cluster).await?.is_err(), "somebody still coordinates");
+            let after = block_residuals(client).await?;
+            assert!(
+                after.len() == 8 && after.iter().all(|(block, &it)| it < 1e-3 * before[block]),
+                "{before:?}, {after:?}"
+            );
+            for &node in &nodes {
+                let open_rest = simulation.now().saturating_sub(simulation.world().busy_until(node));
+                let rest = simulation.world().take_longest_rest(node).max(open_rest);
+                assert!(rest <= LONGEST_REST, "{node} stood still for {rest:?}");
+            }
+
+            simulation.world().store.out_of_reach.clear();
+            see_certified(client, job).await.map(drop)
+        });
+    }
+}
+
+/// As the leads have them, who need no store to answer.
+async fn block_residuals(client: &Client) -> Result<BTreeMap<BlockId, f32>, Breach> {
+    let mut residuals = BTreeMap::new();
+    for site in [0, 1].map(Fleet::site_name) {
+        if let Ok(Reply::Workers(workers, _)) = client.ask(Request::Workers { site }).await? {
+            residuals
+                .extend(workers.iter().flat_map(|worker| &worker.progress).map(|view| (view.block, view.residual)));
+        }
+    }
+    Ok(residuals)
+}
