@@ -1,7 +1,7 @@
 //! Systems of equations: where they come from, and how they are cut into blocks and stored.
 //!
 //! A [`Layout`] says how a system is cut. Each block is then stored as a [`Patch`] of rows and some vectors, all of
-//! them immutable and known by their [`Hash`]. Nothing here knows how a system is solved.
+//! them immutable and known by their [`Hash`](struct@Hash). Nothing here knows how a system is solved.
 //!
 //! Blocks come from the [`Gallery`], which makes each by itself, or from a [`System`] that is cut into an [`Input`]:
 //!

@@ -1,4 +1,4 @@
-//! Routes that move single blocks to and from this worker. Nothing is stored before it has been checked.
+//! Routes that say where single blocks are, and read or examine those that this worker holds.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
-use freewheel_model::{BlockId, Hash, Layout, Outline, Patch, Slab, inspection::BlockFindings};
+use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, inspection::BlockFindings};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
 use utoipa_axum::routes;
@@ -17,20 +17,17 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Error, Result, blocking,
-    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, PutRows, PutVector},
+    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place},
 };
 
 /// A client that stalls in mid-block must give up its turn.
 const BODY_LIMIT: Duration = Duration::from_secs(120);
 
-type BlockPath = Path<(u64, u32)>;
+pub(super) type BlockPath = Path<(u64, u32)>;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(places))
-        .routes(routes!(offer_layout))
-        .routes(routes!(put_rows))
-        .routes(routes!(put_vector))
         .routes(routes!(block))
         .routes(routes!(pick))
         .routes(routes!(ids))
@@ -39,11 +36,11 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(findings))
 }
 
-fn name((dataset, block): (u64, u32), hash: Hash) -> BlobName {
+pub(super) fn name((dataset, block): (u64, u32), hash: Hash) -> BlobName {
     BlobName { dataset: DatasetId(dataset), block: BlockId(block), hash }
 }
 
-async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
+pub(super) async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
     match tokio::time::timeout(BODY_LIMIT, axum::body::to_bytes(body, max_bytes)).await {
         Ok(Ok(bytes)) => Ok(bytes),
         Ok(Err(_)) => Err(Error::invalid(format!("the body was cut short, or is longer than {max_bytes} bytes"))),
@@ -57,71 +54,6 @@ async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
 async fn places(State(gateway): Worker, Path((dataset, site)): Path<(u64, String)>) -> Result<Json<Vec<Place>>> {
     ask!(gateway, Request::Locate { site, dataset: DatasetId(dataset) },
         Reply::Locations(locations) => Json(locations.into_iter().map(Place::from).collect()))
-}
-
-/// Tells this worker a layout, so that it can check the rows that follow. Answers with the hash of the body.
-#[utoipa::path(post, path = "/v1/layouts", tag = "transfer",
-    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Hashed)))]
-async fn offer_layout(State(gateway): Worker, body: Bytes) -> Result<Json<Hashed>> {
-    let layout: Layout = serde_json::from_slice(&body).map_err(Error::invalid)?;
-    layout.validate()?;
-    let hash = Hash::of(&body);
-    gateway.offered_layouts.insert(hash, Arc::new(layout));
-    Ok(Json(Hashed { hash }))
-}
-
-/// Stores one block's rows on this worker.
-#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/rows", tag = "transfer",
-    params(("dataset" = u64, Path), ("block" = u32, Path), PutRows),
-    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
-async fn put_rows(
-    State(gateway): Worker,
-    Path(at): BlockPath,
-    Query(put): Query<PutRows>,
-    body: Body,
-) -> Result<Json<Hashed>> {
-    let _turn = gateway.turns.acquire().await;
-    let bytes = receive(body, MAX_BLOB_BYTES).await?;
-    let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
-    let encoded = bytes.clone();
-    let (hash, outline) = blocking(move || {
-        let patch = Patch::decode(encoded.clone())?;
-        patch.fits(&layout)?;
-        if patch.block.0 != at.1 {
-            return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
-        }
-        Ok((Hash::of(&encoded), Outline::of(&patch)))
-    })
-    .await?;
-    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
-    gateway.outlines.insert(hash, outline);
-    Ok(Json(Hashed { hash }))
-}
-
-/// Stores one block of a vector on this worker, as little-endian float64 in the order of the block's `ids`.
-#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/values", tag = "transfer",
-    params(("dataset" = u64, Path), ("block" = u32, Path), PutVector),
-    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
-async fn put_vector(
-    State(gateway): Worker,
-    Path(at): BlockPath,
-    Query(put): Query<PutVector>,
-    body: Body,
-) -> Result<Json<Hashed>> {
-    let _turn = gateway.turns.acquire().await;
-    let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
-    let bytes = receive(body, ids.bytes().len()).await?;
-    let values = Slab::<f64>::from_bytes(bytes.clone()).filter(|values| values.len() == ids.len());
-    let values = values.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?;
-    let hash = blocking(move || match values.iter().position(|value| !value.is_finite()) {
-        Some(bad) => {
-            Err(Error::invalid(format!("the value for row {} is {}; all must be finite", ids[bad], values[bad])))
-        }
-        None => Ok(Hash::of(values.bytes())),
-    })
-    .await?;
-    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
-    Ok(Json(Hashed { hash }))
 }
 
 /// One block from this worker's disk, or part of one, if the whole has this hash.
@@ -159,7 +91,7 @@ async fn ids(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetI
     Ok(row_ids(&gateway, name(at, get.hash), get.extent).await?.bytes().clone())
 }
 
-async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {
+pub(super) async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {
     let Outline { ids, own_rows, .. } = gateway.outline(rows).await?;
     Ok(match extent {
         Extent::Own => Slab::from_bytes(ids.bytes().slice(..own_rows * size_of::<u64>())).expect("whole numbers"),

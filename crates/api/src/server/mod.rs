@@ -11,6 +11,7 @@ mod makings;
 mod metrics;
 mod models;
 mod page;
+mod uploads;
 mod vectors;
 mod watch;
 
@@ -52,6 +53,7 @@ fn routes() -> Routes {
         jobs::routes(),
         vectors::routes(),
         blocks::routes(),
+        uploads::routes(),
         makings::routes(),
         layered::routes(),
     ];

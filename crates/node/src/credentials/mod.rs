@@ -11,20 +11,16 @@
 //! | `etcd.pem`, `etcd.key` | etcd's members |
 //! | `token` | workers, and clients of the API |
 
+mod issuing;
+
 use std::{
     fs,
-    io::Write,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr},
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
 use freewheel_model::Hash;
-use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose,
-};
 use rustls::{
     ClientConfig, RootCertStore, ServerConfig,
     client::Resumption,
@@ -51,25 +47,6 @@ pub struct Credentials {
 }
 
 impl Credentials {
-    /// Makes a new authority. `hosts` are the addresses of etcd's members, which check each other's, and any at which
-    /// other programs will call the API.
-    pub fn create(folder: &Path, hosts: &[IpAddr]) -> Result<Self> {
-        if folder.join("authority.pem").exists() {
-            let folder = folder.display();
-            return Err(Error::Invalid(format!("{folder} already holds credentials; use them, or another folder")));
-        }
-        let files = issue(hosts).trying_to("make certificates")?;
-        let mut private = fs::DirBuilder::new();
-        private.recursive(true).mode(0o700).create(folder).trying_to(format_args!("create {}", folder.display()))?;
-        for (name, text) in files {
-            let path = folder.join(name);
-            let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-            let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
-            written.trying_to(format_args!("write {}", path.display()))?;
-        }
-        Self::load(folder)
-    }
-
     pub fn load(folder: &Path) -> Result<Self> {
         let reading = |name| format!("read the cluster's credentials from {}", folder.join(name).display());
         let certificate = |name| CertificateDer::from_pem_file(folder.join(name)).trying_to(reading(name));
@@ -171,7 +148,7 @@ impl std::fmt::Debug for Credentials {
 }
 
 /// AES-128 first: it is the cheapest where there are AES instructions, and every stored byte passes through it.
-/// The key exchange is named for the same reason as the keys are: see [`new_key`].
+/// The key exchanges are named too, since a job begins with a handshake for each neighbour, and these are cheap.
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
 pub fn provider() -> CryptoProvider {
     let cipher_suites =
@@ -188,37 +165,4 @@ pub(crate) fn random() -> Hash {
     let mut bytes = [0; 32];
     provider().secure_random.fill(&mut bytes).expect("the system has a source of randomness");
     Hash(bytes)
-}
-
-/// The name and text of each file. The authority's certificate comes last, as the sign that the set is whole.
-fn issue(hosts: &[IpAddr]) -> Result<Vec<(String, String)>, rcgen::Error> {
-    let mut authority = CertificateParams::default();
-    authority.distinguished_name.push(DnType::CommonName, format!("Freewheel cluster {:.8}", random()));
-    authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
-    authority.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::DigitalSignature];
-    let key = new_key()?;
-    let certificate = authority.self_signed(&key)?;
-    let mut files = vec![("token".into(), format!("{}\n", random())), ("authority.key".into(), key.serialize_pem())];
-    let issuer = Issuer::new(authority, key);
-
-    let loopback = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
-    for (role, name) in [("worker", WORKER_NAME), ("etcd", ETCD_NAME)] {
-        let addresses = hosts.iter().chain(&loopback).map(IpAddr::to_string);
-        let names: Vec<_> = [name.into(), "localhost".into()].into_iter().chain(addresses).collect();
-        let mut member = CertificateParams::new(names)?;
-        member.distinguished_name.push(DnType::CommonName, role);
-        member.key_usages = vec![KeyUsagePurpose::DigitalSignature];
-        member.extended_key_usages = vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        member.use_authority_key_identifier_extension = true;
-        let key = new_key()?;
-        files.push((format!("{role}.pem"), member.signed_by(&key, &issuer)?.pem()));
-        files.push((format!("{role}.key"), key.serialize_pem()));
-    }
-    files.push(("authority.pem".into(), certificate.pem()));
-    Ok(files)
-}
-
-/// The library's default, P-384, makes a handshake ten times as dear, and a job begins with one for each neighbour.
-fn new_key() -> Result<KeyPair, rcgen::Error> {
-    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -1,0 +1,91 @@
+//! Routes that take single blocks from a client. Nothing is stored before it has been checked.
+
+use std::sync::Arc;
+
+use axum::{
+    Json,
+    body::Body,
+    extract::{Path, Query, State},
+};
+use bytes::Bytes;
+use freewheel_model::{Hash, Layout, Outline, Patch, Slab};
+use freewheel_node::MAX_BLOB_BYTES;
+use utoipa_axum::routes;
+
+use super::{
+    Routes, Worker,
+    blocks::{BlockPath, name, receive, row_ids},
+};
+use crate::{
+    Error, Result, blocking,
+    json::{Hashed, PutRows, PutVector},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(offer_layout)).routes(routes!(put_rows)).routes(routes!(put_vector))
+}
+
+/// Tells this worker a layout, so that it can check the rows that follow. Answers with the hash of the body.
+#[utoipa::path(post, path = "/v1/layouts", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Hashed)))]
+async fn offer_layout(State(gateway): Worker, body: Bytes) -> Result<Json<Hashed>> {
+    let layout: Layout = serde_json::from_slice(&body).map_err(Error::invalid)?;
+    layout.validate()?;
+    let hash = Hash::of(&body);
+    gateway.offered_layouts.insert(hash, Arc::new(layout));
+    Ok(Json(Hashed { hash }))
+}
+
+/// Stores one block's rows on this worker.
+#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/rows", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), PutRows),
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
+async fn put_rows(
+    State(gateway): Worker,
+    Path(at): BlockPath,
+    Query(put): Query<PutRows>,
+    body: Body,
+) -> Result<Json<Hashed>> {
+    let _turn = gateway.turns.acquire().await;
+    let bytes = receive(body, MAX_BLOB_BYTES).await?;
+    let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
+    let encoded = bytes.clone();
+    let (hash, outline) = blocking(move || {
+        let patch = Patch::decode(encoded.clone())?;
+        patch.fits(&layout)?;
+        if patch.block.0 != at.1 {
+            return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
+        }
+        Ok((Hash::of(&encoded), Outline::of(&patch)))
+    })
+    .await?;
+    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
+    gateway.outlines.insert(hash, outline);
+    Ok(Json(Hashed { hash }))
+}
+
+/// Stores one block of a vector on this worker, as little-endian float64 in the order of the block's `ids`.
+#[utoipa::path(put, path = "/v1/datasets/{dataset}/blocks/{block}/values", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), PutVector),
+    request_body(content = String, content_type = "application/octet-stream"), responses((status = 200, body = Hashed)))]
+async fn put_vector(
+    State(gateway): Worker,
+    Path(at): BlockPath,
+    Query(put): Query<PutVector>,
+    body: Body,
+) -> Result<Json<Hashed>> {
+    let _turn = gateway.turns.acquire().await;
+    let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
+    let bytes = receive(body, ids.bytes().len()).await?;
+    let values = Slab::<f64>::from_bytes(bytes.clone()).filter(|values| values.len() == ids.len());
+    let values = values.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?;
+    let hash = blocking(move || match values.iter().position(|value| !value.is_finite()) {
+        Some(bad) => {
+            Err(Error::invalid(format!("the value for row {} is {}; all must be finite", ids[bad], values[bad])))
+        }
+        None => Ok(Hash::of(values.bytes())),
+    })
+    .await?;
+    gateway.handle.save(name(at, hash), bytes, put.mirror).await?;
+    Ok(Json(Hashed { hash }))
+}

@@ -1,0 +1,137 @@
+//! Finding a system's files, reading it from them, and saving it.
+
+use std::{
+    fmt,
+    fs::{self, File},
+    path::{Path, PathBuf},
+};
+
+use bytes::Bytes;
+
+use super::System;
+use crate::{
+    Error, Result, Vector, VectorWriter,
+    error::invalid,
+    fixed_point, formats,
+    matrix::Survey,
+    parallel::{self, CHUNK},
+    storage::map_file,
+};
+
+const TERMS: &str = "terms.npz";
+
+/// What a matrix and a vector stand for.
+#[derive(Clone, Copy)]
+enum Form {
+    /// A and b of `A x = b`.
+    Equations,
+    /// M and c of `x = M x + c`.
+    FixedPoint,
+}
+
+/// Contents, and what to call them in an error.
+type Named<'a, T> = (T, &'a dyn fmt::Display);
+
+impl System {
+    /// Opens a folder with `A.npz` and `b.npy`, or one matrix file: SciPy, Matrix Market or PETSc binary.
+    ///
+    /// A folder may also have `terms.npz`, or hold a Markov decision process instead. `rhs` takes the place of a
+    /// folder's `b.npy`, or of the vector that follows a PETSc matrix.
+    pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+        let path = path.as_ref();
+        if path.join(formats::process::TRANSITIONS).exists() {
+            let system = formats::process::read(path, threads).map_err(|error| error.within(path.display()))?;
+            let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
+            return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
+        }
+        let (system, terms) = (Self::open_linear(Form::Equations, path, rhs, threads)?, path.join(TERMS));
+        if !terms.exists() {
+            return Ok(system);
+        }
+        let read = formats::terms::read(map_file(&terms)?, threads);
+        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms.display()))
+    }
+
+    /// Opens M and c of `x = M x + c`, from files like those of A and b.
+    pub fn open_fixed_point(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+        Self::open_linear(Form::FixedPoint, path.as_ref(), rhs, threads)
+    }
+
+    /// Opens one matrix file, with a right-hand side of zeros.
+    pub fn open_matrix(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
+        let path = path.as_ref();
+        let (matrix, _) =
+            formats::read_matrix(map_file(path)?, threads).map_err(|error| error.within(path.display()))?;
+        let zeros = Vector::from_values(vec![0.0; matrix.rows()])?;
+        Self::new(matrix, zeros, threads).map_err(|error| error.within(path.display()))
+    }
+
+    /// Reads the contents of the files that [`open`](Self::open) takes.
+    pub fn from_bytes(matrix: Bytes, rhs: Option<Bytes>, threads: usize) -> Result<Self> {
+        Self::read(Form::Equations, (matrix, &"A"), (rhs, &"b"), threads)
+    }
+
+    /// Writes `A.npz`, `b.npy` and any `terms.npz`, as SciPy and NumPy would, in a folder that is made if need be.
+    pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
+        let folder = folder.as_ref();
+        fs::create_dir_all(folder).map_err(Error::io(folder))?;
+        replace(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
+        match (&self.terms, folder.join(TERMS)) {
+            (Some((terms, _)), path) => replace(&path, |file| formats::terms::write(terms, file))?,
+            // Those of an earlier system would be read as this one's.
+            (None, path) if path.exists() => fs::remove_file(&path).map_err(Error::io(&path))?,
+            (None, _) => {}
+        }
+        let rhs = VectorWriter::create(folder.join("b.npy"), self.unknowns())?;
+        for piece in parallel::pieces(self.matrix.rows(), CHUNK) {
+            rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
+        }
+        rhs.finish()
+    }
+
+    fn open_linear(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
+        let (matrix_path, rhs_path) = if path.is_dir() {
+            let rhs = rhs.map_or_else(|| find(path, ["b.npy", "b.mtx"]), |rhs| Ok(rhs.into()));
+            (find(path, ["A.npz", "A.mtx"])?, Some(rhs?))
+        } else {
+            (path.into(), rhs.map(PathBuf::from))
+        };
+        let (matrix, rhs) = (map_file(&matrix_path)?, rhs_path.as_deref().map(map_file).transpose()?);
+        let rhs_name = rhs_path.as_ref().unwrap_or(&matrix_path).display();
+        Self::read(form, (matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
+    }
+
+    fn read(form: Form, matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
+        let ((matrix, matrix_name), (rhs, rhs_name)) = (matrix, rhs);
+        let (matrix, attached) = formats::read_matrix(matrix, threads).map_err(|error| error.within(matrix_name))?;
+        let matrix = match form {
+            Form::Equations => matrix,
+            Form::FixedPoint => fixed_point::complement(&matrix, threads).map_err(|error| error.within(matrix_name))?,
+        };
+        let survey = Survey::of(&matrix, threads).map_err(|error| error.within(matrix_name))?;
+        let unknowns = matrix.rows() as u64;
+        let rhs = match (rhs, attached) {
+            (Some(bytes), _) => Vector::read_for(bytes, unknowns, threads),
+            (None, Some(vector)) => vector.check_len(unknowns).map(|()| vector),
+            (None, None) => Err(invalid!("the matrix comes with no right-hand side; give one with --rhs")),
+        };
+        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))?, terms: None })
+    }
+}
+
+/// Renames into place, because the file of that name may be the one that we are reading.
+fn replace(path: &Path, write: impl FnOnce(File) -> std::io::Result<()>) -> Result<()> {
+    let partial = path.with_extension("npz.partial");
+    File::create(&partial).and_then(write).and_then(|()| fs::rename(&partial, path)).map_err(Error::io(path))
+}
+
+fn find(folder: &Path, names: [&str; 2]) -> Result<PathBuf> {
+    let found = names.iter().map(|name| folder.join(name)).find(|path| path.exists());
+    found.ok_or_else(|| {
+        invalid!(
+            "{} has no {}; write A.npz with scipy.sparse.save_npz, and b.npy with numpy.save",
+            folder.display(),
+            names[0]
+        )
+    })
+}

@@ -1,0 +1,110 @@
+//! A whole system A x = b or f(x) = b, checked and ready to be cut.
+
+mod files;
+
+use std::fmt;
+
+use crate::{
+    Result, Vector,
+    error::ensure,
+    kind::{Nonlinear, Row, Terms},
+    matrix::{Matrix, Survey},
+    parallel::{self, CHUNK},
+    storage::tabulate,
+};
+
+/// A square matrix of finite entries with a nonzero diagonal, and a right-hand side to match.
+///
+/// Files are mapped, not read, so they must not change while this or an [`Input`](crate::Input) cut from it lives.
+/// What has to be inflated, parsed or sorted goes to temporary files if it is large. Cloning is cheap.
+#[derive(Clone)]
+pub struct System {
+    pub(crate) matrix: Matrix,
+    pub(crate) survey: Survey,
+    pub(crate) rhs: Vector,
+    pub(crate) terms: Option<(Terms, Nonlinear)>,
+}
+
+impl System {
+    /// Copies compressed sparse rows. A row's entries may come in any order, and repeated ones are summed.
+    pub fn from_csr<S, C>(starts: &[S], columns: &[C], values: &[f64], rhs: Vec<f64>) -> Result<Self>
+    where
+        S: Copy + Sync + TryInto<u64>,
+        C: Copy + Sync + TryInto<u32>,
+    {
+        let threads = parallel::all_cores();
+        let matrix = Matrix::compressed(
+            tabulate(starts.len(), threads, |row| starts[row].try_into().unwrap_or(u64::MAX))?,
+            tabulate(columns.len(), threads, |entry| columns[entry].try_into().unwrap_or(u32::MAX))?,
+            tabulate(values.len(), threads, |entry| values[entry])?,
+            threads,
+        )?;
+        Self::new(matrix, Vector::from_values(rhs).map_err(|error| error.within("b"))?, threads)
+    }
+
+    /// Takes (row, column, value) in any order, and sums repeated entries. There are as many rows as `rhs` has values.
+    pub fn from_triplets(entries: &[(u32, u32, f64)], rhs: Vec<f64>) -> Result<Self> {
+        let (threads, size) = (parallel::all_cores(), rhs.len() as u64);
+        let rows = Matrix::check_shape(size, size, entries.len())?;
+        ensure!(entries.iter().all(|entry| (entry.0 as usize) < rows), "an entry has a row index outside 0..{rows}");
+        let matrix = Matrix::from_entries(rows, entries.iter().copied(), threads)?;
+        Self::new(matrix, Vector::from_values(rhs).map_err(|error| error.within("b"))?, threads)
+    }
+
+    /// Makes the system nonlinear in the rows that have terms.
+    pub fn with_terms(mut self, terms: Terms) -> Result<Self> {
+        terms.check_counts(self.matrix.rows())?;
+        let survey = |rows: std::ops::Range<usize>| {
+            let (mut margin, mut symmetric, mut entries) = (f64::INFINITY, true, Vec::new());
+            for id in rows.start as u32..rows.end as u32 {
+                entries.clear();
+                entries.extend(self.matrix.row(id).map(|(_, entry)| entry));
+                let own = self.matrix.row(id).take_while(|&(column, _)| column < id).count();
+                let (row, diagonal) =
+                    (Row { entries: &entries, own, terms: terms.of(id as usize) }, entries[own].abs());
+                let own_margin = if row.terms.is_empty() {
+                    2.0 * diagonal - entries.iter().map(|entry| entry.abs()).sum::<f64>()
+                } else {
+                    terms.check_row(id.into(), row)?;
+                    symmetric &= terms.kind.keeps_symmetry(row);
+                    terms.kind.margin(row)
+                };
+                margin = margin.min(own_margin / diagonal);
+            }
+            Ok((margin, symmetric))
+        };
+        let found = parallel::try_map(parallel::all_cores(), parallel::pieces(self.matrix.rows(), CHUNK), survey)?;
+        self.survey.symmetric &= found.iter().all(|&(_, symmetric)| symmetric);
+        let margin = found.iter().fold(1.0, |least, &(margin, _)| margin.min(least)).max(0.0);
+        let nonlinear = Nonlinear { kind: terms.kind.name().into(), margin };
+        Ok(Self { terms: Some((terms, nonlinear)), ..self })
+    }
+
+    pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
+        rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
+        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None })
+    }
+
+    pub fn unknowns(&self) -> u64 {
+        self.matrix.rows() as u64
+    }
+
+    pub fn terms(&self) -> Option<&Terms> {
+        self.terms.as_ref().map(|(terms, _)| terms)
+    }
+
+    pub fn rhs(&self) -> &Vector {
+        &self.rhs
+    }
+
+    /// One row's nonzero entries, in order of column.
+    pub fn row(&self, row: u64) -> impl Iterator<Item = (u64, f64)> {
+        self.matrix.row(row as u32).map(|(column, value)| (column.into(), value))
+    }
+}
+
+impl fmt::Debug for System {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("System").field("unknowns", &self.unknowns()).field("survey", &self.survey).finish()
+    }
+}
