@@ -20,6 +20,7 @@ lint: cc python fuzz/Cargo.lock
 	.ci/install linters
 	cargo fmt --all --check
 	cargo clippy --release --workspace --all-targets -- -D warnings
+	RUSTDOCFLAGS="-D warnings" cargo doc --release --quiet --workspace --lib --no-deps --document-private-items
 	cargo check --release --manifest-path fuzz/Cargo.toml --no-default-features --target-dir $(TARGET)
 	$(PYTHON) -m ruff check --quiet
 	$(PYTHON) -m ruff format --quiet --check
