@@ -25,15 +25,16 @@ use crate::{
   freewheel series basin year.json --from-job 17 --discard --json
   freewheel series --here basin:side=200 wells.json --out heads/
 
-wells.json: {"scenarios": [{"name": "new well", "edits": [{"row": 40, "column": 7, "layer": 3, "add": -500}]},
+wells.json: {"scenarios": [{"name": "well", "edits": [{"row": 40, "column": 7, "add": -500}]},
                            {"name": "dry", "edits": [{"layer": 0, "add": -0.2}]}],
              "observe": [{"row": 41, "column": 7}]}
 year.json:  {"storage": [{"capacity": 2}, {"layer": 0, "capacity": 1500}],
              "steps": [{"duration": 30}, {"duration": 30, "edits": [{"layer": 3, "scale": 2}]}]}
 
-An edit has any of row, column, layer and unknown, each an index or [start, end], and one of add, scale, set,
-add_diagonal and scale_couplings. Run again, a series goes on where it stopped: --discard spares the job that it
-starts from and its last step.
+An edit has any of row, column, layer and unknown, each an index or [start, end], and one of add,
+scale, set, add_diagonal and scale_couplings.
+
+Run again, a series goes on where it stopped: --discard spares its origin and its last step.
 The exit status is 0 if every job is certified and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes

@@ -23,7 +23,7 @@ use crate::{
 #[command(after_help = "\
 Examples:
   freewheel simulate /data/valley.zarr              The workers read it, each its own windows
-  freewheel simulate valley.zarr --send             They cannot reach it, so it is read here and sent
+  freewheel simulate valley.zarr --send             They cannot reach it, so it is sent from here
   freewheel simulate valley.zarr --here --out heads/
 
 docs/python.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.

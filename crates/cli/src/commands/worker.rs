@@ -31,10 +31,11 @@ use crate::{
 Examples:
   freewheel worker --cluster /etc/freewheel/cluster.toml --slot 3
   freewheel worker --site north --data /var/lib/freewheel/0 --credentials /etc/freewheel \\
-      --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
+      --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 \\
+      --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
 
-On SIGTERM it hands over its work and data before it exits. On SIGINT it stops at once, which is safe too.
-FREEWHEEL_LOG=debug makes it say more.")]
+On SIGTERM it hands over its work and data before it exits. On SIGINT it stops at once, which is
+safe too. FREEWHEEL_LOG=debug makes it say more.")]
 pub struct Worker {
     /// The file that describes the sites
     #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE", required_unless_present = "data")]

@@ -47,10 +47,9 @@ fn describe(job: &Job, subject: &str, wall_s: Option<f64>, more: Option<(&str, S
         list.extend(best.map(|best| ("best so far", format!("{best:.3e}"))));
         let (method, sweeps, share) = (job.method, report.sweeps, 100.0 * report.detection_share);
         list.push(("method", format!("{method}, {sweeps:.0} sweeps in {}", seconds(job.elapsed_s))));
-        list.push((
-            "snapshot",
-            format!("{}  {}", report.snapshot, aside(format!("{share:.1}% of the work went to snapshots"))),
-        ));
+        // The share is counted from pulses, and a short job ends before any has told of its one snapshot.
+        let cost = (share > 0.0).then(|| format!("  {}", aside(format!("{share:.1}% of the work went to snapshots"))));
+        list.push(("snapshot", format!("{}{}", report.snapshot, cost.unwrap_or_default())));
         list.push(("hashes", hashes(&report.residual)));
     }
     text + &facts(list.into_iter().chain(more)) + &events(job)

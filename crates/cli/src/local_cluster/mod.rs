@@ -48,7 +48,8 @@ Examples:
 
 On a folder that has been used before, it starts whatever is not running, with its models and jobs.
 A member of etcd that has lost its data is replaced.
-Every worker is told that it has a machine to itself, so two copies here are no safer than this machine's disk.")]
+Every worker is told that it has a machine to itself, so two copies here are no
+safer than this machine's disk.")]
 pub struct Up {
     /// Where to keep data, credentials and logs [default: ~/.freewheel/cluster]
     #[arg(long, value_name = "DIR")]
