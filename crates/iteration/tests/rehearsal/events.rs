@@ -1,0 +1,134 @@
+//! What happens as simulated time passes: steps begin and end, and updates cross the links.
+
+use freewheel_iteration::{Claim, Payload, Readiness, UnitId, Update, next_turn};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+
+use super::{Member, Rehearsal, links::Edge};
+
+/// How long a stale unit rests between its steps, as under the protocol.
+const REST_S: f64 = 0.025;
+
+pub(super) enum Event {
+    Finished(UnitId),
+    Wake(usize),
+    Arrived(Edge, Payload),
+    LinkFree(u16, u16),
+}
+
+impl Rehearsal {
+    pub fn run_for(&mut self, seconds: f64) {
+        let end = self.now + seconds;
+        while let Some(next) = self.events.first_entry().filter(|next| next.key().0 as f64 <= end * 1e9) {
+            let ((nanoseconds, _), event) = next.remove_entry();
+            self.now = self.now.max(nanoseconds as f64 / 1e9);
+            self.handle(event);
+        }
+        self.now = end;
+    }
+
+    pub(super) fn at(&mut self, seconds: f64, event: Event) {
+        self.events_made += 1;
+        self.events.insert((((seconds * 1e9) as u64).saturating_add(2), self.events_made), event);
+    }
+
+    fn handle(&mut self, event: Event) {
+        match event {
+            Event::Finished(from) => {
+                if self.members[&from].owed_since.is_some() {
+                    self.make_steps();
+                }
+                let member = self.members.get_mut(&from).unwrap();
+                let worker = member.worker;
+                for Update { peer, channel, payload } in std::mem::take(&mut member.pending) {
+                    let edge = Edge { from, to: peer, channel };
+                    self.newest.insert(edge, payload.clone());
+                    self.send(edge, payload);
+                }
+                self.workers[worker].is_busy = false;
+                self.work(worker);
+            }
+            Event::Wake(worker) => self.work(worker),
+            Event::Arrived(Edge { from, to, channel }, payload) => {
+                let member = self.members.get_mut(&to).unwrap();
+                let update = Update { peer: from, channel, payload };
+                if member.owed_since.is_some() {
+                    member.unread.push(update)
+                } else {
+                    member.unit.receive(update)
+                }
+                let worker = member.worker;
+                self.work(worker);
+            }
+            Event::LinkFree(from, to) => {
+                if let Some((edge, payload, bytes)) = self.links.between(from, to).next() {
+                    let sent = self.now + bytes as f64 * 8e-6 / self.fleet.mbit_s;
+                    self.at(sent, Event::LinkFree(from, to));
+                    self.at(sent + self.fleet.delay_s, Event::Arrived(edge, payload));
+                }
+            }
+        }
+    }
+
+    pub(super) fn send(&mut self, edge: Edge, payload: Payload) {
+        let (from, to) = (self.members[&edge.from].role.site, self.members[&edge.to].role.site);
+        if from == to {
+            self.at(self.now + 0.0003, Event::Arrived(edge, payload));
+        } else if self.links.between(from, to).offer(edge, payload) {
+            self.at(self.now, Event::LinkFree(from, to));
+        }
+    }
+
+    pub(super) fn make_steps(&mut self) {
+        let mut owing: Vec<Member> = self.owing.drain(..).filter_map(|id| self.members.remove(&id)).collect();
+        owing.par_iter_mut().for_each(Member::make_step);
+        self.members.extend(owing.into_iter().map(|member| (member.role.unit, member)));
+    }
+
+    /// Starts the step that does most good, if the worker is free.
+    fn work(&mut self, index: usize) {
+        let (worker, now) = (&mut self.workers[index], self.now);
+        if worker.is_busy {
+            return;
+        }
+        let readiness = |member: &Member| match member.unit.readiness() {
+            _ if now < member.paused_until => Readiness::Blocked,
+            Readiness::Urgent if worker.credit_s < 0.0 => Readiness::Fresh,
+            Readiness::Stale if now < member.rests_until => Readiness::Blocked,
+            readiness => readiness,
+        };
+        let members = || worker.units.iter().map(|id| &self.members[id]);
+        let Some(best) = members().map(readiness).max().filter(|&best| best != Readiness::Blocked) else { return };
+        let claim = |member: &Member| Claim {
+            rounds_waited: (worker.steps + 1 - member.turn) as f64 / worker.units.len() as f64,
+            residual_squared: member.claim_squared.filter(|_| best == Readiness::Fresh),
+        };
+        let claims =
+            members().filter(|member| readiness(member) == best).map(|member| (member.role.unit, claim(member)));
+        let id = next_turn(&Vec::from_iter(claims)).expect("some unit is ready");
+        worker.steps += 1;
+        let member = self.members.get_mut(&id).unwrap();
+        (member.owed_since, member.turn) = (Some(now), worker.steps);
+        let seconds = if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
+            self.owing.push(id);
+            row_s * member.role.weight
+        } else {
+            let started = processor_s();
+            member.make_step();
+            processor_s() - started
+        };
+        member.busy_s += seconds;
+        worker.credit_s = (worker.credit_s + if id.tier == 0 { seconds } else { -seconds }).clamp(-0.05, 0.05);
+        let is_stalled = (self.events_made.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32).is_multiple_of(100);
+        let end = now + 20e-6 + seconds * worker.slowdown + if is_stalled { self.fleet.stall_s } else { 0.0 };
+        (worker.is_busy, member.rests_until) = (true, end + REST_S);
+        self.at(end, Event::Finished(id));
+        self.at(end + REST_S, Event::Wake(index));
+    }
+}
+
+/// This thread's own time, which a busy machine stretches far less than the clock's.
+fn processor_s() -> f64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}

@@ -1,0 +1,100 @@
+//! Running to a tolerance, and judging the blocks' values by their true residual.
+
+use std::sync::Arc;
+
+use freewheel_model::{Patch, Slab};
+use rayon::prelude::*;
+
+use super::{Member, Rehearsal};
+
+/// How often the true residual is looked at, once the blocks' hints say that it is worth it.
+const CHECK_S: f64 = 0.005;
+const LARGE: u64 = 2_000_000;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Outcome {
+    /// `‖b − A x‖₂ / ‖b‖₂`, recomputed from the blocks' values.
+    pub residual: f64,
+    pub seconds: f64,
+    /// When the last block made its first sweep.
+    pub set_up_s: f64,
+    /// The mean over blocks.
+    pub sweeps: f64,
+    /// On the busiest link: all bytes, and those of set-up.
+    pub bytes: usize,
+    pub set_up_bytes: usize,
+}
+
+impl Rehearsal {
+    /// Runs until the relative residual is under `tolerance`, or the run is `limit_s` old.
+    pub fn solve(&mut self, tolerance: f64, limit_s: f64) -> Outcome {
+        let mut worth_a_look = 10.0 * tolerance * self.load();
+        while self.now < limit_s {
+            self.run_for(CHECK_S);
+            let hint = self.hint();
+            if hint <= worth_a_look {
+                let excess = self.residual() / tolerance;
+                if excess <= 1.0 {
+                    break;
+                }
+                // A look at a large system costs as much as a sweep, so the next waits for half of the fall that is due.
+                if self.layout.unknowns > LARGE {
+                    worth_a_look = hint / excess.sqrt();
+                }
+            }
+        }
+        let sweeps: f64 = self.blocks().map(|block| f64::from(block.sweeps)).sum();
+        let (bytes, set_up_bytes) = self.links.most_bytes();
+        let set_up_s = self.blocks().filter_map(|block| block.first_sweep_s).fold(0.0, f64::max);
+        let (seconds, sweeps) = (self.now, sweeps / self.patches.len() as f64);
+        Outcome { residual: self.residual(), seconds, set_up_s, sweeps, bytes, set_up_bytes }
+    }
+
+    /// Runs on, and returns the largest residual seen on the way.
+    pub fn worst_residual_over(&mut self, seconds: f64) -> f64 {
+        let residuals = (0..50).map(|_| {
+            self.run_for(seconds / 50.0);
+            self.residual()
+        });
+        residuals.max_by(|a, b| a.abs().total_cmp(&b.abs())).unwrap()
+    }
+
+    pub fn values(&mut self) -> Vec<Slab<f64>> {
+        let blocks = Vec::from_iter(self.members.values_mut().take(self.patches.len()));
+        blocks.into_par_iter().map(|block| block.unit.values().into()).collect()
+    }
+
+    pub fn residual(&mut self) -> f64 {
+        let (values, patches) = (self.values(), &self.patches);
+        let squared = |((patch, own), b): ((&Arc<Patch>, &Slab<f64>), &Slab<f64>)| {
+            let mut x = own.to_vec();
+            x.resize(patch.within[1] as usize, 0.0);
+            for neighbour in &patch.neighbours {
+                let other = neighbour.block.index();
+                let back = patches[other].neighbours.iter().find(|back| back.block == patch.block).unwrap();
+                for (&here, &there) in neighbour.imports[0].iter().zip(back.exports[0].iter()) {
+                    x[here as usize] = values[other][there as usize];
+                }
+            }
+            let product = |(columns, entries): (&[u32], &[f64])| {
+                columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()
+            };
+            (0..own.len()).map(|i| (b[i] - product(patch.row(i))).powi(2)).sum()
+        };
+        let squares: Vec<f64> = patches.par_iter().zip(&values).zip(&self.rhs).map(squared).collect();
+        squares.iter().sum::<f64>().sqrt() / self.load()
+    }
+
+    fn blocks(&self) -> impl Iterator<Item = &Member> {
+        self.members.values().take(self.patches.len())
+    }
+
+    fn hint(&self) -> f64 {
+        self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
+    }
+
+    fn load(&self) -> f64 {
+        let own = self.patches.iter().zip(&self.rhs).flat_map(|(patch, b)| &b[..patch.own_rows()]);
+        own.map(|b| b * b).sum::<f64>().sqrt()
+    }
+}
