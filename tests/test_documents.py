@@ -1,0 +1,42 @@
+"""What refers to other files stays true as they change: the documents' links, and the bugs that bench/sabotage plants."""
+
+import re
+import runpy
+
+import pytest
+
+from lab.build import ROOT
+
+PAGES = [
+    *ROOT.glob("*.md"),
+    *(page for folder in ("bench", "docs", "journal") for page in (ROOT / folder).rglob("*.md")),
+]
+
+
+def links(page):
+    """Each link within the repository, as the file that it leads to and its anchor."""
+    targets = re.findall(r"\]\((?!https?:)([^)#\s]*)#?([^)\s]*)\)", page.read_text())
+    return [((page.parent / path).resolve() if path else page, anchor) for path, anchor in targets]
+
+
+def anchors(page):
+    headings = re.findall(r"^#+ (.*)", page.read_text(), re.MULTILINE)
+    return {re.sub(r"[^\w\- ]", "", heading.lower()).replace(" ", "-") for heading in headings}
+
+
+def test_every_link_leads_somewhere():
+    found = [(page, file, anchor) for page in PAGES for file, anchor in links(page)]
+    broken = [(page, file, at) for page, file, at in found if not file.exists() or (at and at not in anchors(file))]
+    assert found and not broken
+
+
+@pytest.mark.parametrize("folder", ["docs", "journal"])
+def test_the_index_lists_every_page(folder):
+    index = ROOT / folder / "README.md"
+    assert not set((ROOT / folder).rglob("*.md")) - {index} - {file for file, _ in links(index)}
+
+
+def test_every_planted_bug_still_has_its_place():
+    bugs = runpy.run_path(str(ROOT / "bench/sabotage"))["BUGS"]
+    edits = [(bug.name, ROOT / "crates" / file, old) for bug in bugs for file, old, _ in bug.edits]
+    assert edits and not [name for name, file, old in edits if old not in file.read_text()]
