@@ -74,6 +74,7 @@ impl Process {
             api: String::new(),
             speed: share,
             copies: 2,
+            shares_memory: false,
             checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(86_400),
             nonce: (index as u64) << 32,
@@ -132,6 +133,7 @@ impl Process {
         let mut task = None;
         for output in outputs {
             match output {
+                Output::Hand { .. } => unreachable!("these workers share no memory"),
                 Output::Send { to, frame } => {
                     let bytes = tariff.frame_bytes(&frame, fleet.site_of(index_of(to)) != self.site);
                     charged_s += frame_s(&bytes);

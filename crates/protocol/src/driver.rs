@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 
-use crate::{BlobName, Computed, Lineage, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
+use crate::{BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -18,6 +18,8 @@ pub struct Config {
     pub speed: f64,
     /// On how many machines data must be before it counts as stored: 2 in a cluster, 1 in a single process.
     pub copies: usize,
+    /// Whether all workers are in one process, so that letters go by [`Output::Hand`] and not in frames.
+    pub shares_memory: bool,
     /// The least time between checkpoints of the jobs that this worker coordinates.
     pub checkpoint_interval: Duration,
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
@@ -32,6 +34,8 @@ pub enum Input {
         from: WorkerId,
         frame: Bytes,
     },
+    /// What other workers have [handed](Output::Hand) to this one.
+    Handed(Bundle),
     /// The connection to a peer broke or was refused. Only a hint, which saves waiting for a timeout.
     Disconnected(WorkerId),
     Computed(Computed),
@@ -64,6 +68,11 @@ pub enum Output {
     Send {
         to: WorkerId,
         frame: Bytes,
+    },
+    /// Must arrive, but may be [merged](Bundle::merge) with others on the way.
+    Hand {
+        to: WorkerId,
+        bundle: Bundle,
     },
     /// Run this off the protocol's thread, and answer [`Input::Computed`]. One is outstanding at a time.
     Compute(Task),

@@ -28,6 +28,6 @@ pub use driver::*;
 pub use host::{Computed, Effort, Task};
 pub use ids::*;
 pub use memory_store::MemoryStore;
-pub use post::{Class, Freshness, MAX_FRAME_BYTES, pieces_of};
+pub use post::{Bundle, Class, Freshness, MAX_FRAME_BYTES, pieces_of};
 pub use request::*;
 pub use worker::Worker;

@@ -76,7 +76,18 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
 
     let NodeOptions { site, machine, api, copies, checkpoint_interval, scrub_interval, .. } = options;
     let (speed, nonce) = (speedometer.speed(), u64::from_le_bytes(random().0.as_chunks().0[0]));
-    let config = Config { id, site, machine, api, speed, copies, checkpoint_interval, scrub_interval, nonce };
+    let config = Config {
+        shares_memory: false,
+        id,
+        site,
+        machine,
+        api,
+        speed,
+        copies,
+        checkpoint_interval,
+        scrub_interval,
+        nonce,
+    };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
     Ok(launch(thread, config, services, inbox, compute, Some(speedometer)))
 }

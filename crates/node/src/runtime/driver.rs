@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     compute::{ComputeThread, Finished},
     handle::{Handle, ProtocolThread, Running},
+    pigeonhole::Pigeonhole,
     services::Services,
     speed::Speedometer,
 };
@@ -44,12 +45,13 @@ pub struct Inbox {
 pub struct Senders {
     pub frames: mpsc::Sender<Input>,
     pub completions: mpsc::UnboundedSender<Input>,
+    pub pigeonhole: Arc<Pigeonhole>,
 }
 
 impl Inbox {
     pub fn new() -> Self {
         let (frames, completions) = (mpsc::channel(WAITING_FRAMES), mpsc::unbounded_channel());
-        let senders = Senders { frames: frames.0, completions: completions.0 };
+        let senders = Senders { frames: frames.0, completions: completions.0, pigeonhole: Arc::default() };
         Self { frames: frames.1, completions: completions.1, senders }
     }
 }
@@ -119,6 +121,8 @@ impl Driver {
         tokio::select! {
             Some(input) = self.inbox.frames.recv() => self.handle(input),
             Some(input) = self.inbox.completions.recv() => self.handle(input),
+            // Letters can do nothing for a worker that is computing, so they do not interrupt it.
+            () = self.inbox.senders.pigeonhole.filled(), if !self.compute.is_busy() => {}
             Some(command) = self.commands.recv() => self.obey(command),
             finished = self.compute.finished() => self.collect(finished),
             () = tokio::time::sleep_until(wake.into()) => {}
@@ -129,6 +133,9 @@ impl Driver {
         for _ in 0..self.inbox.frames.len() {
             let Ok(input) = self.inbox.frames.try_recv() else { break };
             self.handle(input);
+        }
+        if let Some(bundle) = self.inbox.senders.pigeonhole.take() {
+            self.handle(Input::Handed(bundle));
         }
         while let Ok(input) = self.inbox.completions.try_recv() {
             self.handle(input);
@@ -178,6 +185,7 @@ impl Driver {
         let services = self.services.clone();
         match output {
             Output::Send { to, frame } => services.network.send(to, frame),
+            Output::Hand { to, bundle } => services.network.hand(to, bundle),
             Output::Compute(task) => self.compute.run(task),
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),

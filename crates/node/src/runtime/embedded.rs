@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_model::Packed;
-use freewheel_protocol::{BlobName, Config, Input, MemoryStore, Refusal, WorkerId};
+use freewheel_protocol::{BlobName, Bundle, Config, Input, MemoryStore, Refusal, WorkerId};
 use tokio::sync::mpsc;
 
 use super::{
@@ -17,6 +17,7 @@ use super::{
     compute::ComputeThread,
     driver::{Inbox, launch},
     handle::ProtocolThread,
+    pigeonhole::Pigeonhole,
     services::{Network, Services, Store},
 };
 use crate::{Error, Result, storage::Shelf};
@@ -34,6 +35,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
     let inboxes: Vec<_> = (1..=workers).map(|number| (id(number), Inbox::new())).collect();
     let member = |Inbox { senders, .. }: &Inbox| Member {
         frames: senders.frames.clone(),
+        pigeonhole: senders.pigeonhole.clone(),
         shelf: Arc::new(Shelf::in_memory(senders.completions.clone())),
     };
     let household = Arc::new(Household(inboxes.iter().map(|(id, inbox)| (*id, member(inbox))).collect()));
@@ -47,6 +49,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             api: format!("embedded:{id}"),
             speed: 1.0,
             copies: 1,
+            shares_memory: true,
             checkpoint_interval: CHECKPOINT_INTERVAL,
             // There is no disk to rot, and no store to restore.
             scrub_interval: Duration::MAX,
@@ -62,11 +65,12 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
     inboxes.into_iter().map(start).collect()
 }
 
-/// The workers that share a process. Frames and blobs pass between them by reference.
+/// The workers that share a process. Frames, letters and blobs pass between them by reference.
 pub struct Household(HashMap<WorkerId, Member>);
 
 struct Member {
     frames: mpsc::Sender<Input>,
+    pigeonhole: Arc<Pigeonhole>,
     shelf: Arc<Shelf>,
 }
 
@@ -74,6 +78,12 @@ impl Household {
     pub fn send(&self, from: WorkerId, to: WorkerId, frame: Bytes) {
         if let Some(member) = self.0.get(&to) {
             member.frames.try_send(Input::Frame { from, frame }).ok();
+        }
+    }
+
+    pub fn hand(&self, to: WorkerId, bundle: Bundle) {
+        if let Some(member) = self.0.get(&to) {
+            member.pigeonhole.put(bundle);
         }
     }
 

@@ -7,6 +7,7 @@ mod driver;
 mod embedded;
 mod handle;
 mod memory;
+mod pigeonhole;
 mod scheduling;
 mod services;
 mod speed;

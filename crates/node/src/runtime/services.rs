@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use freewheel_model::Packed;
-use freewheel_protocol::{BlobName, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
+use freewheel_protocol::{BlobName, Bundle, MemoryStore, Outcome, Refusal, Transaction, WorkerId};
 
 use super::embedded::Household;
 use crate::{Result, etcd::Etcd, storage::Shelf, transport::Transport};
@@ -38,6 +38,13 @@ impl Network {
         match self {
             Self::Sockets(transport) => transport.send(to, frame),
             Self::Channels { me, household } => household.send(*me, to, frame),
+        }
+    }
+
+    pub fn hand(&self, to: WorkerId, bundle: Bundle) {
+        match self {
+            Self::Sockets(_) => unreachable!("only workers that share memory hand letters over"),
+            Self::Channels { household, .. } => household.hand(to, bundle),
         }
     }
 

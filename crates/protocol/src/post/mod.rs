@@ -3,6 +3,7 @@
 //! There is one rule. A message goes into a [`Slot`], where it replaces any older one, and the newest message of each
 //! slot arrives sooner or later. No queue can therefore grow beyond one message a slot, however fast its producer.
 
+mod bundle;
 mod letter;
 mod link;
 mod mailbox;
@@ -11,6 +12,7 @@ mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub use bundle::Bundle;
 use bytes::Bytes;
 pub(crate) use letter::{Lane, Letter, Stamp};
 pub(crate) use link::Office;
@@ -35,6 +37,8 @@ pub(crate) struct Post {
     me: WorkerId,
     incarnation: Incarnation,
     peers: BTreeMap<WorkerId, Peer>,
+    /// Letters for each peer, if the workers share memory.
+    bundles: Option<BTreeMap<WorkerId, Bundle>>,
     /// Links that may have something to send now.
     stirred: BTreeSet<WorkerId>,
     /// When the first of those that wait for their pace may go on.
@@ -66,9 +70,10 @@ pub(crate) struct News {
 }
 
 impl Post {
-    pub fn new(me: WorkerId, incarnation: Incarnation) -> Self {
+    pub fn new(me: WorkerId, incarnation: Incarnation, shares_memory: bool) -> Self {
         let (peers, stirred, next_wake, suspicion, library, office, news) = Default::default();
-        Self { me, incarnation, peers, stirred, next_wake, suspicion, library, office, news }
+        let bundles = shares_memory.then(BTreeMap::new);
+        Self { me, incarnation, peers, bundles, stirred, next_wake, suspicion, library, office, news }
     }
 
     pub fn me(&self) -> WorkerId {
@@ -94,6 +99,9 @@ impl Post {
     }
 
     pub fn send_letter(&mut self, now: Time, to: WorkerId, letter: Letter) {
+        if let Some(bundles) = &mut self.bundles {
+            return bundles.entry(to).or_default().put(letter);
+        }
         self.peers.entry(to).or_default().link.put_letter(now, letter);
         self.stirred.insert(to);
     }
@@ -192,6 +200,7 @@ impl Post {
             let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
             self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
         }
+        out.extend(self.bundles.iter_mut().flat_map(std::mem::take).map(|(to, bundle)| Output::Hand { to, bundle }));
         self.next_wake = None;
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {

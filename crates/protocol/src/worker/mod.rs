@@ -123,7 +123,7 @@ impl Running {
         let ask = |(id, deadline, request): (_, Time, _)| (id, Asked::new(now, request, deadline.saturating_sub(now)));
         Self {
             incarnation,
-            post: Post::new(config.id, incarnation),
+            post: Post::new(config.id, incarnation, config.shares_memory),
             mailbox: Mailbox::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
@@ -161,6 +161,7 @@ impl Running {
                 }
                 return;
             }
+            Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailbox.deposit(it, false)),
             Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailbox),
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),

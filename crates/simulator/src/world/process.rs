@@ -57,6 +57,7 @@ impl World {
             api: String::new(),
             speed: self[node].slowdown.recip(),
             copies: 2,
+            shares_memory: false,
             checkpoint_interval: self.fleet.checkpoint_interval,
             scrub_interval: SCRUB_INTERVAL,
             nonce: life << 32,
@@ -201,6 +202,7 @@ impl World {
         let (now, slot) = (self.now, &mut self.slots[usize::from(node.0)]);
         let Some(process) = &mut slot.process else { return };
         match output {
+            Output::Hand { .. } => unreachable!("these workers share no memory"),
             Output::Send { to, frame } => self.send_frame(node, Node::of(to), frame),
             Output::Compute(task) => {
                 let took = self.fleet.task.mul_f64(slot.slowdown * self.dice.between(0.7, 1.3));
