@@ -86,20 +86,43 @@ static LARGEST_IN_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
 
 /// A new array of zeros: in memory if it is small, and otherwise in a temporary file.
 pub(crate) struct Scratch<T> {
-    map: MmapMut,
+    room: Room,
     element: PhantomData<T>,
+}
+
+enum Room {
+    /// From the allocator, which passes it on to the patches. Unmapping it would hold everything up.
+    Memory {
+        words: Vec<u64>,
+        bytes: usize,
+    },
+    File(MmapMut),
+}
+
+impl AsRef<[u8]> for Room {
+    #[inline]
+    fn as_ref(&self) -> &[u8] {
+        match self {
+            Self::Memory { words, bytes } => &bytemuck::cast_slice(words)[..*bytes],
+            Self::File(map) => map,
+        }
+    }
 }
 
 impl<T: Pod> Scratch<T> {
     pub fn new(length: usize) -> Result<Self> {
         let bytes = length.saturating_mul(size_of::<T>());
-        let spool = || map_for_writing(&tempfile::tempfile()?, bytes as u64);
-        let map = if bytes <= *LARGEST_IN_MEMORY_BYTES { MmapMut::map_anon(bytes) } else { spool() };
-        Ok(Self { map: map.map_err(Error::no_scratch_space)?, element: PhantomData })
+        let room = if bytes <= *LARGEST_IN_MEMORY_BYTES {
+            Room::Memory { words: vec![0; bytes.div_ceil(size_of::<u64>())], bytes }
+        } else {
+            let map = tempfile::tempfile().and_then(|file| map_for_writing(&file, bytes as u64));
+            Room::File(map.map_err(Error::no_scratch_space)?)
+        };
+        Ok(Self { room, element: PhantomData })
     }
 
     pub fn freeze(self) -> Array<T> {
-        Array::new(Bytes::from_owner(self.map))
+        Array::new(Bytes::from_owner(self.room))
     }
 }
 
@@ -107,13 +130,16 @@ impl<T: Pod> Deref for Scratch<T> {
     type Target = [T];
 
     fn deref(&self) -> &[T] {
-        bytemuck::cast_slice(&self.map)
+        bytemuck::cast_slice(self.room.as_ref())
     }
 }
 
 impl<T: Pod> DerefMut for Scratch<T> {
     fn deref_mut(&mut self) -> &mut [T] {
-        bytemuck::cast_slice_mut(&mut self.map)
+        bytemuck::cast_slice_mut::<u8, T>(match &mut self.room {
+            Room::Memory { words, bytes } => &mut bytemuck::cast_slice_mut(words)[..*bytes],
+            Room::File(map) => map,
+        })
     }
 }
 

@@ -16,5 +16,5 @@ mod transport;
 pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
-pub use runtime::{Handle, NodeOptions, start, start_embedded, tune_allocator, wake_promptly};
+pub use runtime::{Handle, NodeOptions, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly};
 pub use storage::MAX_BLOB_BYTES;

@@ -49,6 +49,7 @@ impl Solve {
     pub async fn run(self, output: Output) -> Result {
         const MODEL: &str = "system";
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
+        freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
         let source = self.input.open(None).await?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());

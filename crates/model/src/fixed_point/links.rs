@@ -10,13 +10,13 @@ use crate::{
     formats::{self, Numbers},
     matrix::Matrix,
     parallel::{self, CHUNK},
-    storage::map_file,
+    storage::{Array, map_file},
 };
 
 /// Pairs (from, to) of pages, which count from 0. Cloning it is cheap.
 #[derive(Clone)]
 pub struct Links {
-    ends: Numbers,
+    ends: Array<u32>,
     /// How far apart two links are stored, and how far a link's two ends.
     strides: [usize; 2],
     pages: usize,
@@ -38,16 +38,16 @@ impl Links {
         /// Each number up to the highest gets a row, so a few huge ones must not claim all memory.
         const PAGES_A_LINK: u64 = 16;
         let links = ends.len() / 2;
-        let highest = |piece: std::ops::Range<usize>| piece.map(|at| ends.integer(at)).max();
+        ensure!(links > 0, "there are no links, so there is nothing to rank");
+        let (given, ends) = (&ends, ends.to_indices(threads)?);
+        let highest = |piece| ends.range(piece).fold(0, u32::max);
         let highest = parallel::map(threads, parallel::pieces(ends.len(), 8 * CHUNK), highest).into_iter().max();
-        let highest = highest.flatten();
-        ensure!(highest.is_some(), "there are no links, so there is nothing to rank");
         let highest = highest.unwrap_or_default();
         ensure!(
-            highest < Matrix::MAX_ROWS.min(PAGES_A_LINK * links as u64 + (1 << 20)),
+            u64::from(highest) < Matrix::MAX_ROWS.min(PAGES_A_LINK * links as u64 + (1 << 20)),
             "one of the {links} links names page {}; number the pages 0, 1, 2 and so on, \
              as numpy.unique(links, return_inverse=True) does",
-            highest as i64
+            (0..given.len()).map(|at| given.integer(at)).max().unwrap_or_default() as i64
         );
         Ok(Self { ends, strides: if by_columns { [1, links] } else { [2, 1] }, pages: highest as usize + 1 })
     }
@@ -64,7 +64,7 @@ impl Links {
     #[inline]
     pub fn get(&self, link: usize) -> (u32, u32) {
         let at = link * self.strides[0];
-        (self.ends.integer(at) as u32, self.ends.integer(at + self.strides[1]) as u32)
+        (self.ends.get(at), self.ends.get(at + self.strides[1]))
     }
 
     /// Writes a NumPy array with two columns, in a folder that is made if need be.

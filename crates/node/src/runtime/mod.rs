@@ -6,6 +6,7 @@ mod compute;
 mod driver;
 mod embedded;
 mod handle;
+mod huge_pages;
 mod memory;
 mod pigeonhole;
 mod scheduling;
@@ -16,5 +17,6 @@ pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;
 pub use handle::Handle;
 
+pub use huge_pages::try_huge_pages;
 pub use memory::tune_allocator;
 pub use scheduling::wake_promptly;
