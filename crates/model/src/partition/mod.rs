@@ -7,12 +7,14 @@ mod clusters;
 mod graph;
 mod groups;
 pub(crate) mod overlap;
+mod seams;
 mod shares;
 mod small_world;
 mod tiles;
 
 pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
+pub(crate) use seams::seams;
 pub use shares::SiteShare;
 use shares::blocks_by_site;
 pub(crate) use small_world::{is_small_world, small_world_blocks};

@@ -6,10 +6,7 @@
 
 use std::ops::Range;
 
-use crate::{BlockId, Neighbour, Patch, Result, error::ensure, matrix::Matrix, parallel};
-
-/// What a row costs beyond its entries.
-const ROW_COST: usize = 4;
+use crate::{BlockId, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, parallel, partition::seams};
 
 pub(crate) struct Ranges {
     /// Each block's first row, and then the number of rows.
@@ -19,21 +16,9 @@ pub(crate) struct Ranges {
 }
 
 impl Ranges {
-    /// Blocks of equal cost, none of them empty. There must be rows enough.
+    /// Blocks of about equal cost, none of them empty. There must be rows enough.
     pub fn new(matrix: &Matrix, blocks: usize, threads: usize) -> Self {
-        let rows = matrix.rows();
-        let cost_before = |row: usize| matrix.starts.get(row) as usize + ROW_COST * row;
-        let mut firsts = vec![0];
-        for block in 1..blocks {
-            let aim = (cost_before(rows) as u128 * block as u128 / blocks as u128) as usize;
-            let (mut low, mut high) = (firsts[block - 1] as usize + 1, rows - (blocks - block));
-            while low < high {
-                let middle = low.midpoint(high);
-                if cost_before(middle) < aim { low = middle + 1 } else { high = middle }
-            }
-            firsts.push(low as u32);
-        }
-        firsts.push(rows as u32);
+        let firsts = seams(matrix, blocks, threads);
         let rings = parallel::map(threads, firsts.windows(2), |ends| ring_of(matrix, ends[0]..ends[1]));
         Self { firsts, rings }
     }
@@ -54,16 +39,7 @@ impl Ranges {
         let point =
             |row| ranks.get(row).wrapping_add(shifts[usize::from(row >= own.start) + usize::from(row >= own.end)]);
 
-        let mut starts = Vec::with_capacity(own.len() + 1);
-        let (mut columns, mut values) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
-        starts.push(0);
-        for row in own.clone() {
-            for (column, value) in matrix.row(row) {
-                columns.push(column);
-                values.push(value);
-            }
-            starts.push(columns.len() as u32);
-        }
+        let (starts, mut columns, values) = copy_rows(matrix, &own);
         columns.iter_mut().for_each(|column| *column = point(*column));
         Ok(Patch {
             block,
@@ -71,7 +47,7 @@ impl Ranges {
             ids: ids.into_iter().map(u64::from).collect(),
             starts: starts.into(),
             columns: columns.into(),
-            values: values.into(),
+            values,
             neighbours: (0..self.rings.len()).filter_map(|other| self.neighbour(block.index(), other)).collect(),
             remedy: None,
             terms: None,
@@ -96,6 +72,23 @@ impl Ranges {
 
 fn entries_of(matrix: &Matrix, rows: &Range<u32>) -> Range<usize> {
     matrix.starts.get(rows.start as usize) as usize..matrix.starts.get(rows.end as usize) as usize
+}
+
+/// Starts, columns and values. The last are used in place, unless stored zeros must be left out.
+fn copy_rows(matrix: &Matrix, rows: &Range<u32>) -> (Vec<u32>, Vec<u32>, Slab<f64>) {
+    let entries = entries_of(matrix, rows);
+    if matrix.values.range(entries.clone()).fold(false, |any, value| any | (value == 0.0)) {
+        let ends = rows.clone().scan(0, |end, row| {
+            *end += matrix.row(row).count() as u32;
+            Some(*end)
+        });
+        let (columns, values): (_, Vec<_>) = rows.clone().flat_map(|row| matrix.row(row)).unzip();
+        return ([0].into_iter().chain(ends).collect(), columns, values.into());
+    }
+    let starts = matrix.starts.range(rows.start as usize..rows.end as usize + 1);
+    let starts = starts.map(|start| (start as usize - entries.start) as u32).collect();
+    let values = matrix.values.bytes().slice(entries.start * size_of::<f64>()..entries.end * size_of::<f64>());
+    (starts, matrix.columns.range(entries).collect(), Slab::from_bytes(values).expect("whole numbers"))
 }
 
 fn ring_of(matrix: &Matrix, own: Range<u32>) -> Vec<u32> {
