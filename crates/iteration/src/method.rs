@@ -136,7 +136,7 @@ impl Method {
             (Method::Plain, Some(patch)) if patch.terms.is_some() => {
                 Box::new(PlainBlock::new(patch, Sweep::FrozenSlopes))
             }
-            (Method::Plain, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::Multigrid)),
+            (Method::Plain, Some(patch)) => Box::new(PlainBlock::linear(patch, &layout)),
             (Method::GaussSeidel, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
             (Method::Krylov, Some(patch)) => Box::new(KrylovBlock::new(&layout, patch, parent())),
             (Method::Krylov, None) => Box::new(Summer::new(id, &tree())),

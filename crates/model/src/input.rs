@@ -84,7 +84,7 @@ impl System {
 
     /// Fills in what a layout says of the matrix.
     fn describe(&self, layout: Layout) -> (Layout, Prescription) {
-        let (survey, nonlinear) = (&self.survey, self.terms.as_ref().map(|(_, nonlinear)| nonlinear.clone()));
+        let (survey, nonlinear) = (&self.survey, self.terms.as_deref().map(|(_, nonlinear)| nonlinear.clone()));
         // What would remedy A need not suit the slopes.
         let prescription =
             if nonlinear.is_some() { Prescription::none(survey) } else { Prescription::of(&self.matrix, survey) };
@@ -123,7 +123,8 @@ impl System {
         let (layout, prescription) =
             self.describe(Layout { unknowns: self.unknowns(), sites, blocks, ..Layout::default() });
         // However long its hubs' rows are, the rest of it is no mesh.
-        let layout = Layout { has_dense_rows: false, ..layout };
+        let damping = self.damping.filter(|_| prescription.is_empty() && self.terms.is_none());
+        let layout = Layout { has_dense_rows: false, damping, ..layout };
         layout.validate()?;
         Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Ranges(ranges) })
     }
@@ -170,7 +171,7 @@ impl Input {
 
     pub fn patch(&self, block: BlockId) -> Result<Patch> {
         let patch = self.rows(block)?;
-        let terms = self.system.terms.as_ref().map(|(terms, _)| terms.gather(&patch.ids[..patch.stored_rows()]));
+        let terms = self.system.terms.as_deref().map(|(terms, _)| terms.gather(&patch.ids[..patch.stored_rows()]));
         Ok(Patch { remedy: self.prescription.remedy(&patch), terms, ..patch })
     }
 

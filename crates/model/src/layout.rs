@@ -39,6 +39,8 @@ pub struct Layout {
     pub advective: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,
+    /// Present if A is PageRank's: the identity, less this times a matrix whose columns each sum to 1 or are empty.
+    pub damping: Option<f64>,
     /// Present if some rows have [`Terms`](crate::kind::Terms).
     pub nonlinear: Option<Nonlinear>,
     /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it.
@@ -125,6 +127,7 @@ impl Layout {
         ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a system cannot have {unknowns} unknowns");
         ensure!(overlap <= Self::MAX_OVERLAP, "an overlap of {overlap} is too wide; use {} or less", Self::MAX_OVERLAP);
         ensure!(self.blocks.len() <= Self::MAX_BLOCKS as usize, "use at most {} blocks", Self::MAX_BLOCKS);
+        ensure!(self.damping.is_none_or(|damping| (0.0..1.0).contains(&damping)), "a damping is from 0 to under 1");
         ensure!(self.grid.is_none() || self.by_layers.is_none(), "a grid cannot be numbered in two ways");
         let grid = self.grid.or(self.by_layers);
         let mut names: Vec<_> = self.sites.iter().collect();

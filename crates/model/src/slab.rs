@@ -27,6 +27,11 @@ impl<T: Pod + Send> Slab<T> {
         Some(bytes.chunks_exact(size_of::<T>()).map(bytemuck::pod_read_unaligned).collect())
     }
 
+    /// Takes off the first `length` numbers, without copying them.
+    pub fn split_to(&mut self, length: usize) -> Self {
+        Self { bytes: self.bytes.split_to(length * size_of::<T>()), element: PhantomData }
+    }
+
     pub fn bytes(&self) -> &Bytes {
         &self.bytes
     }

@@ -10,4 +10,4 @@ mod relaxation;
 pub use compensated::compensated_residual;
 pub use csr::{Csr, CsrView, Real};
 pub use krylov::{Absorbed, ConjugateResiduals, Subspace};
-pub use relaxation::Relaxation;
+pub use relaxation::{Inflow, Relaxation};

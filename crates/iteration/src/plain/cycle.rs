@@ -6,12 +6,12 @@ use freewheel_numerics::{
     compensated_residual,
 };
 
+use super::small_world;
+
 /// A sweep cycles until the patch's residual has shrunk this much. One cycle does that on an easy matrix...
 const REDUCTION: f64 = 0.3;
 /// ...and on a hard one it stops here, which bounds both the sweep's length and its memory.
 const MOST_CYCLES: usize = 10;
-/// In a small world coarse levels fill in, so relaxation is the quicker down to this much dominance.
-const SMALL_WORLD_DOMINANCE: f64 = 0.002;
 /// A residual under this part of its terms is near enough to their rounding to be worth computing again, with care.
 const NEAR_ROUNDING: f64 = 1e3 * f64::EPSILON;
 
@@ -31,7 +31,7 @@ pub(super) struct Checked {
 impl Cycle {
     pub fn new(a: CsrView, overlap: usize) -> Self {
         let relaxes =
-            if overlap == 0 { is_dominant_by(SMALL_WORLD_DOMINANCE, a, false) } else { is_dominant(a, false) };
+            if overlap == 0 { is_dominant_by(small_world::DOMINANCE, a, false) } else { is_dominant(a, false) };
         if let Some(relaxation) = relaxes.then(|| Relaxation::new(a)).flatten() {
             return Self::Relaxation(Box::new(relaxation));
         }

@@ -8,12 +8,19 @@
 //! Gauss-Seidel also relaxes nonlinear rows as they are, and converges for any contraction in that norm (Baudet, 1978).
 
 mod cycle;
+mod scale;
+mod small_world;
 
-use std::{mem::replace, sync::Arc};
+use std::{
+    mem::{replace, take},
+    sync::Arc,
+};
 
 use cycle::Cycle;
-use freewheel_model::{Patch, Slab};
+use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::CsrView;
+use scale::Scale;
+use small_world::SmallWorld;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
@@ -48,15 +55,20 @@ pub(crate) struct PlainBlock {
     patch: Arc<Patch>,
     sweep: Sweep,
     cycle: Option<Cycle>,
+    /// In the place of a cycle.
+    small_world: Option<SmallWorld>,
+    /// `x` and the rings are this many times what they stand for. Guesses are not.
+    scale: Option<Scale>,
     run: Run,
 }
 
 #[derive(Default)]
 struct Run {
     start: Start,
-    /// A value for each point of the patch, from the first step on.
+    /// A value for each point of the patch, from the first step on. In a small world, only for its own.
     x: Vec<f64>,
     peers: Vec<Peer>,
+    has_scaled: bool,
     sweeps_on_this_ring: u32,
     sweeps_to_settle: u32,
     /// The squared residual that the last of those met.
@@ -74,13 +86,23 @@ struct Peer {
 
 impl PlainBlock {
     pub(crate) fn new(patch: Arc<Patch>, sweep: Sweep) -> Self {
-        Self { patch, sweep, cycle: None, run: Run::default() }
+        Self { patch, sweep, cycle: None, small_world: None, scale: None, run: Run::default() }
+    }
+
+    /// A block of [`Method::Plain`](crate::Method::Plain) on a linear system.
+    pub(crate) fn linear(patch: Arc<Patch>, layout: &Layout) -> Self {
+        Self { scale: Scale::new(layout, patch.block), ..Self::new(patch, Sweep::Multigrid) }
     }
 
     fn open(&mut self, publish: &mut Vec<Update>) {
-        let Self { patch, run, .. } = self;
+        let Self { patch, run, small_world, scale, .. } = self;
+        if self.sweep == Sweep::Multigrid && self.cycle.is_none() && small_world.is_none() {
+            *small_world = SmallWorld::new(patch);
+            scale.take_if(|_| small_world.is_none());
+        }
+        scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
         run.x = nonlinear::first_values(patch, &run.start);
-        run.x.resize(patch.ids.len(), 0.0);
+        run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
             publish.push(Update::values(
                 neighbour.block.into(),
@@ -93,7 +115,16 @@ impl PlainBlock {
         }
     }
 
-    fn listen(&mut self, publish: &mut Vec<Update>) {
+    fn answer(&mut self, publish: &mut Vec<Update>) {
+        for i in 0..self.run.peers.len() {
+            if take(&mut self.run.peers[i].has_asked) {
+                let answer = self.unscaled(guess_for(&self.patch, i, Some(&self.run.x)));
+                publish.push(Update::values(self.patch.neighbours[i].block.into(), ANSWER, answer));
+            }
+        }
+    }
+
+    fn take_rings(&mut self) {
         let Self { patch, run, .. } = self;
         for (i, (neighbour, peer)) in patch.neighbours.iter().zip(&mut run.peers).enumerate() {
             if let Some(guess) = peer.guess.take() {
@@ -102,9 +133,6 @@ impl PlainBlock {
             if let Some(ring) = peer.ring.take() {
                 let points = neighbour.imports[patch.overlap()].iter();
                 points.zip(ring.iter()).for_each(|(&point, &value)| run.x[point as usize] = value);
-            }
-            if std::mem::take(&mut peer.has_asked) {
-                publish.push(Update::values(neighbour.block.into(), ANSWER, guess_for(patch, i, Some(&run.x))));
             }
         }
     }
@@ -117,8 +145,13 @@ impl PlainBlock {
 
     /// Returns the squared norm of the residual that it met on the own rows.
     fn relax(&mut self) -> f64 {
-        let (a, own) = (rows_of(&self.patch), self.patch.own_rows());
         let b = self.run.start.rhs.clone().expect("a block begins with a right-hand side");
+        if self.small_world.is_none() {
+            self.take_rings();
+        } else if !self.lacks_a_guess() {
+            return self.relax_small_world(&b);
+        }
+        let (a, own) = (rows_of(&self.patch), self.patch.own_rows());
         if self.lacks_a_guess() {
             let interior = (0..own).filter(|&i| a.row(i).0.iter().all(|&j| (j as usize) < own));
             return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
@@ -135,19 +168,59 @@ impl PlainBlock {
         }
         self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
     }
+
+    fn relax_small_world(&mut self, b: &[f64]) -> f64 {
+        self.scale.iter_mut().for_each(Scale::update);
+        let (scale, run) = (self.scale.as_ref().map_or(1.0, Scale::value), &mut self.run);
+        let small_world = self.small_world.as_mut().expect("the block is of a small world");
+        if !replace(&mut run.has_scaled, true) {
+            run.x.iter_mut().for_each(|x| *x *= scale);
+        }
+        for (i, peer) in run.peers.iter_mut().enumerate() {
+            peer.ring.take().into_iter().for_each(|ring| small_world.take_ring(i, ring));
+            peer.guess.take().into_iter().for_each(|guess| small_world.take_guess(i, &guess, scale));
+        }
+        small_world.sweep(b, scale, &mut run.x)
+    }
+
+    fn unscaled(&self, mut values: Vec<f64>) -> Vec<f64> {
+        if let Some(scale) = &self.scale {
+            values.iter_mut().for_each(|value| *value /= scale.value());
+        }
+        values
+    }
+
+    fn publish(&mut self, publish: &mut Vec<Update>) {
+        let (patch, x) = (&self.patch, &self.run.x[..]);
+        let exports = patch.neighbours.iter().map(|neighbour| (neighbour.block, &*neighbour.exports[patch.overlap()]));
+        // The rings share one allocation, since there may be hundreds.
+        let mut rings = Vec::with_capacity(exports.clone().map(|(_, points)| points.len()).sum());
+        exports.clone().for_each(|(_, points)| rings.extend(points.iter().map(|&point| x[point as usize])));
+        let mut rings = Slab::from(rings);
+        publish
+            .extend(exports.map(|(to, points)| Update::values(to.into(), Channel::Ring, rings.split_to(points.len()))));
+        self.scale.iter_mut().for_each(|scale| scale.publish(x, publish));
+    }
 }
 
 impl Unit for PlainBlock {
     fn begin(&mut self, start: Start) {
         let sweeps_to_settle = if start.late { SWEEPS_TO_SETTLE + SWEEPS_TO_CATCH_UP } else { 0 };
         self.cycle.iter_mut().for_each(Cycle::begin);
+        self.small_world.iter_mut().for_each(SmallWorld::begin);
+        self.scale.iter_mut().for_each(Scale::begin);
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
         self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
     }
 
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
-        let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload) else { return };
+        let Payload::Values(values) = update.payload else { return };
+        if let (Some(scale), Channel::Share, Some(from)) = (&mut self.scale, update.channel, update.peer.block()) {
+            run.sweeps_on_this_ring = 0;
+            return scale.hear(from, &values);
+        }
+        let Some(i) = neighbour_index(patch, update.peer) else { return };
         let Some(peer) = run.peers.get_mut(i) else { return };
         let guess_channel = if run.start.late { ANSWER } else { GUESS };
         match update.channel {
@@ -182,23 +255,19 @@ impl Unit for PlainBlock {
         if self.run.x.is_empty() {
             self.open(publish);
         }
-        self.listen(publish);
+        self.answer(publish);
         let residual_squared = self.relax();
         self.run.sweeps_on_this_ring = self.run.sweeps_on_this_ring.saturating_add(1);
         if self.run.sweeps_to_settle > 0 {
             let is_catching_up = residual_squared < CATCHING_UP * replace(&mut self.run.last_squared, residual_squared);
             self.run.sweeps_to_settle -= u32::from(!self.lacks_a_guess());
-            let goes_on = is_catching_up && matches!(self.cycle, Some(Cycle::Relaxation(_)));
-            if self.run.sweeps_to_settle <= SWEEPS_TO_CATCH_UP && !goes_on {
+            let relaxes = self.small_world.is_some() || matches!(self.cycle, Some(Cycle::Relaxation(_)));
+            if self.run.sweeps_to_settle <= SWEEPS_TO_CATCH_UP && !(is_catching_up && relaxes) {
                 self.run.sweeps_to_settle = 0;
             }
             return Step::Preparing;
         }
-        for neighbour in &self.patch.neighbours {
-            let points = &neighbour.exports[self.patch.overlap()];
-            let ring: Slab<f64> = points.iter().map(|&point| self.run.x[point as usize]).collect();
-            publish.push(Update::values(neighbour.block.into(), Channel::Ring, ring));
-        }
+        self.publish(publish);
         // Rounds wait only for neighbours that have spoken, so these sweeps would count against the method.
         if self.run.peers.iter().all(|peer| peer.has_guessed) {
             Step::Swept { residual_squared }
@@ -210,7 +279,7 @@ impl Unit for PlainBlock {
     fn values(&mut self) -> Vec<f64> {
         let own = self.patch.own_rows();
         let known = self.run.x.get(..own).or(self.run.start.guess.as_deref());
-        known.map_or_else(|| vec![0.0; own], <[f64]>::to_vec)
+        self.unscaled(known.map_or_else(|| vec![0.0; own], <[f64]>::to_vec))
     }
 }
 

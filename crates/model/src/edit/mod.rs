@@ -100,7 +100,7 @@ impl<'a> Editor<'a> {
     }
 
     pub fn layout(&self) -> Layout {
-        Layout { closed: self.layout.closed && !self.adds_to_diagonal(), ..self.layout.clone() }
+        Layout { closed: self.layout.closed && !self.adds_to_diagonal(), damping: None, ..self.layout.clone() }
     }
 
     /// A block's edited rows, or `None` if they stay as they are.

@@ -53,7 +53,7 @@ impl System {
                 writer.end_row();
             }
         })?;
-        Self::new(matrix, teleport, threads)
+        Ok(Self { damping: Some(damping), ..Self::new(matrix, teleport, threads)? })
     }
 }
 

@@ -201,6 +201,7 @@ impl Source for Mesh {
             closed: false,
             advective: false,
             has_dense_rows: false,
+            damping: None,
             nonlinear: None,
             grid: None,
             origin: None,

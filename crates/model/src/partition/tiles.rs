@@ -30,6 +30,7 @@ impl Layout {
             closed: false,
             advective: false,
             has_dense_rows: false,
+            damping: None,
             nonlinear: None,
             grid: Some(grid),
             origin: None,

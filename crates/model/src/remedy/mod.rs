@@ -59,6 +59,10 @@ impl Prescription {
         Self { scales: None, pins: Vec::new(), symmetric: survey.symmetric }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.scales.is_none() && !self.is_singular()
+    }
+
     pub fn is_singular(&self) -> bool {
         !self.pins.is_empty()
     }
@@ -69,7 +73,7 @@ impl Prescription {
             ids.iter().map(|&id| self.scales.as_ref().map_or(1.0, |scales| side(scales)[id as usize])).collect()
         };
         let is_pinned = |&point: &u32| self.pins.binary_search(&(stored[point as usize] as u32)).is_ok();
-        (self.scales.is_some() || self.is_singular()).then(|| Remedy {
+        (!self.is_empty()).then(|| Remedy {
             row_scales: gather(stored, |scales| &scales.rows),
             column_scales: gather(points, |scales| &scales.columns),
             pins: (0..stored.len() as u32).filter(is_pinned).collect(),

@@ -76,7 +76,7 @@ impl System {
         let folder = folder.as_ref();
         fs::create_dir_all(folder).map_err(Error::io(folder))?;
         replace(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
-        match (&self.terms, folder.join(TERMS)) {
+        match (self.terms.as_deref(), folder.join(TERMS)) {
             (Some((terms, _)), path) => replace(&path, |file| formats::terms::write(terms, file))?,
             // Those of an earlier system would be read as this one's.
             (None, path) if path.exists() => fs::remove_file(&path).map_err(Error::io(&path))?,
@@ -115,7 +115,7 @@ impl System {
             (None, Some(vector)) => vector.check_len(unknowns).map(|()| vector),
             (None, None) => Err(invalid!("the matrix comes with no right-hand side; give one with --rhs")),
         };
-        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))?, terms: None })
+        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))?, terms: None, damping: None })
     }
 }
 

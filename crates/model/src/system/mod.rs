@@ -22,7 +22,9 @@ pub struct System {
     pub(crate) matrix: Matrix,
     pub(crate) survey: Survey,
     pub(crate) rhs: Vector,
-    pub(crate) terms: Option<(Terms, Nonlinear)>,
+    pub(crate) terms: Option<Box<(Terms, Nonlinear)>>,
+    /// See [`Layout::damping`](crate::Layout::damping).
+    pub(crate) damping: Option<f64>,
 }
 
 impl System {
@@ -77,12 +79,12 @@ impl System {
         self.survey.symmetric &= found.iter().all(|&(_, symmetric)| symmetric);
         let margin = found.iter().fold(1.0, |least, &(margin, _)| margin.min(least)).max(0.0);
         let nonlinear = Nonlinear { kind: terms.kind.name().into(), margin };
-        Ok(Self { terms: Some((terms, nonlinear)), ..self })
+        Ok(Self { terms: Some(Box::new((terms, nonlinear))), ..self })
     }
 
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
-        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None })
+        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None, damping: None })
     }
 
     pub fn unknowns(&self) -> u64 {
@@ -90,7 +92,7 @@ impl System {
     }
 
     pub fn terms(&self) -> Option<&Terms> {
-        self.terms.as_ref().map(|(terms, _)| terms)
+        self.terms.as_deref().map(|(terms, _)| terms)
     }
 
     pub fn rhs(&self) -> &Vector {

@@ -75,7 +75,7 @@ impl Slices {
         let (mask, longest) = (self.column_mask as i32, a.row(rows[rows.len() - 1] as usize).0.len());
         let is_spread = longest >= LONG_ROW;
         let length = if is_spread { (longest - 1).div_ceil(LANES) } else { longest - 1 };
-        let [scales, diagonals, steps, signs] = [[0.0; LANES]; 4];
+        let ([scales, steps, signs], diagonals) = ([[0.0; LANES]; 3], [1.0; LANES]);
         let mut slice = Slice {
             rows: [self.column_mask; LANES],
             scales,
@@ -115,17 +115,9 @@ impl Slices {
         vec![0.0; self.column_mask as usize + 1]
     }
 
-    /// Makes the system `A z = residual / unit`, and returns that unit.
-    pub fn set_residual(&mut self, residual: &[f64]) -> f64 {
-        let step = |slice: &Slice, lane: usize| {
-            residual.get(slice.rows[lane] as usize).map_or(0.0, |r| r / f64::from(slice.diagonals[lane]))
-        };
-        let steps = self.slices.iter().flat_map(|slice| (0..LANES).map(move |lane| step(slice, lane).abs()));
-        let unit = steps.fold(f64::MIN_POSITIVE, f64::max);
-        for slice in &mut self.slices {
-            slice.steps = std::array::from_fn(|lane| (step(slice, lane) / unit) as f32);
-        }
-        unit
+    /// Makes the system `A z = (b − image) / unit`, and returns the largest step that relaxation would make from zero.
+    pub fn set_residual(&mut self, b: &[f64], image: &[f64], unit: f64) -> f32 {
+        set_residual(&mut self.slices, b, image, unit.recip())
     }
 
     /// Relaxes one window's rows, by `factor` those that keep their sign. Returns their squared residual.
@@ -182,7 +174,10 @@ fn pass(slices: &mut [Slice], mut words: &[[i32; LANES]], mask: u32, factor: f32
         if slice.is_spread {
             sums = [sums.iter().sum(); LANES];
         }
-        let mut values = slice.rows.map(|row| z[(row & mask) as usize]);
+        let mut values = [0.0; LANES];
+        for lane in 0..LANES {
+            values[lane] = z[(slice.rows[lane] & mask) as usize];
+        }
         for lane in 0..LANES {
             let change = slice.steps[lane] + slice.scales[lane] * sums[lane] - values[lane];
             values[lane] += if change * slice.signs[lane] > 0.0 { factor * change } else { change };
@@ -192,4 +187,20 @@ fn pass(slices: &mut [Slice], mut words: &[[i32; LANES]], mask: u32, factor: f32
         slice.rows.iter().zip(values).for_each(|(&row, value)| z[(row & mask) as usize] = value);
     }
     squares.into_iter().map(f64::from).sum()
+}
+
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+fn set_residual(slices: &mut [Slice], b: &[f64], image: &[f64], scale: f64) -> f32 {
+    let (b, mut largest) = (&b[..image.len()], [0.0f32; LANES]);
+    for slice in slices {
+        for lane in 0..LANES {
+            let row = slice.rows[lane] as usize;
+            slice.steps[lane] = if row < image.len() { ((b[row] - image[row]) * scale) as f32 } else { 0.0 };
+        }
+        for ((step, diagonal), largest) in slice.steps.iter_mut().zip(slice.diagonals).zip(&mut largest) {
+            *step /= diagonal;
+            *largest = largest.max(step.abs());
+        }
+    }
+    largest.into_iter().fold(0.0, f32::max)
 }
