@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from scipy.sparse.linalg import spsolve
 
+import graphs
 from basin import Basin
 from lab import Cluster, Fleet, Lab, wait_until
 from lab.build import ROOT
@@ -90,3 +91,33 @@ def test_an_error_is_bounded_after_a_kill_in_the_search_for_its_witness(tmp_path
         job = client("watch", job["id"])
         client("fetch", job["id"], "--out", tmp_path / "x.npy")
     assert abs(np.load(tmp_path / "x.npy") - spsolve(a.tocsc(), b)).max() <= job["error_bound"] <= 1e-3
+
+
+def test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
+    # Each third of the pages links to the next, so every step of a surfer crosses a slow link, and the job lasts.
+    random, third = np.random.default_rng(6), 10_000
+    sources = np.repeat(np.flatnonzero(random.uniform(size=3 * third) > 0.01), 8)
+    links = np.c_[
+        sources, (sources // third + 1) % 3 * third + (third * random.uniform(size=len(sources)) ** 2).astype(int)
+    ]
+    teleport = 1.0 * (np.arange(3 * third) < third)
+    np.save(tmp_path / "links.npy", links)
+    np.save(tmp_path / "teleport.npy", teleport)
+    with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client, graph = cluster.client, [tmp_path / "links.npy", "--pagerank", "--rhs", tmp_path / "teleport.npy"]
+        client("load", *graph, "--damping", 0.9, "--name", "graph", "--blocks", 18)
+        doomed = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
+        job = client("submit", "graph")
+
+        def has_swept():
+            return any(it["machine"] == doomed.name and it["sweeps"] > 5 for it in client("workers")["workers"])
+
+        wait_until(has_swept, f"{doomed.name} to sweep", seconds=60)
+        doomed.kill()
+        assert client("status", job["id"])["state"] == "running"
+        job = client("watch", job["id"])
+        client("fetch", job["id"], "--out", tmp_path / "x.npy")
+        cluster.check_for_crashes()
+    assert job["certified"] and job["method"] == "plain"
+    assert graphs.relative_residual(links, 0.9, np.load(tmp_path / "x.npy"), teleport) <= 1e-8
