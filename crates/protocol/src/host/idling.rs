@@ -29,17 +29,18 @@ impl Idling {
         self.worked_at = now;
     }
 
-    pub fn pause_ends(&self) -> Time {
+    fn pause_ends(&self) -> Time {
         let waited = self.worked_at.saturating_sub(self.had_news_at);
         self.worked_at + (waited / WAITED_PER_PAUSE).clamp(PAUSE.start, PAUSE.end)
     }
 
-    pub fn allows_step(&self, now: Time, unit_stepped_at: Time) -> bool {
-        now >= self.pause_ends() || now >= unit_stepped_at + LONGEST_NEGLECT
+    /// Of a unit with no news.
+    pub fn next_step(&self, unit_stepped_at: Time) -> Time {
+        self.pause_ends().min(unit_stepped_at + LONGEST_NEGLECT)
     }
 
-    /// When to look again, if nothing can be done now.
-    pub fn next_wake(&self, now: Time) -> Time {
+    /// When to look again even if no unit is due, since a snapshot or a retry may be.
+    pub fn next_look(&self, now: Time) -> Time {
         Some(self.pause_ends()).filter(|&end| end > now).unwrap_or(now + PAUSE.start)
     }
 }

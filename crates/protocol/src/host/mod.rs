@@ -4,6 +4,7 @@
 //! [`task`] by the [`schedule`], have the driver run it, take in the [`outcome`], and do its [`reporting`].
 
 mod cut;
+mod due;
 mod effort;
 mod held;
 mod idling;
@@ -211,11 +212,7 @@ impl Host {
                     self.computing = Some(Computing { since: now, unit });
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
-                None => {
-                    let rested = self.rest.lasts_until().filter(|&end| now < end);
-                    let ends = rested.into_iter().chain(self.end_of_sitting_out(now));
-                    self.wake = self.is_busy().then(|| ends.fold(self.idling.next_wake(now), Time::min));
-                }
+                None => self.wake = self.is_busy().then(|| self.next_look(now)),
             }
         }
     }

@@ -49,26 +49,24 @@ pub(super) struct Resident {
 
 impl Resident {
     pub fn new(id: UnitId, duty: Duty, setup: SetupId) -> Self {
-        let (unit, equations, progress, cut, stepped_at, failure, rhs_squared, sources, letters_written) =
-            Default::default();
         Self {
             id,
             duty,
             setup,
-            unit,
-            equations,
+            unit: None,
+            equations: None,
             aside: None,
-            progress,
-            cut,
+            progress: Progress::default(),
+            cut: None,
             trimmer: Arc::default(),
-            stepped_at,
+            stepped_at: Time::ZERO,
             turn: 0,
             has_just_swept: false,
-            failure,
-            rhs_squared,
+            failure: None,
+            rhs_squared: 0.0,
             round_at: Time::ZERO,
-            sources,
-            letters_written,
+            sources: BTreeMap::new(),
+            letters_written: 0,
             said_once: BTreeMap::new(),
         }
     }

@@ -20,7 +20,7 @@ pub(super) struct Rest {
     /// The snapshot that is pressing.
     cause: Option<SnapshotNumber>,
     taken: usize,
-    until: Option<Time>,
+    until: Time,
 }
 
 impl Rest {
@@ -33,16 +33,16 @@ impl Rest {
 
     pub fn handle_sweep(&mut self, now: Time, took: Duration, units: usize) {
         if self.cause.is_some() && self.taken < MOST_RESTS * units {
-            (self.taken, self.until) = (self.taken + 1, Some(now + LONGEST_REST.min(took * REST_PER_SWEEP)));
+            (self.taken, self.until) = (self.taken + 1, now + LONGEST_REST.min(took * REST_PER_SWEEP));
         }
     }
 
     /// Successors that were lost together take their steps together, and the others' are about as long as this one's.
     pub fn handle_successor_step(&mut self, now: Time, took: Duration) {
-        self.until = self.until.max(Some(now + LONGEST_REST.min(took * REST_PER_SUCCESSOR_STEP)));
+        self.until = self.until.max(now + LONGEST_REST.min(took * REST_PER_SUCCESSOR_STEP));
     }
 
-    pub fn lasts_until(&self) -> Option<Time> {
+    pub fn ends(&self) -> Time {
         self.until
     }
 }

@@ -1,13 +1,10 @@
 //! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for.
 
-use std::time::Duration;
-
-use freewheel_iteration::{Readiness, UnitId, next_turn};
+use freewheel_iteration::{UnitId, next_turn};
 
 use super::{
     Host,
-    idling::LONGEST_NEGLECT,
-    resident::Resident,
+    due::{Due, Rank},
     shelf::RETRY,
     task::{Beginning, BlockBlobs, Freezing, Work},
 };
@@ -17,10 +14,6 @@ use crate::{
     post::Mailbox,
     worker::Outputs,
 };
-
-/// A block that has done its part cannot know that its neighbours have undone it, so it looks again after this many rounds
-/// of its worker.
-const ROUNDS_SAT_OUT: f64 = 5.0;
 
 impl Host {
     /// The work, and the unit that it is for.
@@ -148,62 +141,29 @@ impl Host {
         Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }
 
-    /// How long a block that has done its part waits between sweeps.
-    fn sitting_out(&self) -> Duration {
-        let round_s: f64 = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
-        Duration::from_secs_f64(ROUNDS_SAT_OUT * round_s).min(LONGEST_NEGLECT)
-    }
-
-    /// When the next such block is due.
-    pub(super) fn end_of_sitting_out(&self, now: Time) -> Option<Time> {
-        let (ample_squared, sitting_out) = (self.briefing.work.ample_squared, self.sitting_out());
-        let sitting = self.residents.values().filter(|resident| resident.has_done_its_part(ample_squared));
-        sitting.map(|resident| resident.stepped_at + sitting_out).filter(|&end| now < end).min()
-    }
-
+    /// Of the units that are due, those of the first rank take turns.
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
-        let (mut ready, turn, units) = (Vec::new(), self.turns + 1, self.residents.len());
-        let called = self.briefing.work.snapshot.filter(|order| order.subject == Subject::Iterate);
-        let heard = self.snapshot_heard.filter(|&(number, _)| called.is_some_and(|order| order.number == number));
-        let (ample_squared, sitting_out) = (self.briefing.work.ample_squared, self.sitting_out());
-        // A successor that only takes turns would rest with the others. Nor may they rest alone: it needs their answers.
-        let takes_turns = |resident: &Resident| resident.is_catching_up() && resident.readiness() == Readiness::Fresh;
-        let is_resting =
-            self.rest.lasts_until().is_some_and(|end| now < end) && !self.residents.values().any(takes_turns);
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             resident.read_letters(mailbox);
-            let mut claim = resident.claim(turn, units);
-            let is_owing = heard.is_some_and(|(_, at)| resident.owes_a_sweep(at, ample_squared));
-            let sits_out = resident.has_done_its_part(ample_squared) && now < resident.stepped_at + sitting_out;
-            let rank = match resident.readiness() {
-                _ if is_owing => Rank::Owed,
-                // Only a block's steps earn credit, so one that waited for credit could wait for ever.
-                Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => Rank::Urgent,
-                Readiness::Fresh | Readiness::Stale if is_resting => continue,
-                Readiness::Fresh if !sits_out => Rank::Fresh,
-                Readiness::Urgent => Rank::OutOfCredit,
-                Readiness::Fresh | Readiness::Stale if self.idling.allows_step(now, resident.stepped_at) => Rank::Stale,
-                Readiness::Fresh | Readiness::Stale | Readiness::Blocked => continue,
-            };
-            claim.residual_squared.take_if(|_| rank != Rank::Fresh);
-            ready.push((rank, (resident.id, claim)));
         }
-        let first = ready.iter().map(|&(rank, _)| rank).min()?;
-        let claims = ready.into_iter().filter(|&(rank, _)| rank == first).map(|(_, claim)| claim);
-        let resident = self.residents.get_mut(&next_turn(&Vec::from_iter(claims))?)?;
-        if first != Rank::Stale && !resident.has_done_its_part(ample_squared) {
+        let due = Vec::from_iter(self.dues(now).filter(|due| due.at <= now));
+        let (first, turn) = (due.iter().map(|due| due.rank).min()?, self.turns + 1);
+        let claim = |due: &Due| {
+            let mut claim = due.resident.claim(turn, self.residents.len());
+            claim.residual_squared.take_if(|_| first != Rank::Fresh);
+            (due.resident.id, claim)
+        };
+        let claims = Vec::from_iter(due.iter().filter(|due| due.rank == first).map(claim));
+        let resident = self.residents.get_mut(&next_turn(&claims)?)?;
+        if first != Rank::Stale && !resident.has_done_its_part(self.briefing.work.ample_squared) {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);
         Some((resident.id, Work::Step(resident.unit.take()?)))
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Urgent,
-    Owed,
-    Fresh,
-    OutOfCredit,
-    Stale,
+    /// When to choose again, if there is nothing to do now and no news comes.
+    pub(super) fn next_look(&self, now: Time) -> Time {
+        self.dues(now).map(|due| due.at).filter(|&at| now < at).fold(self.idling.next_look(now), Time::min)
+    }
 }

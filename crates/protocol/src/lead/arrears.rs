@@ -14,6 +14,10 @@ use crate::{JobId, Time, WorkerId};
 
 /// Nobody waits for a worker, and a move throws its blocks back. So only slowness beyond this factor counts.
 pub(super) const SLACK: f64 = 2.5;
+/// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
+/// idle, that is no mere unevenness, and less of it is put up with.
+const HALF_IDLE: f64 = 0.4;
+const SLACK_WHILE_HALF_IDLE: f64 = 1.5;
 /// At a site of up to eight, whose other blocks go on converging while a successor settles.
 const PRICE_OF_A_MOVE: f64 = 1.5;
 /// The price grows with this power of the site's size: more tiers must settle, and among more workers, someone's bad
@@ -45,6 +49,14 @@ impl Sighting {
     fn is_nearly_done(&self) -> bool {
         self.residual_squared <= NEARLY_DONE.powi(2) * self.ample_squared
     }
+}
+
+/// What the site could do, against which its workers are measured.
+pub(super) struct Yardstick {
+    /// The length of an even sweep, as weight over [`Arrears::speed`].
+    pub even_sweep: f64,
+    /// The part of the site's speed that belongs to workers with no block.
+    pub idle_share: f64,
 }
 
 #[derive(Default)]
@@ -79,13 +91,13 @@ impl Arrears {
         self.accounts.extract_if(.., is_outdated).count() > 0
     }
 
-    /// `even_sweep` gives the length of one as weight over [`Self::speed`], or nothing while the job is held up anyway.
+    /// `yardstick` is asked once the new speeds are known. It gives nothing while the job is held up anyway.
     pub fn reckon(
         &mut self,
         now: Time,
         job: JobId,
         sightings: &[Sighting],
-        even_sweep: impl FnOnce(&Self) -> Option<f64>,
+        yardstick: impl FnOnce(&Self) -> Option<Yardstick>,
     ) {
         if std::mem::replace(&mut self.job, job) != job {
             self.doublings = (self.doublings - 1).max(0);
@@ -107,8 +119,9 @@ impl Arrears {
         let unfinished = sightings.iter().zip(&worked_s).filter(|(sighting, _)| !sighting.is_nearly_done());
         let busy =
             unfinished.clone().map(|(_, worked_s)| worked_s).sum::<f64>() / (unfinished.count() as f64 * elapsed_s);
-        let Some(even_sweep) = even_sweep(self).filter(|_| busy > 0.0) else { return };
-        let even_sweep_s = even_sweep * self.scale / busy.min(1.0);
+        let Some(Yardstick { even_sweep, idle_share }) = yardstick(self).filter(|_| busy > 0.0) else { return };
+        let strictness = if idle_share > HALF_IDLE { SLACK_WHILE_HALF_IDLE / SLACK } else { 1.0 };
+        let even_sweep_s = strictness * even_sweep * self.scale / busy.min(1.0);
         let mean_residual_squared = sightings.iter().map(|it| it.residual_squared).sum::<f64>() / scales.len() as f64;
         for (sighting, worked_s) in sightings.iter().zip(worked_s) {
             // A pulse tells of one sweep at most, however many were made since the last, or however long a stall was.
@@ -169,7 +182,10 @@ mod tests {
             };
             let speeds = |seen: &Arrears| (0..workers).filter_map(|number| seen.speed(worker(number))).sum::<f64>();
             let (now, sightings) = (Duration::from_secs(second.into()), Vec::from_iter((0..workers).map(sight)));
-            arrears.reckon(now, JobId(1), &sightings, |seen| Some(10.0 * f64::from(workers) / speeds(seen)));
+            let even_sweep = |seen: &Arrears| 10.0 * f64::from(workers) / speeds(seen);
+            arrears.reckon(now, JobId(1), &sightings, |seen| {
+                Some(Yardstick { even_sweep: even_sweep(seen), idle_share: 0.0 })
+            });
             let is_due = arrears.is_move_due();
             if is_due {
                 arrears.settle(|laggards| *laggards == [worker(0)].into());

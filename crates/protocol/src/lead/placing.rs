@@ -4,7 +4,7 @@ use freewheel_iteration::{Method, UnitId};
 
 use super::{
     Lead,
-    arrears::{Arrears, SLACK, Sighting},
+    arrears::{Arrears, Sighting, Yardstick},
     cast::Part,
     census::Census,
     members::Members,
@@ -12,14 +12,9 @@ use super::{
 };
 use crate::{
     DatasetId, ModelId, Time, WorkerId,
-    notice::{Orders, Profile, Pulse},
+    notice::{Orders, Profile},
     post::Post,
 };
-
-/// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
-/// idle, that is no mere unevenness, and less of it is put up with.
-const HALF_IDLE: f64 = 0.4;
-const SLACK_WHILE_HALF_IDLE: f64 = 1.5;
 
 impl Lead {
     pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
@@ -82,44 +77,47 @@ impl Lead {
         };
         let mut sweeping = 0;
         let sight = |(worker, profile): (WorkerId, &Profile)| {
-            let Pulse { progress, block_sweep_s, .. } = post.heard(worker)?.pulse.as_ref()?;
-            let units = profile.units.iter().filter_map(|(unit, _)| Some((unit, placement.units.get(unit)?.weight)));
-            let blocks: Vec<_> = units.clone().filter(|(unit, _)| unit.block().is_some()).collect();
-            if progress.run != run.run || progress.blocks as usize != blocks.len() || blocks.is_empty() {
+            let pulse = post.heard(worker)?.pulse.as_ref().filter(|pulse| pulse.progress.run == run.run)?;
+            let block_weights = weights(profile, placement).filter(|(unit, _)| unit.block().is_some());
+            let block_weights = Vec::from_iter(block_weights.map(|(_, weight)| weight));
+            if pulse.progress.blocks as usize != block_weights.len() || block_weights.is_empty() {
                 return None;
             }
-            sweeping += blocks.len();
-            let block_weight = blocks.iter().map(|(_, weight)| weight).sum::<f64>() / blocks.len() as f64;
-            let weight = units.map(|(_, weight)| weight).sum();
-            let sweep_s = block_sweep_s.filter(|seconds| (1e-9..1e9).contains(seconds))? * weight / block_weight;
-            let (busy_s, residual_squared) = (progress.busy_s, progress.residual_squared);
-            let ample_squared = orders.work.ample_squared * block_weight * blocks.len() as f64;
+            sweeping += block_weights.len();
+            let block_weight = block_weights.iter().sum::<f64>() / block_weights.len() as f64;
+            let block_sweep_s = pulse.block_sweep_s.filter(|seconds| (1e-9..1e9).contains(seconds))?;
+            let weight = weights(profile, placement).map(|(_, weight)| weight).sum();
             Some(Sighting {
                 worker,
                 claimed_speed: profile.speed,
                 weight,
-                sweep_s,
-                busy_s,
-                residual_squared,
-                ample_squared,
+                sweep_s: block_sweep_s * weight / block_weight,
+                busy_s: pulse.progress.busy_s,
+                residual_squared: pulse.progress.residual_squared,
+                ample_squared: orders.work.ample_squared * block_weight * block_weights.len() as f64,
             })
         };
         let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();
         let is_at_home = |(place, part): (&Place, &Part)| place.home == part.host;
         let is_steady =
             sweeping >= placement.blocks() && placement.units.values().zip(self.cast.parts.values()).all(is_at_home);
-        let even_sweep = |seen: &Arrears| {
-            let candidates = candidates(&self.members, seen, post.me());
-            let is_idle = |candidate: &&Candidate| sightings.iter().all(|sighting| sighting.worker != candidate.id);
-            let speed = |some: &mut dyn Iterator<Item = &Candidate>| some.map(|candidate| candidate.speed).sum::<f64>();
-            let is_half_idle =
-                speed(&mut candidates.iter().filter(is_idle)) > HALF_IDLE * speed(&mut candidates.iter());
-            let strictness = if is_half_idle { SLACK_WHILE_HALF_IDLE / SLACK } else { 1.0 };
-            is_steady.then(|| strictness * placement.even_sweep(&candidates))
-        };
-        self.arrears.reckon(now, run.job, &sightings, even_sweep);
+        self.arrears.reckon(now, run.job, &sightings, |seen| {
+            is_steady.then(|| yardstick(placement, &candidates(&self.members, seen, post.me()), &sightings))
+        });
         may_move(orders) && self.arrears.is_move_due()
     }
+}
+
+/// Of the units that a worker says it has.
+fn weights(profile: &Profile, placement: &Placement) -> impl Iterator<Item = (UnitId, f64)> {
+    profile.units.iter().filter_map(|&(unit, _)| Some((unit, placement.units.get(&unit)?.weight)))
+}
+
+fn yardstick(placement: &Placement, candidates: &[Candidate], sightings: &[Sighting]) -> Yardstick {
+    let is_idle = |candidate: &&Candidate| sightings.iter().all(|sighting| sighting.worker != candidate.id);
+    let idle_speed: f64 = candidates.iter().filter(is_idle).map(|candidate| candidate.speed).sum();
+    let speed: f64 = candidates.iter().map(|candidate| candidate.speed).sum();
+    Yardstick { even_sweep: placement.even_sweep(candidates), idle_share: idle_speed / speed }
 }
 
 /// Not while a snapshot is being stored, which is likely to be the job's last.
