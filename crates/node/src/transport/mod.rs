@@ -6,6 +6,8 @@
 mod blobs;
 mod frames;
 mod listener;
+#[cfg(target_os = "linux")]
+mod resending;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -68,6 +68,8 @@ async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
 
 pub fn tune(stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    super::resending::hasten(stream);
     // Frees the connections of peers that vanished without a word.
     let keepalive = TcpKeepalive::new().with_time(Duration::from_secs(60)).with_interval(Duration::from_secs(5));
     SockRef::from(stream).set_tcp_keepalive(&keepalive)
