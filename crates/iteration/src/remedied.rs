@@ -54,6 +54,10 @@ impl Unit for Remedied {
         self.block.readiness()
     }
 
+    fn disturbance(&mut self) -> Option<f64> {
+        Some(self.block.disturbance()? * self.residual_factor)
+    }
+
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         match self.block.step(publish) {
             Step::Swept { residual_squared } => {

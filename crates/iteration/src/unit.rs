@@ -133,6 +133,12 @@ pub trait Unit: Send {
 
     fn readiness(&self) -> Readiness;
 
+    /// About what a block's news has added to its squared residual since its last sweep, if it can tell in a few
+    /// microseconds.
+    fn disturbance(&mut self) -> Option<f64> {
+        None
+    }
+
     /// Does one piece of work, as short as it can be, since snapshots and other units wait for it.
     fn step(&mut self, publish: &mut Vec<Update>) -> Step;
 

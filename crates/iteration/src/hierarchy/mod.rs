@@ -78,6 +78,11 @@ pub trait Hierarchy: Send {
     /// Returns the squared norm, on the own rows, of a residual that the cycle met.
     fn relax(&mut self, u: &[f64]) -> f64;
 
+    /// About what the imports since, and a move of `u`, add to that squared norm, if it can tell without a cycle.
+    fn disturbance(&self, _from: &[f64], _to: &[f64]) -> Option<f64> {
+        None
+    }
+
     /// The detail on the ring of the patch's `neighbour`-th neighbour.
     fn export(&self, neighbour: usize) -> Vec<f64>;
 

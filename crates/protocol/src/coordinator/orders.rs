@@ -20,7 +20,7 @@ impl Coordinator {
         // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
         let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
         let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
-        let ample_squared = self.run.as_ref().map_or(0.0, |run| run.timing.ample_squared);
+        let ample = self.run.as_ref().map(|run| run.timing.ample).unwrap_or_default();
         let guessing = match self.run.as_ref().filter(|run| run.is_linearised()) {
             Some(run) => Guessing::Strict { gaps: run.job.newton.gaps().to_vec() },
             None => Guessing::Loose { checkpoint: job.and_then(|job| job.origin()).map(|it| it.vector.id) },
@@ -34,12 +34,7 @@ impl Coordinator {
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
-            work: Work {
-                run: self.latest_run,
-                running,
-                snapshot: snapshot.map(|snapshot| snapshot.order),
-                ample_squared,
-            },
+            work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order), ample },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
             guessing,
         });

@@ -4,7 +4,10 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use crate::{Time, notice::Progress};
+use crate::{
+    Time,
+    notice::{Ample, Progress},
+};
 
 /// Snapshots for status keep within this share of each worker's time, unless the job names another.
 const STATUS_SHARE: f64 = 0.0125;
@@ -53,8 +56,7 @@ pub(super) struct Timing {
     least_estimate: f64,
     /// The true residual of the latest snapshot, over what was predicted for it.
     bias: f64,
-    /// See [`Work::ample_squared`](crate::notice::Work::ample_squared).
-    pub ample_squared: f64,
+    pub ample: Ample,
     first_bias: f64,
     predicted: f64,
     began: Time,
@@ -75,7 +77,7 @@ impl Timing {
             estimates,
             least_estimate,
             bias,
-            ample_squared: 0.0,
+            ample: Ample::default(),
             first_bias: bias,
             predicted,
             began,
@@ -150,10 +152,13 @@ impl Timing {
     /// Works out when a block has done its part towards a norm of `limit`: were all as good, a snapshot would be due.
     /// Estimates that have twice promised too much are not trusted with that.
     pub fn aim_at(&mut self, limit: f64, unknowns: u64) {
-        let squared = (limit / (self.bias.max(1.0) * MARGIN * AMPLE)).powi(2) / unknowns as f64;
+        let squared = (limit / (MARGIN * AMPLE)).powi(2) / unknowns as f64;
         // Every change is told to every worker, so the last bits of a sum must not make one.
-        let rounded = f64::from_bits(squared.to_bits() >> 52 << 52);
-        self.ample_squared = if self.failed_finishes < 2 && squared.is_finite() { rounded } else { 0.0 };
+        let rounded = |squared: f64| f64::from_bits(squared.to_bits() >> 52 << 52);
+        // A disturbance is in the frozen vector as it stands, and so has no bias.
+        let (residual_squared, disturbance_squared) = (rounded(squared / self.bias.max(1.0).powi(2)), rounded(squared));
+        let is_trusted = self.failed_finishes < 2 && squared.is_finite();
+        self.ample = if is_trusted { Ample { residual_squared, disturbance_squared } } else { Ample::default() };
     }
 
     /// The live residual some time from now, if it goes on falling as it has.

@@ -4,17 +4,20 @@
 //!
 //! - while the whole job waits for something else, the worker takes a [`rest`](super::rest);
 //! - a unit with no news is stepped only at the pace of [`idling`](super::idling);
-//! - a block that has done its part *sits out*: for a while its news counts as none.
+//! - a block that has done its part *sits out* until its news adds up to something, or for a while if it cannot tell.
 
 use std::time::Duration;
 
 use freewheel_iteration::Readiness;
 
-use super::{Host, idling::LONGEST_NEGLECT, resident::Resident};
+use super::{
+    Host,
+    idling::LONGEST_NEGLECT,
+    resident::{Need, Resident},
+};
 use crate::{Time, notice::Subject};
 
-/// A block that has done its part cannot know that its neighbours have undone it, so it looks again after this many rounds
-/// of its worker.
+/// A block that cannot tell whether its neighbours have undone its work looks again after this many rounds of its worker.
 const ROUNDS_SAT_OUT: f64 = 5.0;
 
 pub(super) struct Due<'a> {
@@ -43,11 +46,14 @@ impl Host {
         let (rest_ends, sitting_out, called_at) = (self.rest_ends(), self.sitting_out(), self.iterate_called_at());
         let begun = self.residents.values().filter(|resident| work.run.is_some_and(|run| resident.has_begun(run.run)));
         begun.filter_map(move |resident| {
-            let sits_out = resident.has_done_its_part(work.ample_squared);
-            let due_with_news = if sits_out { resident.stepped_at + sitting_out } else { now };
+            let due_with_news = match resident.need(work.ample) {
+                Need::Unfinished | Need::Disturbed => now,
+                Need::Unknown => resident.stepped_at + sitting_out,
+                Need::Calm => resident.stepped_at + LONGEST_NEGLECT,
+            };
             let due_without = self.idling.next_step(resident.stepped_at);
             let (at, rank) = match resident.readiness() {
-                _ if called_at.is_some_and(|at| resident.owes_a_sweep(at, work.ample_squared)) => (now, Rank::Owed),
+                _ if called_at.is_some_and(|at| resident.owes_a_sweep(at, work.ample)) => (now, Rank::Owed),
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
                 Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
                 Readiness::Urgent => (now, Rank::OutOfCredit),

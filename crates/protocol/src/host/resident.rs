@@ -1,6 +1,7 @@
 //! A unit on this worker: its letters in and out, and how far it has come.
 
 use std::{
+    cell::OnceCell,
     collections::BTreeMap,
     sync::{Arc, OnceLock},
     time::Duration,
@@ -13,7 +14,7 @@ use freewheel_model::Trimmer;
 use super::{cut::Cut, task::Begun};
 use crate::{
     BlockView, RunId, SetupId, SnapshotNumber, Time,
-    notice::{Duty, Progress},
+    notice::{Ample, Duty, Progress},
     post::{Lane, Letter, Mailbox, Stamp},
 };
 
@@ -35,6 +36,8 @@ pub(super) struct Resident {
     /// Which of its host's steps was its last.
     pub turn: u64,
     pub has_just_swept: bool,
+    /// What its news since that sweep [adds to its residual](Unit::disturbance), once it has been weighed.
+    disturbance: OnceCell<Option<f64>>,
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
@@ -45,6 +48,17 @@ pub(super) struct Resident {
     letters_written: u64,
     /// What it has said in this run on the channels that it will not use again.
     said_once: BTreeMap<(UnitId, Channel), Payload>,
+}
+
+/// How much a unit needs its next step. All but the first are blocks that have done their part.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    Unfinished,
+    /// Its neighbours may have undone it.
+    Disturbed,
+    /// It cannot tell without a sweep.
+    Unknown,
+    Calm,
 }
 
 impl Resident {
@@ -62,6 +76,7 @@ impl Resident {
             stepped_at: Time::ZERO,
             turn: 0,
             has_just_swept: false,
+            disturbance: OnceCell::new(),
             failure: None,
             rhs_squared: 0.0,
             round_at: Time::ZERO,
@@ -95,7 +110,8 @@ impl Resident {
         mailbox.mark_unread(self.id);
     }
 
-    pub fn read_letters(&mut self, mailbox: &mut Mailbox) {
+    pub fn read_letters(&mut self, mailbox: &mut Mailbox, ample: Ample) {
+        let has_done_its_part = self.has_done_its_part(ample);
         let Some(unit) = &mut self.unit else { return };
         for letter in mailbox.take_unread(self.id).filter(|letter| letter.stamp.setup == self.setup) {
             let Lane::Update(channel) = letter.lane else { continue };
@@ -104,20 +120,24 @@ impl Resident {
                     self.sources.insert((letter.from, channel), true);
                 }
                 unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
+                self.disturbance.take();
             }
+        }
+        if has_done_its_part {
+            self.disturbance.get_or_init(|| unit.disturbance());
         }
     }
 
     /// Whether it is ready to be frozen.
-    pub fn seek_accord(&mut self, snapshot: SnapshotNumber, mailbox: &mut Mailbox) -> bool {
-        self.read_letters(mailbox);
+    pub fn seek_accord(&mut self, snapshot: SnapshotNumber) -> bool {
         self.unit.as_mut().is_some_and(|unit| unit.seek_accord(snapshot.0))
     }
 
-    /// Whether it has been sitting out since before this time, with news. The coarse values have moved on meanwhile, and
-    /// what is only interpolated from them has a far larger residual than what has been swept.
-    pub fn owes_a_sweep(&self, since: Time, ample_squared: f64) -> bool {
-        self.stepped_at < since && self.readiness() == Readiness::Fresh && self.has_done_its_part(ample_squared)
+    /// Whether it has been sitting out since before this time, with news that may matter. What is only interpolated from
+    /// the coarse values has a far larger residual than what has been swept.
+    pub fn owes_a_sweep(&self, since: Time, ample: Ample) -> bool {
+        let has_sat_out = matches!(self.need(ample), Need::Unknown | Need::Disturbed);
+        has_sat_out && self.stepped_at < since && self.readiness() == Readiness::Fresh
     }
 
     /// Whether it is a block's successor that has yet to sweep.
@@ -129,10 +149,21 @@ impl Resident {
         self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
     }
 
-    /// Whether it is a block whose mean squared residual is already under `ample_squared`. News then does little for it.
-    pub fn has_done_its_part(&self, ample_squared: f64) -> bool {
-        let rows = self.equations.as_ref().map_or(0, |equations| equations.patch.own_rows());
-        self.has_just_swept && self.progress.residual_squared < ample_squared * rows as f64
+    pub fn has_done_its_part(&self, ample: Ample) -> bool {
+        self.has_just_swept && self.progress.residual_squared < ample.residual_squared * self.rows()
+    }
+
+    pub fn need(&self, ample: Ample) -> Need {
+        match self.disturbance.get() {
+            _ if !self.has_done_its_part(ample) => Need::Unfinished,
+            Some(&Some(squared)) if squared < ample.disturbance_squared * self.rows() => Need::Calm,
+            Some(Some(_)) => Need::Disturbed,
+            _ => Need::Unknown,
+        }
+    }
+
+    fn rows(&self) -> f64 {
+        self.equations.as_ref().map_or(0.0, |equations| equations.patch.own_rows() as f64)
     }
 
     /// On its host's `turn`-th step, which it shares among so many `units`.
@@ -148,6 +179,7 @@ impl Resident {
             }
             self.write(peer, Lane::Update(channel), self.progress.run.0, payload, mailbox);
         }
+        self.disturbance.take();
         self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
         match step {
             Step::Swept { residual_squared } if self.id.block().is_some() => {

@@ -49,12 +49,13 @@ impl Host {
         let order @ SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
         self.snapshot_heard.take_if(|(heard, _)| *heard != number);
         let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
-        let (is_overdue, ample_squared) = (now >= heard_at + order.patience, self.briefing.work.ample_squared);
+        let (is_overdue, ample) = (now >= heard_at + order.patience, self.briefing.work.ample);
         let mut unfrozen = None;
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
             if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
+                resident.read_letters(mailbox, ample);
                 let is_ready = subject != Subject::Iterate
-                    || resident.seek_accord(number, mailbox) && !resident.owes_a_sweep(heard_at, ample_squared)
+                    || resident.seek_accord(number) && !resident.owes_a_sweep(heard_at, ample)
                     || is_overdue;
                 unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
             }
@@ -144,7 +145,7 @@ impl Host {
     /// Of the units that are due, those of the first rank take turns.
     fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
-            resident.read_letters(mailbox);
+            resident.read_letters(mailbox, self.briefing.work.ample);
         }
         let due = Vec::from_iter(self.dues(now).filter(|due| due.at <= now));
         let (first, turn) = (due.iter().map(|due| due.rank).min()?, self.turns + 1);
@@ -155,7 +156,7 @@ impl Host {
         };
         let claims = Vec::from_iter(due.iter().filter(|due| due.rank == first).map(claim));
         let resident = self.residents.get_mut(&next_turn(&claims)?)?;
-        if first != Rank::Stale && !resident.has_done_its_part(self.briefing.work.ample_squared) {
+        if first != Rank::Stale && !resident.has_done_its_part(self.briefing.work.ample) {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);

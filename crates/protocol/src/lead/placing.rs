@@ -94,7 +94,7 @@ impl Lead {
                 sweep_s: block_sweep_s * weight / block_weight,
                 busy_s: pulse.progress.busy_s,
                 residual_squared: pulse.progress.residual_squared,
-                ample_squared: orders.work.ample_squared * block_weight * block_weights.len() as f64,
+                ample_squared: orders.work.ample.residual_squared * block_weight * block_weights.len() as f64,
             })
         };
         let sightings: Vec<_> = self.members.usable().filter_map(sight).collect();

@@ -44,9 +44,16 @@ pub(crate) struct Work {
     pub run: Option<RunOrder>,
     pub running: bool,
     pub snapshot: Option<SnapshotOrder>,
-    /// A block whose mean squared residual is under this has done its part, and leaves the processor to those that have
-    /// not.
-    pub ample_squared: f64,
+    pub ample: Ample,
+}
+
+/// When a block may leave the processor to others. Both are mean squares over its rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Ample {
+    /// With a residual under this after a sweep, it has done its part...
+    pub residual_squared: f64,
+    /// ...and news that disturbs it by less than this is not worth another.
+    pub disturbance_squared: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

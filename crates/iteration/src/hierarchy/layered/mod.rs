@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cells::Cells;
 use freewheel_model::{Layout, Patch, Slab};
-use freewheel_numerics::grid::{Frame, Shape};
+use freewheel_numerics::grid::Frame;
 use geometry::Geometry;
 pub(crate) use geometry::suits;
 
@@ -39,7 +39,7 @@ impl SetUp for LayeredSetUp {
         let Some(geometry) = Geometry::of(&self.layout) else { return Progress::Failed };
         let Some(built) = Layered::new(&geometry, Arc::clone(&self.patch)) else { return Progress::Failed };
         let shape = built.frame.shape();
-        let place: Vec<u32> = own_coarse_cells(shape).map(|cell| cell as u32).collect();
+        let place: Vec<u32> = shape.own_coarse_cells().map(|cell| cell as u32).collect();
         let mut entries = built.frame.matrix().entries();
         entries.iter_mut().for_each(|(i, j, _)| (*i, *j) = (place[*i as usize], place[*j as usize]));
         let part = CoarsePart { points: geometry.coarse_points(&self.patch, shape), entries };
@@ -97,6 +97,10 @@ impl Hierarchy for Layered {
         self.frame.sweep(u, self.cells.matrix(), self.cells.rhs(&self.rhs))
     }
 
+    fn disturbance(&self, from: &[f64], to: &[f64]) -> Option<f64> {
+        Some(self.frame.disturbance(from, to))
+    }
+
     fn export(&self, neighbour: usize) -> Vec<f64> {
         let mut detail = Vec::with_capacity(self.exports[neighbour].len() * self.frame.shape().layers);
         self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(place)));
@@ -106,7 +110,7 @@ impl Hierarchy for Layered {
     fn share(&mut self) -> Vec<f64> {
         let (own, shape) = (self.frame.share(), self.frame.shape());
         let mut share = vec![0.0; shape.coarse_extent().cells()];
-        own_coarse_cells(shape).zip(own).for_each(|(cell, value)| share[cell] = value);
+        shape.own_coarse_cells().zip(own).for_each(|(cell, value)| share[cell] = value);
         share
     }
 
@@ -115,11 +119,4 @@ impl Hierarchy for Layered {
         self.cells.solve_inactive(&self.rhs, &mut values);
         values
     }
-}
-
-/// Where the coarse cells that the tile touches lie among all of its frame's.
-fn own_coarse_cells(shape: &Shape) -> impl Iterator<Item = usize> + use<> {
-    let (all, (top, left)) = (shape.coarse_extent(), shape.own_coarse_start());
-    let line = move |(row, column)| all.index(top + row, left + column, 0)..all.index(top + row, left + column + 1, 0);
-    shape.own_coarse_extent().places().flat_map(line)
 }

@@ -9,7 +9,7 @@ mod interim;
 use std::sync::Arc;
 
 use exchanges::Exchanges;
-use freewheel_model::{Neighbour, Patch};
+use freewheel_model::{Neighbour, Patch, Slab};
 use interim::Interim;
 
 use super::{
@@ -49,6 +49,8 @@ struct Run {
     has_started: bool,
     /// Until the first sweep.
     interim: Option<Interim>,
+    /// The coarse values of the latest sweep, and how many were made on them.
+    swept_on: Option<Slab<f64>>,
     sweeps_on_this_u: u32,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
@@ -172,7 +174,7 @@ impl TieredBlock {
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
         }
-        let residual_squared = hierarchy.relax(&parent.take().expect("the parent has spoken"));
+        let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
         parent.say(hierarchy.share());
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         run.interim = None;
@@ -225,6 +227,17 @@ impl Unit for TieredBlock {
             Task::Sweep => self.sweep_readiness(),
             Task::Wait => Readiness::Stale,
         }
+    }
+
+    fn disturbance(&mut self) -> Option<f64> {
+        let (Stage::Ready(hierarchy), (parent, neighbours)) = (&mut self.stage, self.circle.contacts.split_last()?)
+        else {
+            return None;
+        };
+        for (i, neighbour) in neighbours.iter().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
+            hierarchy.import(i, neighbour.run.values.as_ref()?);
+        }
+        hierarchy.disturbance(self.run.swept_on.as_ref()?, parent.run.values.as_ref()?)
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {

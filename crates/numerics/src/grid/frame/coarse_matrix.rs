@@ -67,6 +67,18 @@ impl CoarseMatrix {
         entries
     }
 
+    /// About the squared residual that interpolating these coarse values leaves on the cells between them. A sideways
+    /// flow is spread over a line of `spacing` cells at each of as many steps, and any other over the whole area.
+    pub(super) fn roughness(&self, u: &[f64], spacing: usize) -> f64 {
+        let (mut sideways, mut upright) = (0.0, 0.0);
+        self.for_each_link(|i, j, conductance| match j.abs_diff(i) {
+            0 => upright += (conductance * u[i]).powi(2),
+            1 if self.extent.layers > 1 => upright += (conductance * (u[i] - u[j])).powi(2),
+            _ => sideways += (conductance * (u[i] - u[j])).powi(2),
+        });
+        sideways + upright / spacing.pow(2) as f64
+    }
+
     /// `y += C u`.
     pub(super) fn add_product(&self, y: &mut [f64], u: &[f64]) {
         self.for_each_link(|i, j, conductance| {

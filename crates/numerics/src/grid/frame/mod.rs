@@ -123,6 +123,12 @@ impl Frame {
         residual_squared
     }
 
+    /// About what the ring's latest detail and a move of the coarse values add to the squared residual, until swept.
+    pub fn disturbance(&self, from: &[f64], to: &[f64]) -> f64 {
+        let news = Vec::from_iter(self.shape.own_coarse_cells().map(|cell| to[cell] - from[cell]));
+        self.ring.pending_squared() + self.matrix.roughness(&news, self.shape.spacing)
+    }
+
     /// Sets `û` to `x` at the coarse places within the ring, so that the detail is zero there. Were it not, two
     /// frames' details could drift apart by a smooth function, which no share would show.
     fn read_coarse_values(&mut self) {
@@ -143,12 +149,10 @@ impl Frame {
             stage.p.restrict_all(coarse, fine);
         }
         let restricted = self.own_residuals.last().expect("there is a coarser level");
-        let (own, all, (top, left)) = (self.matrix.extent(), restricted.extent, self.shape.own_coarse_start());
-        let (mut share, mut coarse) = (Vec::with_capacity(own.cells()), Vec::with_capacity(own.cells()));
-        for (row, column) in own.places() {
-            share.extend(restricted.line(top + row, left + column).map(f64::from));
-            coarse.extend_from_slice(&self.coarse[all.index(top + row, left + column, 0)..][..own.layers]);
-        }
+        let (own, (top, left)) = (self.matrix.extent(), self.shape.own_coarse_start());
+        let line = |(row, column)| restricted.line(top + row, left + column).map(f64::from);
+        let mut share = Vec::from_iter(own.places().flat_map(line));
+        let coarse = Vec::from_iter(self.shape.own_coarse_cells().map(|cell| self.coarse[cell]));
         self.border.add_outflow(&mut share, &self.finest.x);
         self.matrix.add_product(&mut share, &coarse);
         share

@@ -50,6 +50,8 @@ pub(super) struct Ring {
     ties: Vec<Tie>,
     /// In the order of [`Shape::ring`], and then by layer.
     pub detail: Vec<f64>,
+    /// What it was when the ring was last set.
+    applied: Vec<f64>,
 }
 
 impl Ring {
@@ -74,11 +76,18 @@ impl Ring {
                 });
             }
         }
-        Self { detail: vec![0.0; ties.len()], ties }
+        Self { detail: vec![0.0; ties.len()], applied: vec![0.0; ties.len()], ties }
+    }
+
+    /// The sum of the squared inflows that setting it would cause.
+    pub fn pending_squared(&self) -> f64 {
+        let changes = self.detail.iter().zip(&self.applied).map(|(new, old)| new - old);
+        self.ties.iter().zip(changes).map(|(tie, change)| (f64::from(tie.conductance) * change).powi(2)).sum()
     }
 
     /// Gives the ring its latest detail, and the residual and its restriction the effect of that.
-    pub fn set(&self, coarse: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
+    pub fn set(&mut self, coarse: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
+        self.applied.copy_from_slice(&self.detail);
         let (x, r, restricted) = (finest.x.all_mut(), finest.r.all_mut(), restricted.all_mut());
         for (tie, detail) in self.ties.iter().zip(&self.detail) {
             let new = tie.between.straight(coarse, 0) + detail;

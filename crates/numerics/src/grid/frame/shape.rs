@@ -104,8 +104,15 @@ impl Shape {
     }
 
     /// Where the own coarse places start among all of the frame's.
-    pub fn own_coarse_start(&self) -> (usize, usize) {
+    pub(super) fn own_coarse_start(&self) -> (usize, usize) {
         (self.rows.inner().start / self.spacing, self.columns.inner().start / self.spacing)
+    }
+
+    /// Where the own coarse cells lie among all of the frame's.
+    pub fn own_coarse_cells(&self) -> impl Iterator<Item = usize> + use<> {
+        let (all, (top, left)) = (self.coarse_extent(), self.own_coarse_start());
+        let first = move |(row, column)| all.index(top + row, left + column, 0);
+        self.own_coarse_extent().places().map(first).flat_map(move |first| first..first + all.layers)
     }
 
     /// The ring's lines on a level.
