@@ -23,6 +23,11 @@ const PRICE_OF_A_MOVE: f64 = 1.5;
 /// The price grows with this power of the site's size: more tiers must settle, and among more workers, someone's bad
 /// luck lasts longer.
 const PRICE_GROWTH: f64 = 2.0 / 3.0;
+/// Where workers crowd a machine, their sweeps scatter by chance. A laggard must then stand out by this many times the
+/// distance from the quickest quarter to the median, on a logarithmic scale...
+const QUARTILES_TO_STAND_OUT: i32 = 4;
+/// ...if there are enough of them to tell.
+const FEWEST_TO_SCATTER: usize = 16;
 /// A slow worker gains this factor on its residual in the time that a move would take.
 const NEARLY_DONE: f64 = 30.0;
 /// A worker that has not been seen to sweep for this long is taken at its own word again.
@@ -121,11 +126,13 @@ impl Arrears {
             unfinished.clone().map(|(_, worked_s)| worked_s).sum::<f64>() / (unfinished.count() as f64 * elapsed_s);
         let Some(Yardstick { even_sweep, idle_share }) = yardstick(self).filter(|_| busy > 0.0) else { return };
         let strictness = if idle_share > HALF_IDLE { SLACK_WHILE_HALF_IDLE / SLACK } else { 1.0 };
+        let scatter = if scales.len() < FEWEST_TO_SCATTER { 1.0 } else { median / scales[scales.len() / 4] };
+        let slack = SLACK.max(scatter.powi(QUARTILES_TO_STAND_OUT));
         let even_sweep_s = strictness * even_sweep * self.scale / busy.min(1.0);
         let mean_residual_squared = sightings.iter().map(|it| it.residual_squared).sum::<f64>() / scales.len() as f64;
         for (sighting, worked_s) in sightings.iter().zip(worked_s) {
             // A pulse tells of one sweep at most, however many were made since the last, or however long a stall was.
-            let rent = (worked_s / even_sweep_s).min(1.0) * (1.0 - SLACK * even_sweep_s / sighting.sweep_s);
+            let rent = (worked_s / even_sweep_s).min(1.0) * (1.0 - slack * even_sweep_s / sighting.sweep_s);
             // A worker whose blocks are ahead of the rest, or nearly done, holds nobody up for long, however slow it is.
             let share = sighting.residual_squared / mean_residual_squared;
             let concern = if sighting.is_nearly_done() { 0.0 } else { share.min(1.0) };
@@ -166,8 +173,13 @@ mod tests {
 
     /// The seconds at which worker 0 is relieved, to no avail, among workers whose sweeps take a second, and who have
     /// news every `news_s`.
-    fn reliefs(
+    fn reliefs(workers: u16, news_s: f64, residuals: [f64; 2], sweep_s: impl Fn(u32) -> f64) -> Vec<u32> {
+        reliefs_among(workers, |_| 1.0, news_s, residuals, sweep_s)
+    }
+
+    fn reliefs_among(
         workers: u16,
+        others_s: impl Fn(u16) -> f64,
         news_s: f64,
         [residual_squared, ample_squared]: [f64; 2],
         sweep_s: impl Fn(u32) -> f64,
@@ -176,7 +188,7 @@ mod tests {
         let is_relieved = |&second: &u32| {
             let sight = |number| {
                 let (sweep_s, residual_squared) =
-                    if number == 0 { (sweep_s(second), residual_squared) } else { (1.0, 1.0) };
+                    if number == 0 { (sweep_s(second), residual_squared) } else { (others_s(number), 1.0) };
                 let (worker, busy_s) = (worker(number), f64::from(second) * (sweep_s / news_s).min(1.0));
                 Sighting { worker, claimed_speed: 2.0, weight: 10.0, sweep_s, busy_s, residual_squared, ample_squared }
             };
@@ -201,6 +213,14 @@ mod tests {
         assert!((10..25).contains(&reliefs(8, 1.0, FAR_TO_GO, |_| 3.0)[0]));
         assert!((30..50).contains(&reliefs(336, 1.0, FAR_TO_GO, |_| 5.0)[0]));
         assert!(reliefs(8, 1.0, FAR_TO_GO, |_| 2.4).is_empty());
+    }
+
+    #[test]
+    fn among_scattered_workers_a_laggard_must_stand_out() {
+        let scattered = |number| [0.65, 0.65, 1.0, 1.0, 1.5][usize::from(number % 5)];
+        assert!(reliefs_among(40, scattered, 0.5, FAR_TO_GO, |_| 4.0).is_empty());
+        assert!(!reliefs_among(40, scattered, 0.5, FAR_TO_GO, |_| 10.0).is_empty());
+        assert!(!reliefs(40, 0.5, FAR_TO_GO, |_| 4.0).is_empty());
     }
 
     #[test]
