@@ -51,7 +51,8 @@ impl Members {
         let newly_silent = self.alive.iter().filter(|(id, _)| post.is_silent(now, **id, 1));
         let machines = newly_silent.map(|(_, member)| &member.profile.machine).collect::<BTreeSet<_>>().len() as u32;
         let patience = |id| if self.alive.contains_key(&id) { machines.clamp(1, 16) } else { 1 };
-        alive.retain(|&id, _| !post.is_silent(now, id, patience(id)));
+        let dark = self.dark_workers(now, &alive, post);
+        alive.retain(|&id, _| !post.is_silent(now, id, patience(id)) && !dark.contains(&id));
 
         let survives = |id, member: &Member| alive.get(id).is_some_and(|now| now.incarnation == member.incarnation);
         let lost = self.alive.iter().filter(|(id, member)| !survives(*id, member)).map(|(&id, _)| id).collect();
@@ -59,6 +60,18 @@ impl Members {
         let arrived = alive.keys().filter(|id| !self.alive.contains_key(id)).copied().collect();
         self.alive = alive;
         Turnover { changed, lost, arrived }
+    }
+
+    /// Among hundreds of workers some one is always late, but seldom all those of one machine. So that is believed sooner,
+    /// unless other machines have just done the same.
+    fn dark_workers(&self, now: Time, followers: &BTreeMap<WorkerId, Member>, post: &Post) -> BTreeSet<WorkerId> {
+        let mut machines = BTreeMap::<_, Vec<_>>::new();
+        followers.iter().for_each(|(&id, member)| machines.entry(&member.profile.machine).or_default().push(id));
+        let dark = machines.into_values().filter(|workers| post.are_silent_in_unison(now, workers));
+        let (newly, already): (Vec<_>, Vec<_>) =
+            dark.partition(|workers| workers.iter().any(|worker| self.alive.contains_key(worker)));
+        let is_alone = newly.len() == 1;
+        already.into_iter().chain(newly.into_iter().filter(|_| is_alone)).flatten().collect()
     }
 
     /// Those that may be given work and copies.

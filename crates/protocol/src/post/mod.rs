@@ -225,6 +225,13 @@ impl Post {
         id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
     }
 
+    /// Whether several peers of this site have all owed an answer for long enough to suspect what they have in common.
+    pub fn are_silent_in_unison(&self, now: Time, ids: &[WorkerId]) -> bool {
+        let timeout = self.suspicion.timeout_in_unison(now);
+        let is_silent = |id| id != &self.me && self.peers.get(id).is_some_and(|peer| peer.link.is_silent(now, timeout));
+        ids.len() > 1 && ids.iter().all(is_silent)
+    }
+
     /// Whether a peer has answered something that was sent at this time or later, and so was still alive then.
     pub fn has_answered_since(&self, id: WorkerId, since: Time) -> bool {
         id == self.me || self.peers.get(&id).is_some_and(|peer| peer.link.answered_up_to >= since)

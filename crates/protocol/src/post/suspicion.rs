@@ -9,6 +9,8 @@ use crate::Time;
 
 /// Between sites, a lost packet costs a round trip or two.
 const FAR_ALLOWANCE: Duration = Duration::from_millis(550);
+/// When several peers fall silent as one, half the usual wait will do, down to this.
+const LEAST_IN_UNISON: Duration = Duration::from_millis(600);
 const MOST: Duration = Duration::from_secs(8);
 const MARGIN: u32 = 3;
 const HALF_LIFE: Duration = Duration::from_secs(8);
@@ -26,6 +28,11 @@ pub(super) struct Suspicion {
 impl Suspicion {
     pub fn timeout(&self, now: Time, far: bool) -> Duration {
         (self.slowest(now, far) * MARGIN).max(self.least + FAR_ALLOWANCE * u32::from(far)).min(MOST)
+    }
+
+    pub fn timeout_in_unison(&self, now: Time) -> Duration {
+        let usual = self.timeout(now, false);
+        (usual / 2).max(LEAST_IN_UNISON).min(usual)
     }
 
     pub fn note_answer(&mut self, now: Time, far: bool, wait: Duration) {
