@@ -52,7 +52,6 @@ struct Run {
     /// The coarse values of the latest sweep, and how many were made on them.
     swept_on: Option<Slab<f64>>,
     sweeps_on_this_u: u32,
-    trends: Vec<Trend>,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
 }
@@ -176,9 +175,8 @@ impl TieredBlock {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
         }
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
-        run.trends.resize_with(neighbours.len() + 1, Trend::default);
-        parent.say(run.trends[neighbours.len()].lead(hierarchy.share(), K[0]));
-        neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(run.trends[i].lead(hierarchy.export(i), K[1])));
+        parent.say(hierarchy.share());
+        neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         run.interim = None;
         run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
@@ -270,25 +268,5 @@ impl Unit for TieredBlock {
             (None, Stage::Ready(hierarchy), Some(u)) => hierarchy.values(&u),
             _ => vec![0.0; self.patch.own_rows()],
         }
-    }
-}
-
-static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("K").unwrap_or("0,0,0,0,1".into()).split(',').map(|v| v.parse().unwrap()).collect());
-#[derive(Default)]
-struct Trend { mean: Vec<f64>, change: Vec<f64> }
-impl Trend {
-    fn lead(&mut self, mut values: Vec<f64>, beta: f64) -> Vec<f64> {
-        if self.mean.is_empty() { self.mean = values.clone(); return values; }
-        let change: Vec<f64> = values.iter().zip(&self.mean).map(|(a, b)| a - b).collect();
-        let dot = |a: &[f64], b: &[f64]| a.iter().zip(b).map(|(a, b)| a * b).sum::<f64>();
-        let (cc, cp, pp) = (dot(&change, &change), dot(&change, &self.change), dot(&self.change, &self.change));
-        let (cos, rho) = (cp / (cc * pp).sqrt(), cp / pp);
-        // Forget quickly while convergence is quick.
-        let steady = cos > K[2] && rho > K[3];
-        let alpha = if steady { K[4] } else { 1.0 };
-        self.mean.iter_mut().zip(&change).for_each(|(m, c)| *m += alpha * c);
-        if steady { values.iter_mut().zip(&change).for_each(|(v, c)| *v += beta * c); }
-        self.change = change;
-        values
     }
 }
