@@ -258,7 +258,8 @@ impl Lead {
             let released = member.profile.draining
                 && own.duties.is_empty()
                 && self.storage.short_of_copies == 0
-                && !self.awaits_roll_call;
+                && !self.awaits_roll_call
+                && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
             let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
             post.tell(worker, Notice::Routes(routes.clone()));
             post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));

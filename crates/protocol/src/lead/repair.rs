@@ -86,6 +86,14 @@ impl Lead {
         storage
     }
 
+    /// Whether repair by these orders keeps a blob, if it is needed. They may be older than an earlier lead's receipt
+    /// for it, and then do not mention it, or do not say which of a block's versions counts.
+    pub(super) fn is_looked_after(&self, name: BlobName, orders: &Orders) -> bool {
+        let has_no_rival = || self.census.versions(name.dataset, name.block).iter().all(|(other, _)| *other == name);
+        let order = orders.datasets.get(&name.dataset);
+        order.map_or(orders.live.is_dead(name.dataset.0), |order| order.pinned || has_no_rival())
+    }
+
     /// A worker that died just before may not be suspected yet, so a receipt or a release needs a sign of life.
     fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
         let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));

@@ -11,7 +11,7 @@ use freewheel_certificate::Tolerance;
 use freewheel_model::Gallery;
 use freewheel_protocol::{JobOptions, JobRecord, JobState};
 
-use crate::{Breach, Client, Dice, Fleet, Order, Problem, Simulation, Source, Statistics};
+use crate::{Breach, Client, Dice, Fleet, Node, Order, Problem, Simulation, Source, Statistics};
 
 /// Plays a scene once for each seed, under the auditor's eyes, on so many machines at each site. No method may fail.
 fn play(
@@ -65,6 +65,12 @@ async fn see_certified(client: &Client, mut job: JobRecord) -> Result<JobRecord,
         job = client.watch(&job).await?.unwrap_or(job);
     }
     Ok(job)
+}
+
+fn far_lead(simulation: &Simulation) -> Node {
+    let world = simulation.world();
+    let (coordinator, leads) = (world.seated("coordinator"), world.seated("lead/"));
+    leads.into_iter().find(|lead| !coordinator.contains(lead)).expect("there are two sites")
 }
 
 fn tells_of(job: &JobRecord, words: &str) -> bool {

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use freewheel_protocol::{JobOptions, JobRecord};
 
-use super::{order, play, problem, see_certified, submit, tells_of};
+use super::{far_lead, order, play, problem, see_certified, submit, tells_of};
 use crate::{
-    Breach, Client, Dice, Node, Order, Simulation,
+    Breach, Client, Dice, Order, Simulation,
     world::{Cue, Death},
 };
 
@@ -67,10 +67,4 @@ async fn reach_the_third_step(simulation: &Simulation, client: &Client, dice: &m
     }
     simulation.sleep(dice.seconds(0.08, 0.25)).await;
     Ok(recorded())
-}
-
-fn far_lead(simulation: &Simulation) -> Node {
-    let world = simulation.world();
-    let (coordinator, leads) = (world.seated("coordinator"), world.seated("lead/"));
-    leads.into_iter().find(|lead| !coordinator.contains(lead)).expect("there are two sites")
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use freewheel_protocol::{BlobName, Reply, Request};
 
-use super::{order, play, problem, see_certified, submit};
+use super::{far_lead, order, play, problem, see_certified, submit};
 use crate::{
     Fleet, Node, Simulation,
-    world::{Death, Image, SCRUB_INTERVAL},
+    world::{Cue, Death, Image, SCRUB_INTERVAL},
 };
 
 const STALL: Duration = Duration::from_secs(20);
@@ -74,6 +74,32 @@ fn copies_are_made_again_at_once_when_a_worker_comes_back_without_them() {
         while !is_back(client.ask_once(Request::Cluster).await?) {}
         simulation.sleep(Duration::from_millis(1000)).await;
         assert!(!held.is_empty() && held.iter().all(|&name| copies(simulation, name) >= 2));
+        Ok(())
+    });
+}
+
+/// A lead that returns to office has the orders of its last term, until the coordinator gives it others.
+#[test]
+fn no_worker_is_released_on_orders_that_are_older_than_its_blobs() {
+    play(0..4, &[2, 2], async |simulation, client, _| {
+        client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
+        let former = far_lead(simulation);
+        let life = simulation.world().pause(former);
+        simulation.sleep(Duration::from_secs(3)).await;
+        simulation.world().resume(former, life);
+        client.load(&problem(simulation, "cube:side=4,seed=2", 2)).await?;
+
+        let (leaver, site) = (far_lead(simulation), simulation.world()[former].site);
+        let coordinator = simulation.world().seated("coordinator")[0];
+        simulation.world().crash(coordinator, Death::PowerLoss);
+        simulation.world().drain(leaver);
+        simulation.wait_for(Some(Cue::Elected), STALL).await;
+        simulation.sleep(Duration::from_millis(50)).await;
+        simulation.world().add_machine(site, 1, 1.0);
+        // The auditor counts the copies as it leaves.
+        while !simulation.world()[leaver].retired {
+            simulation.sleep(Duration::from_millis(100)).await;
+        }
         Ok(())
     });
 }
