@@ -36,17 +36,19 @@ impl System {
             rows.len() + keys.chunk_by(Key::eq).filter(|repeats| repeats[0] as u32 != (repeats[0] >> 32) as u32).count()
         });
         let matrix = Matrix::written(pages, &lengths, threads, |piece, rows, writer| {
-            let share = |repeats: &[Key]| {
-                let from = repeats[0] as u32;
-                (from, damping * repeats.len() as f64 / f64::from(degrees[from as usize].load(Relaxed)))
-            };
+            let degree = |page: u32| f64::from(degrees[page as usize].load(Relaxed));
+            let share =
+                |repeats: &[Key]| (repeats[0] as u32, damping * repeats.len() as f64 / degree(repeats[0] as u32));
+            // 1 less the page's own share. Subtracting that would cancel, and lose more than a certificate allows for.
+            let kept = |page, loops: f64| (degree(page) - loops + (1.0 - damping) * loops) / degree(page);
             let mut links = groups[piece].chunk_by(Key::eq).peekable();
             for row in rows.start as u32..rows.end as u32 {
                 let diagonal = key(row, row);
                 while let Some((from, share)) = links.next_if(|repeats| repeats[0] < diagonal).map(share) {
                     writer.push(from, -share);
                 }
-                writer.push(row, 1.0 - links.next_if(|repeats| repeats[0] == diagonal).map_or(0.0, |own| share(own).1));
+                let loops = links.next_if(|repeats| repeats[0] == diagonal);
+                writer.push(row, loops.map_or(1.0, |loops| kept(row, loops.len() as f64)));
                 while let Some((from, share)) = links.next_if(|repeats| repeats[0] < key(0, row + 1)).map(share) {
                     writer.push(from, -share);
                 }
