@@ -118,8 +118,7 @@ def test_bad_requests_are_refused_with_the_reason(run, tmp_path):
 
 def test_anybody_can_check_an_error_bound_from_its_witness(run, fetch):
     job = run("submit", "aquifer", "--max-error", 1e-3, "--wait").json()
-    x, v, diagonal = fetch(job), fetch(job, "--witness"), A.diagonal()
-    least = (A @ v / diagonal).min()
-    assert v.min() > 0 and least > 0
-    assert v.max() / least * abs((B - A @ x) / diagonal).max() <= job["error_bound"] <= 1e-3
+    x, v = fetch(job), fetch(job, "--witness")
+    assert v.min() > 0 and (A @ v).min() > 0
+    assert v.max() * (abs(B - A @ x) / (A @ v)).max() <= job["error_bound"] <= 1e-3
     assert run("verify", job["id"]).json()["error_bound"] == pytest.approx(job["error_bound"])

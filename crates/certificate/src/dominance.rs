@@ -25,6 +25,8 @@ pub struct Dominance {
     pub has_like_signs: bool,
     /// Then a row's ratio is 1 less its [margin](freewheel_model::kind::Kind::margin) over `|aᵢᵢ|`, and the rest says nothing.
     pub is_nonlinear: bool,
+    /// `Σ |aᵢᵢ|`, roughly. No proof rests on it.
+    pub diagonal_sum: f64,
 }
 
 impl Default for Dominance {
@@ -35,6 +37,7 @@ impl Default for Dominance {
             column_margin: f64::INFINITY,
             has_like_signs: false,
             is_nonlinear: false,
+            diagonal_sum: 0.0,
         }
     }
 }
@@ -46,6 +49,7 @@ impl Dominance {
         lower(&mut self.column_margin, other.column_margin);
         self.has_like_signs |= other.has_like_signs;
         self.is_nonlinear |= other.is_nonlinear;
+        self.diagonal_sum += other.diagonal_sum;
     }
 }
 
@@ -75,6 +79,7 @@ impl Weighed {
             patch.rows().zip(patch.diagonals()).take(patch.own_rows()).enumerate()
         {
             let mut sum = 0.0;
+            of_rows.diagonal_sum += diagonal.abs();
             if let Some((kind, equation)) = patch.nonlinear_row(row) {
                 let margin = (kind.margin(equation).max(0.0) / diagonal.abs()).min(1.0);
                 raise(&mut of_rows.row_ratio, 1.0 - margin + 2.0 * f64::EPSILON);

@@ -36,9 +36,9 @@ pub struct Fence {
 
 /// What a block's values are held against, while they are meant to be a fence.
 #[derive(Clone, Debug)]
-pub struct Fencing {
+pub(crate) struct Fencing {
     side: Side,
-    centre: Slab<f64>,
+    pub centre: Slab<f64>,
     true_rhs: Slab<f64>,
 }
 
@@ -73,6 +73,14 @@ pub struct Enclosure {
 }
 
 impl Side {
+    /// Reflects any value that is on the other side of the centre. One fence so becomes a very good guess at the other.
+    pub fn reflect(self, values: &[f64], centre: &[f64]) -> Slab<f64> {
+        let reflected = |(&value, &centre): (&f64, &f64)| {
+            if self.sign() * (value - centre) >= 0.0 { value } else { centre - (value - centre) }
+        };
+        values.iter().zip(centre).map(reflected).collect()
+    }
+
     fn sign(self) -> f64 {
         if self == Self::Above { 1.0 } else { -1.0 }
     }
@@ -115,18 +123,7 @@ impl Equations {
 }
 
 impl Fencing {
-    pub fn centre(&self) -> &Slab<f64> {
-        &self.centre
-    }
-
-    /// Reflects any value that is on the wrong side of the centre. One fence so becomes a very good guess at the other.
-    pub fn to_its_side(&self, guess: &[f64]) -> Slab<f64> {
-        let is_on_it = |value: f64, centre: f64| self.side.sign() * (value - centre) >= 0.0;
-        let pairs = guess.iter().zip(self.centre.iter());
-        pairs.map(|(&value, &centre)| if is_on_it(value, centre) { value } else { centre - (value - centre) }).collect()
-    }
-
-    pub(crate) fn standing(&self, equations: &Equations, own: &[f64], outside: &[f64]) -> Standing {
+    pub fn standing(&self, equations: &Equations, own: &[f64], outside: &[f64]) -> Standing {
         let (rows, sign, mut near) =
             (Rows::new(&equations.patch, &self.true_rhs, own, outside), self.side.sign(), Vec::new());
         let mut standing = Standing { failing_rows: 0, gap: 0.0, reach: f64::MAX, least_reaching_row: 0 };
@@ -158,21 +155,23 @@ impl Standing {
 
 impl Tally {
     /// The residual of the shifted equations, and the vector's clearance if it is a fence. Takes each block's pinned hashes.
-    pub fn fence(
-        &self,
-        fence: Fence,
-        [rows, rhs, centre]: [&[Hash]; 3],
-    ) -> Result<(Residual, Option<Clearance>), Void> {
+    pub fn fence(&self, fence: Fence, pinned: [&[Hash]; 3]) -> Result<(Residual, Option<Clearance>), Void> {
+        let [rows, rhs, centre] = pinned;
         let shifted = Vec::from_iter(rhs.iter().zip(centre).map(|(&rhs, &centre)| fence.rhs_hash(rhs, centre)));
         let trial = self.residual(rows, &shifted)?;
         let Standing { failing_rows, gap, reach, least_reaching_row } = self.standing.ok_or(Void::WrongInput)?;
-        let subject_hash = Hash::of_list(&[rows, rhs, centre].map(Hash::of_list));
+        let subject_hash = Enclosure::subject(pinned);
         let clearance = Clearance { side: fence.side, gap, reach, least_reaching_row, subject_hash };
         Ok((trial, Some(clearance).filter(|_| failing_rows == 0 && trial.is_finite() && gap.is_finite())))
     }
 }
 
 impl Enclosure {
+    /// Takes each block's hashes of the rows, the right-hand side and the centre.
+    pub(crate) fn subject(pinned: [&[Hash]; 3]) -> Hash {
+        Hash::of_list(&pinned.map(Hash::of_list))
+    }
+
     /// `None` if the box goes beyond the reach of both.
     pub fn between(below: Clearance, above: Clearance) -> Option<Self> {
         let are_a_pair =

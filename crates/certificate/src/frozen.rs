@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
 
-use crate::{Fencing, Tally, checksum::Checksum, rows::Rows};
+use crate::{Tally, checksum::Checksum, enclosure::Fencing, rows::Rows, tailoring::Tailoring};
 
 /// A block's equations as they were stored, and the hashes that they were read under.
 #[derive(Clone, Debug)]
@@ -14,7 +14,9 @@ pub struct Equations {
     pub rhs: Slab<f64>,
     pub rhs_hash: Hash,
     /// Present if they are [shifted](Self::shifted).
-    pub fencing: Option<Fencing>,
+    pub(crate) fencing: Option<Fencing>,
+    /// Present if they are [tailored](Self::tailored).
+    pub(crate) tailoring: Option<Tailoring>,
 }
 
 /// Values for a block's own rows that can no longer change.
@@ -31,7 +33,12 @@ pub struct BadBorder(pub BlockId);
 
 impl Equations {
     pub fn new(patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
-        Self { patch, patch_hash, rhs, rhs_hash, fencing: None }
+        Self { patch, patch_hash, rhs, rhs_hash, fencing: None, tailoring: None }
+    }
+
+    /// The vector that they were shifted around, or tailored to.
+    pub fn centre(&self) -> Option<&Slab<f64>> {
+        self.fencing.as_ref().map(|fencing| &fencing.centre).or(self.tailoring.as_ref().map(|it| &it.centre))
     }
 
     /// This block's part of the squared norm that a relative tolerance is relative to.
@@ -63,7 +70,9 @@ impl Frozen {
 
     /// What each adjacent block needs of these values.
     pub fn borders(&self) -> impl Iterator<Item = (BlockId, Slab<f64>)> {
-        let border = |points: &[u32]| points.iter().map(|&point| self.values[point as usize]).collect();
+        let border = |points: &[u32]| {
+            self.vectors().flat_map(|values| points.iter().map(|&point| values[point as usize])).collect()
+        };
         self.neighbours().map(move |neighbour| (neighbour.block, border(&neighbour.exports[0])))
     }
 
@@ -71,27 +80,37 @@ impl Frozen {
     ///
     /// A nonlinear row has `b − f(x)` instead, and the residual of zero in the place of `b`.
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
-        let Equations { patch, patch_hash, rhs, rhs_hash, fencing } = &self.equations;
+        let Equations { patch, patch_hash, rhs, rhs_hash, fencing, tailoring } = &self.equations;
         let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
         let mut tally =
             Tally::of_block(patch.block, self.hash, Checksum::of_input(patch.block, *patch_hash, *rhs_hash));
 
         // A point that no border fills stays NaN, and so can never be part of a certificate.
-        let mut outside = vec![f64::NAN; patch.within[1] as usize - patch.own_rows()];
+        let mut outsides =
+            Vec::from_iter(self.vectors().map(|_| vec![f64::NAN; patch.within[1] as usize - patch.own_rows()]));
         for (neighbour, (_, sent)) in self.neighbours().zip(self.borders()) {
             let (imports, exports) = (&neighbour.imports[0], &neighbour.exports[0]);
-            let used = borders.get(&neighbour.block).filter(|border| border.len() == imports.len());
+            let used = borders.get(&neighbour.block).filter(|border| border.len() == outsides.len() * imports.len());
             let used = used.ok_or(BadBorder(neighbour.block))?;
-            for (&point, &value) in imports.iter().zip(used.iter()) {
-                outside[point as usize - patch.own_rows()] = value;
+            for (outside, values) in outsides.iter_mut().zip(used.chunks(imports.len().max(1))) {
+                imports
+                    .iter()
+                    .zip(values)
+                    .for_each(|(&point, &value)| outside[point as usize - patch.own_rows()] = value);
             }
             tally.borders_used += Checksum::of_border(neighbour.block, patch.block, &ids(imports), used);
             tally.borders_sent += Checksum::of_border(patch.block, neighbour.block, &ids(exports), &sent);
         }
 
-        tally.sums = Rows::new(patch, rhs, &self.values, &outside).sums();
-        tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, &outside));
+        let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
+        tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
+        tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)
+    }
+
+    /// Those whose borders are exchanged.
+    fn vectors(&self) -> impl Iterator<Item = &[f64]> {
+        [&*self.values].into_iter().chain(self.equations.tailoring.as_ref().map(|tailoring| &*tailoring.centre))
     }
 
     fn neighbours(&self) -> impl Iterator<Item = &Neighbour> {

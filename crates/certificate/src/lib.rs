@@ -24,13 +24,14 @@ mod norm;
 mod residual;
 mod rows;
 mod sums;
+mod tailoring;
 mod tally;
 mod tolerance;
 mod verdict;
 
 pub use amplification::{Amplification, Proof};
 pub use dominance::{Dominance, Weighed};
-pub use enclosure::{Clearance, Enclosure, Fence, Fencing, Side};
+pub use enclosure::{Clearance, Enclosure, Fence, Side};
 pub use frozen::{BadBorder, Equations, Frozen};
 pub use residual::Residual;
 pub use sums::Size;

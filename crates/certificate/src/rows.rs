@@ -64,7 +64,7 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
-    fn linear(&self, row: usize) -> Row {
+    pub fn linear(&self, row: usize) -> Row {
         let span = self.starts[row] as usize..self.starts[row + 1] as usize;
         let (id, rhs, columns, entries) =
             (self.ids[row], self.rhs[row], &self.columns[span.clone()], &self.entries[span]);

@@ -66,7 +66,9 @@ impl Criterion {
     fn error(&self, residual: &Residual) -> Size {
         let unbounded = Size { computed: f64::INFINITY, rounding: 0.0 };
         let enclosed = self.enclosure.map(|enclosure| enclosure.error(residual));
-        enclosed.or(self.amplification.map(|amplification| amplification.error(residual))).unwrap_or(unbounded)
+        let amplified = self.amplification.map(|amplification| amplification.error(residual));
+        let by_size = |one: &Size, other: &Size| residual.at_most(*one).total_cmp(&residual.at_most(*other));
+        enclosed.into_iter().chain(amplified).min_by(by_size).unwrap_or(unbounded)
     }
 }
 

@@ -12,12 +12,15 @@ mod nonlinear;
 mod plain;
 mod remedied;
 mod rounds;
+mod spread;
+mod tailored;
 mod tiers;
 mod turned;
 mod turns;
 mod unit;
 
 pub use method::{Method, Role};
+pub use tailored::Tailored;
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

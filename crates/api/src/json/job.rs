@@ -37,7 +37,7 @@ pub struct Job {
     pub starting_residual: Option<f64>,
     /// What the certificate's `error_bound` rests on.
     pub amplification: Option<Amplification>,
-    /// What it rests on instead, for a nonlinear system that is no contraction.
+    /// A bound on this result alone: by a witness that was tailored to it, or by fences if there is no `amplification`.
     pub enclosure: Option<Enclosure>,
     /// For progress bars: about the relative residual at which the tolerance will be met. Nothing is promised of it.
     pub target_relative_residual: f64,

@@ -80,7 +80,7 @@ pub struct JobRecord {
     pub events: Vec<Event>,
     /// The best snapshot that is stored. Not certified.
     pub checkpoint: Option<Checkpoint>,
-    /// While the checkpoint's error is being bounded by fences.
+    /// While the checkpoint's error is being bounded, by fences or by a tailored witness.
     pub enclosing: Option<Enclosing>,
     /// Under audit, the frozen vector of every report.
     pub audited: Vec<Dataset>,
@@ -144,6 +144,7 @@ pub struct Checkpoint {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Enclosing {
+    /// The fences' shift, or the tailored witness's unit.
     pub shift: f64,
     /// The latest stored step towards a fence.
     pub origin: Option<Checkpoint>,

@@ -28,6 +28,10 @@ impl Diagnosis {
         }
     }
 
+    pub fn dominance(&self) -> Option<Dominance> {
+        if let Self::Known { dominance, .. } = self { Some(*dominance) } else { None }
+    }
+
     fn islands(&self) -> &[Island] {
         if let Self::Known { islands, .. } = self { islands } else { &[] }
     }

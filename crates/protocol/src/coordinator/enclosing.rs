@@ -1,24 +1,40 @@
-//! Bounding the error of a nonlinear system that is no contraction, by a fence on each side of its answer.
+//! Bounding the error of one vector, the *centre*: by fences if the system is nonlinear, and else by a tailored witness.
 //!
-//! The job first goes on until its residual is all rounding, and that checkpoint is the *centre*. The run then turns aside
-//! to solve for the fence above, and then for the one below. Last, the centre is frozen again, and ends the job as any
-//! certified snapshot does. Each stage follows from the job's record, so a new coordinator carries on from there.
+//! The job first solves, and stores the centre as its checkpoint. The run then turns aside to solve for the fence above and
+//! the one below, or for the witness. Last, the centre is frozen again, and ends the job as any certified snapshot does.
+//! Each stage follows from the job's record, so a new coordinator carries on from there.
 
-use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Quantity, Residual, Side};
+use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity, Residual, Side};
 
-use super::{Coordinator, newton, sites::Sites, supervisor::Verdict, timing::Purpose};
-use crate::{Checkpoint, Enclosing, JobRecord, Time, notice::Aim};
+use super::{
+    Coordinator, newton, premises::SEEKING_WITNESS, run::Run, sites::Sites, supervisor::Verdict, timing::Purpose,
+};
+use crate::{Checkpoint, Enclosing, Time, notice::Aim};
 
-impl JobRecord {
-    /// The fence that it should be seeking, or the last one if it has both.
-    pub(super) fn fence(&self) -> Option<Aim> {
-        let (Enclosing { shift, above, .. }, centre) = (self.enclosing?, self.checkpoint?.vector.id);
-        let side = if above.is_none() { Side::Above } else { Side::Below };
-        Some(Aim::Fence { fence: Fence { side, shift }, centre })
+/// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
+pub(super) const TAILORED_AT: f64 = 1e-8;
+
+impl Run {
+    /// Only a quick method can afford digits that a loose bound would not need, and only on the witness's own set-up.
+    pub fn can_tailor(&self) -> bool {
+        let is_plain = self.job.diagnosis.dominance().is_some_and(|matrix| !matrix.has_like_signs);
+        is_plain && self.layout.nonlinear.is_none() && self.order.method.lets_blocks_rest() && !self.is_troubled()
     }
 }
 
 impl Coordinator {
+    /// What the running job should be seeking, if it has a centre. Once that is bounded, what it sought last.
+    pub(super) fn aim_around_centre(&self) -> Option<Aim> {
+        let run = self.run.as_ref()?;
+        let job = self.job(run.order.job)?;
+        let (Enclosing { shift, above, .. }, centre) = (job.enclosing?, job.checkpoint?.vector.id);
+        let side = if above.is_none() { Side::Above } else { Side::Below };
+        Some(match run.layout.nonlinear {
+            Some(_) => Aim::Fence { fence: Fence { side, shift }, centre },
+            None => Aim::TailoredWitness { unit: shift, centre },
+        })
+    }
+
     /// Whether the running job asks for a bound that only fences can give.
     pub(super) fn needs_fences(&self) -> bool {
         self.run.as_ref().is_some_and(|run| {
@@ -27,30 +43,52 @@ impl Coordinator {
         })
     }
 
-    /// What a vector must meet to be the centre, of a job that has none yet.
+    /// What a vector must meet to be the centre, of a job that wants one.
     pub(super) fn demands_on_centre(&self, residual: &Residual) -> Option<Vec<Demand>> {
-        let order = self.run.as_ref()?.order;
-        let on_residual = self.criterion(order.job).demands(residual).filter(|demand| demand.on != Quantity::Error);
-        (order.aim == Aim::Solution && self.needs_fences())
-            .then(|| on_residual.chain([Fence::demand_on_centre(residual)]).collect())
+        let run = self.run.as_ref().filter(|run| run.order.aim == Aim::Solution)?;
+        let criterion = self.criterion(run.order.job);
+        let on_centre = if self.needs_fences() {
+            Fence::demand_on_centre(residual)
+        } else {
+            criterion.tolerance.max_error.filter(|_| criterion.amplification.is_none() && run.can_tailor())?;
+            let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
+            Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
+        };
+        Some(criterion.demands(residual).filter(|demand| demand.on != Quantity::Error).chain([on_centre]).collect())
     }
 
     /// The checkpoint, which has this residual, is to be the centre.
     pub(super) fn begin_enclosing(&mut self, now: Time, centre: &Residual) {
         let run = self.run.as_mut().expect("only a run has a centre");
-        run.note(now, "began to solve for a fence on each side of the answer, which bound its error".into());
-        let shift = Fence::shift_around(centre);
+        let (shift, news) = match run.job.diagnosis.dominance().filter(|_| run.layout.nonlinear.is_none()) {
+            Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
+            None => (
+                Fence::shift_around(centre),
+                "began to solve for a fence on each side of the answer, which bound its error",
+            ),
+        };
+        run.note(now, news.into());
         self.edit_running_job(now).enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
+        self.follow_the_record(now);
+    }
+
+    /// If the witness does not bound a centre closely enough, the job goes on by its amplification, as any later one does.
+    pub(super) fn handle_witness(&mut self, now: Time, enclosure: Option<Enclosure>) {
+        self.run.as_mut().expect("only a run finds a witness").snapshot = None;
+        let job = self.edit_running_job(now);
+        let enclosure = enclosure.filter(|enclosure| is_within(*enclosure, job.options.tolerance.max_error));
+        job.enclosing =
+            job.enclosing.filter(|_| enclosure.is_some()).map(|enclosing| Enclosing { enclosure, ..enclosing });
         self.follow_the_record(now);
     }
 
     /// A centre can be found again, so a job does not wait for one that is lost.
     pub(super) fn abandon_lost_centre(&mut self, now: Time, sites: &Sites) {
         let Some(run) = &mut self.run else { return };
-        if let Aim::Fence { centre, .. } = run.order.aim
+        if let Some(centre) = run.order.aim.centre()
             && !sites.missing(&run.layout, &[centre]).is_empty()
         {
-            run.note(now, "went back to solving, since part of the answer to be fenced in was lost".into());
+            run.note(now, "went back to solving, since part of the answer whose error it was bounding was lost".into());
             self.edit_running_job(now).enclosing = None;
         }
     }
@@ -82,11 +120,11 @@ impl Coordinator {
 
     fn handle_clearance(&mut self, now: Time, clearance: Clearance) -> Option<()> {
         let job = self.edit_running_job(now);
-        let (limit, enclosing) = (job.options.tolerance.max_error?, job.enclosing.as_mut()?);
+        let (limit, enclosing) = (job.options.tolerance.max_error, job.enclosing.as_mut()?);
         match enclosing.above {
             None => enclosing.above = Some(clearance),
             Some(above) => match Enclosure::between(clearance, above) {
-                Some(enclosure) if enclosure.radius <= limit => enclosing.enclosure = Some(enclosure),
+                Some(enclosure) if is_within(enclosure, limit) => enclosing.enclosure = Some(enclosure),
                 found => {
                     self.follow(now, Verdict::Hopeless(shortfall(found, above)));
                     return Some(());
@@ -96,6 +134,11 @@ impl Coordinator {
         self.follow_the_record(now);
         Some(())
     }
+}
+
+/// With room for the slack that a verdict adds to every size.
+fn is_within(enclosure: Enclosure, limit: Option<f64>) -> bool {
+    limit.is_some_and(|limit| 1.001 * enclosure.radius <= limit)
 }
 
 fn shortfall(found: Option<Enclosure>, above: Clearance) -> String {

@@ -4,7 +4,8 @@
 //! lacking follows from the catalog, so a new coordinator carries on from whatever was recorded.
 //!
 //! For the amplification the matrix is weighed first, while the run goes on. Only if it is not dominant enough does the
-//! run turn aside to solve for a witness, on the same set-up where it can.
+//! run turn aside to solve for a witness, on the same set-up where it can. That is put off until there is an answer to
+//! [tailor it to](super::enclosing), while all goes well.
 
 use std::sync::Arc;
 
@@ -13,9 +14,12 @@ use freewheel_model::inspection::Island;
 
 use super::{Coordinator, diagnosis::Diagnosis, sites::Sites, supervisor::Verdict};
 use crate::{
-    Dataset, DatasetId, JobId, JobRecord, JobState, Time,
+    Dataset, DatasetId, JobId, JobState, Time,
     notice::{Aim, Subject},
 };
+
+pub(super) const SEEKING_WITNESS: &str =
+    "began to solve for a witness, which bounds the error of every job on this model";
 
 impl Coordinator {
     pub(super) fn criterion(&self, id: JobId) -> Criterion {
@@ -32,9 +36,13 @@ impl Coordinator {
         Some(match order.aim {
             Aim::Solution if tolerance.reduction > 0.0 && start.is_none() => Subject::Guess,
             Aim::Solution if self.needs_fences() => Subject::Iterate,
-            Aim::Solution if tolerance.max_error.is_some() && amplification.is_none() => Subject::Matrix,
+            Aim::Solution
+                if tolerance.max_error.is_some() && amplification.is_none() && diagnosis.dominance().is_none() =>
+            {
+                Subject::Matrix
+            }
             Aim::Solution if matches!(diagnosis, Diagnosis::Wanted) => Subject::Matrix,
-            Aim::Fence { .. } if enclosure.is_some() => Subject::Centre,
+            _ if enclosure.is_some() => Subject::Centre,
             _ => Subject::Iterate,
         })
     }
@@ -81,8 +89,9 @@ impl Coordinator {
                            give a tolerance on the residual instead";
                 self.end(now, JobState::NotCertified, Some(why.into()));
             }
+            None if run.can_tailor() => {}
             None => {
-                run.note(now, "began to solve for a witness, which bounds the error of every job on this model".into());
+                run.note(now, SEEKING_WITNESS.into());
                 self.turn_to(now, if dominance.has_like_signs { Aim::WitnessByComparison } else { Aim::Witness });
             }
         }
@@ -91,13 +100,13 @@ impl Coordinator {
     /// The snapshot stays until a witness is stored, so that anybody can check it later.
     pub(super) fn conclude_witness(&mut self, now: Time, sites: &Sites) -> Option<()> {
         let run = self.run.as_mut()?;
-        let trial = run.snapshot.as_ref()?.tallied.as_ref()?.residual;
+        let (trial, enclosure) = run.snapshot.as_ref()?.tallied.as_ref().map(|it| (it.residual, it.enclosure))?;
         if let Some(amplification) = Amplification::by_witness(&trial) {
             let witness = self.store_snapshot(sites)?;
             let run = self.run.as_mut()?;
-            run.note(now, format!("found a witness in {:.0} sweeps", run.sweeps()));
+            run.note(now, format!("found a witness in {:.0} sweeps", run.sweeps() - run.job.newton.sweeps));
             self.record(amplification, Some(witness));
-            self.turn_to(now, Aim::Solution);
+            self.handle_witness(now, enclosure);
             return Some(());
         }
         let demand = Amplification::demand_on_witness(&trial);
@@ -112,10 +121,17 @@ impl Coordinator {
     /// Turns the run to what the records call for. An inherited one may be seeking something else.
     pub(super) fn follow_the_record(&mut self, now: Time) {
         let Some(order) = self.run.as_ref().map(|run| run.order) else { return };
-        let lacks_witness = order.aim.is_witness() && self.criterion(order.job).amplification.is_none();
-        let aim = self.job(order.job).and_then(JobRecord::fence).unwrap_or(Aim::Solution);
-        if aim != order.aim && !lacks_witness {
+        let Criterion { tolerance, amplification, .. } = self.criterion(order.job);
+        let is_seeking = matches!(order.aim, Aim::Witness | Aim::WitnessByComparison) && amplification.is_none();
+        let aim = self.aim_around_centre().unwrap_or(Aim::Solution);
+        if aim != order.aim && !is_seeking {
             self.turn_to(now, aim);
+        } else if order.aim == Aim::Solution
+            && tolerance.max_error.is_some()
+            && amplification.is_none()
+            && let Some(dominance) = self.run.as_ref().and_then(|run| run.job.diagnosis.dominance())
+        {
+            self.seek_amplification(now, dominance);
         }
     }
 

@@ -3,7 +3,7 @@
 //! A job is recorded as converged in one place, [`Coordinator::conclude`], and only with a certificate and with receipts
 //! for the very hashes that were certified.
 
-use freewheel_certificate::{Clearance, Equations, Residual, Void};
+use freewheel_certificate::{Clearance, Enclosure, Equations, Residual, Void};
 
 use super::{Coordinator, hopeless, newton, run::Run, sites::Sites, supervisor::is_swamped, timing::Purpose};
 use crate::{
@@ -26,6 +26,8 @@ pub(super) struct Tallied {
     pub residual: Residual,
     /// If it is a fence.
     pub clearance: Option<Clearance>,
+    /// If it is a tailored witness.
+    pub enclosure: Option<Enclosure>,
     frozen: Manifest,
 }
 
@@ -33,7 +35,9 @@ impl Coordinator {
     pub(super) fn tend_snapshot(&mut self, now: Time, sites: &Sites) {
         match self.read_tally(now, sites) {
             Some(Aim::Solution) => self.conclude(now, sites),
-            Some(Aim::Witness | Aim::WitnessByComparison) => self.conclude_witness(now, sites),
+            Some(Aim::Witness | Aim::WitnessByComparison | Aim::TailoredWitness { .. }) => {
+                self.conclude_witness(now, sites)
+            }
             Some(Aim::Fence { fence, .. }) => self.conclude_fence(now, sites, fence),
             None => None,
         };
@@ -66,17 +70,22 @@ impl Coordinator {
         let (rows, rhs) = (&manifests[&run.order.rows], &manifests[&run.order.rhs]);
         match subject {
             Subject::Iterate | Subject::Centre => {
-                let (residual, clearance) = match run.order.aim {
-                    Aim::Fence { fence, centre } if subject == Subject::Iterate => {
-                        tally.fence(fence, [rows, rhs, &manifests[&centre]])?
+                let (mut clearance, mut enclosure) = (None, None);
+                let residual;
+                match if subject == Subject::Centre { Aim::Solution } else { run.order.aim } {
+                    Aim::Solution => residual = tally.residual(rows, rhs)?,
+                    Aim::Witness | Aim::WitnessByComparison => {
+                        residual = tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()])?;
                     }
-                    aim if aim.is_witness() => {
-                        (tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()])?, None)
+                    Aim::TailoredWitness { unit, centre } => {
+                        (residual, enclosure) = tally.tailored(unit, [rows, rhs, &manifests[&centre]])?;
                     }
-                    _ => (tally.residual(rows, rhs)?, None),
-                };
-                let tallied =
-                    Tallied { at: now, residual, clearance, frozen: tally.frozen().values().copied().collect() };
+                    Aim::Fence { fence, centre } => {
+                        (residual, clearance) = tally.fence(fence, [rows, rhs, &manifests[&centre]])?
+                    }
+                }
+                let frozen = tally.frozen().values().copied().collect();
+                let tallied = Tallied { at: now, residual, clearance, enclosure, frozen };
                 let snapshot = run.snapshot.as_mut().expect("it was just tallied");
                 tracing::debug!(target: "timeline", "summed {} to {:.1e}", snapshot.order.number, tallied.residual.relative());
                 snapshot.tallied = Some(tallied);

@@ -5,7 +5,7 @@
 
 use freewheel_certificate::{Criterion, Demand, Norm, Residual};
 
-use super::run::Run;
+use super::{enclosing::TAILORED_AT, run::Run};
 use crate::notice::Aim;
 
 /// Before any snapshot has shown the shape, the first is called at these relative residuals.
@@ -29,13 +29,17 @@ impl Target {
 }
 
 impl Run {
-    pub fn target(&self, Criterion { tolerance, start, .. }: Criterion) -> Target {
+    pub fn target(&self, Criterion { tolerance, start, amplification, .. }: Criterion) -> Target {
         let (rhs_norm, start) = (self.progress.rhs_squared.sqrt(), start.unwrap_or(0.0));
         let first_look = match (self.order.aim, tolerance.max_error, tolerance.norm) {
             (Aim::Solution, None, Norm::Two) => {
                 return Target { norm: tolerance.limit(rhs_norm, start), is_known: true };
             }
             (Aim::Solution, None, Norm::Max) => tolerance.limit(rhs_norm, start) * (self.layout.unknowns as f64).sqrt(),
+            (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() => {
+                let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
+                return self.job.shown_target.unwrap_or(usual);
+            }
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
             // Its steps end by themselves, and relaxation is looked at often enough.
             (Aim::Fence { .. }, ..) => 0.0,

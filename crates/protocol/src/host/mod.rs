@@ -10,6 +10,7 @@ mod held;
 mod idling;
 mod outcome;
 mod pace;
+mod posed;
 mod reporting;
 mod resident;
 mod rest;

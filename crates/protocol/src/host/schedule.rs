@@ -72,11 +72,9 @@ impl Host {
                 (Subject::Guess, Some(_)) => {
                     Work::FreezeGuess(Some(self.shelf.fetch(resident.duty.guess?, out)?), equations, number)
                 }
-                (Subject::Centre, _) => Work::FreezeGuess(
-                    Some(equations.fencing?.centre().bytes().clone()),
-                    resident.equations.clone()?,
-                    number,
-                ),
+                (Subject::Centre, _) => {
+                    Work::FreezeGuess(Some(equations.centre()?.bytes().clone()), resident.equations.clone()?, number)
+                }
                 (Subject::Matrix, _) => Work::Weigh(equations, number),
             };
             return Some((resident.id, work));

@@ -7,10 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally};
-use freewheel_iteration::{Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Remedy, Slab, Trimmer, inspection::Islands};
+use freewheel_iteration::{Method, Start, Step, Tailored, Unit, UnitId, Update};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, Trimmer, inspection::Islands};
 
-use super::held::Held;
+use super::{held::Held, posed::Posed};
 use crate::{
     BlobName, RunId, SnapshotNumber,
     notice::{Aim, Make, Recipe, SnapshotOrder},
@@ -132,39 +132,30 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
         let Self { run, id, method, aim, layout, unit, patch, blobs, late } = self;
-        let (mut start, mut equations, mut rhs_squared) = (Start { late, ..Start::default() }, None, 0.0);
-        let mut aside = None;
-        if let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess, centre }) = blobs {
-            let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
-            let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
-            let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
-            start.guess = guess.and_then(|guess| vector(guess, patch.own_rows()));
-            start.rhs = Some(rhs.clone());
-            let centre = centre.and_then(|centre| vector(centre, patch.own_rows()));
-            let equations = equations.insert(Equations::new(patch, patch_hash, rhs, rhs_hash));
-            rhs_squared = equations.rhs_squared();
-            if let Aim::Fence { fence, .. } = aim {
-                let shifted = aside.insert(equations.shifted(fence, centre.ok_or("its centre has the wrong length")?));
-                let fencing = shifted.fencing.as_ref().expect("they are shifted");
-                start.guess = Some(start.guess.map_or(fencing.centre().clone(), |guess| fencing.to_its_side(&guess)));
-                start.rhs = Some(shifted.rhs.clone());
+        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess, centre }) = blobs else {
+            if !method.roles(&layout).iter().any(|role| role.unit == id) {
+                return Err(format!("the {method} method has no such unit"));
             }
-        } else if !method.roles(&layout).iter().any(|role| role.unit == id) {
-            return Err(format!("the {method} method has no such unit"));
-        }
-        let mut patch = equations.as_ref().map(|equations| equations.patch.clone());
-        let comparison = equations.as_ref().filter(|_| aim.is_witness()).map(Equations::comparison);
-        if let (Some(patch), Some(comparison)) = (&mut patch, &comparison) {
-            if aim == Aim::WitnessByComparison {
-                let remedy = patch.remedy.as_ref().map(Remedy::unsigned);
-                *patch = Arc::new(Patch { remedy, ..Patch::clone(&comparison.patch) });
+            let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, None));
+            unit.begin(Start { late, ..Start::default() });
+            return Ok(Begun { run, unit, equations: None, aside: None, rhs_squared: 0.0 });
+        };
+        let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
+        let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
+        let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
+        let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
+        let equations = Equations::new(patch, patch_hash, rhs, rhs_hash);
+        let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
+
+        let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, Some(patch.clone())));
+        match (aim, aside.as_ref().and_then(Equations::centre)) {
+            (Aim::TailoredWitness { unit: size, .. }, Some(centre)) => {
+                unit = Box::new(Tailored::begun(unit, patch, start, centre.clone(), size));
             }
-            start.rhs = Some(patch.diagonals().collect());
-            rhs_squared = comparison.rhs[..patch.own_rows()].iter().map(|d| d * d).sum();
+            _ => unit.begin(start),
         }
-        let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, patch));
-        unit.begin(start);
-        Ok(Begun { run, unit, equations, aside: aside.or(comparison), rhs_squared })
+        let rhs_squared = aside.as_ref().filter(|_| aim.is_witness()).unwrap_or(&equations).rhs_squared();
+        Ok(Begun { run, unit, equations: Some(equations), aside, rhs_squared })
     }
 }
 

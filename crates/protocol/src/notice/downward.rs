@@ -81,6 +81,11 @@ pub(crate) enum Aim {
     Witness,
     /// The same, where the comparison matrix is another matrix and needs a set-up of its own.
     WitnessByComparison,
+    /// The first of those, [tailored](freewheel_certificate::Equations::tailored) to the centre's residual.
+    TailoredWitness {
+        unit: f64,
+        centre: DatasetId,
+    },
     /// A vector on one side of the centre, for the error bound of a nonlinear system.
     Fence {
         fence: Fence,
@@ -90,11 +95,11 @@ pub(crate) enum Aim {
 
 impl Aim {
     pub fn is_witness(self) -> bool {
-        matches!(self, Self::Witness | Self::WitnessByComparison)
+        matches!(self, Self::Witness | Self::WitnessByComparison | Self::TailoredWitness { .. })
     }
 
     pub fn centre(self) -> Option<DatasetId> {
-        if let Self::Fence { centre, .. } = self { Some(centre) } else { None }
+        if let Self::Fence { centre, .. } | Self::TailoredWitness { centre, .. } = self { Some(centre) } else { None }
     }
 }
 
@@ -130,7 +135,7 @@ pub(crate) enum Subject {
     Iterate,
     /// The vector that the run started from.
     Guess,
-    /// The vector that fences have been put around.
+    /// The vector whose error fences or a tailored witness have bounded.
     Centre,
     /// No vector: the dominance of the rows and columns.
     Matrix,

@@ -120,7 +120,11 @@ impl Auditor {
             self.judge_stored(result, asked_at, world)?;
             self.count(format!("jobs certified by {}", job.method));
             if job.certificate.is_some_and(|certificate| certificate.criterion.enclosure.is_some()) {
-                self.count("results fenced in");
+                self.count(if order.problem.terms.is_some() {
+                    "results fenced in"
+                } else {
+                    "results with a tailored witness"
+                });
             }
             order
                 .problem

@@ -23,12 +23,16 @@ type Draw = fn(usize, bool, &mut Dice) -> Specimen;
 
 #[test]
 fn a_few_hundred_systems() {
-    examine_many("0..300", Specimen::draw, &["DominantRows", "DominantColumns", "Witness"]);
+    examine_many("0..300", Specimen::draw, &["DominantRows", "DominantColumns", "Witness", "enclosure, of Symmetric"]);
 }
 
 #[test]
 fn a_few_hundred_nonlinear_jobs() {
-    examine_many("0..100", Specimen::draw_nonlinear, &["DominantRows", "fences, of Switches", "fences, of WaterTable"]);
+    examine_many(
+        "0..100",
+        Specimen::draw_nonlinear,
+        &["DominantRows", "enclosure, of Switches", "enclosure, of WaterTable"],
+    );
 }
 
 /// `FREEWHEEL_SEEDS=0..20000` tries more, and `17..18` replays one with its trace.
@@ -132,7 +136,7 @@ impl Examiner {
                 let amplification = job.certificate.and_then(|certificate| certificate.criterion.amplification);
                 amplification.inspect(|amplification| self.count(&format!("bounds by {:?}", amplification.proof)));
                 if job.certificate.is_some_and(|certificate| certificate.criterion.enclosure.is_some()) {
-                    self.count(&format!("bounds by fences, of {:?}", specimen.kind));
+                    self.count(&format!("bounds by enclosure, of {:?}", specimen.kind));
                 }
                 latest = Some((job.id, x));
             } else if is_tame {

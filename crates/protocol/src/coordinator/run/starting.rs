@@ -96,7 +96,7 @@ impl Coordinator {
             _ => run.order.method,
         };
         let order = self.new_order(run.order.job, method, aim, false, run.elapsed_s(now));
-        let newton = Newton::after(if aim.is_witness() || run.order.aim.is_witness() { 0.0 } else { run.sweeps() });
+        let newton = Newton::after(run.sweeps());
         self.begin(now, order, run.layout, JobSoFar { reprieved: false, shown_target: None, newton, ..run.job });
     }
 

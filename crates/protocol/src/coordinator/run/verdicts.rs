@@ -99,7 +99,7 @@ impl Coordinator {
                 let gained = |&norm: &f64| {
                     norm < REFINEMENT_GAIN * run.job.refined_from.min(run.progress.rhs_squared.sqrt() * 1e-4)
                 };
-                let Some(norm) = stored_norm.filter(gained) else {
+                let Some(norm) = stored_norm.filter(gained).filter(|_| !run.order.aim.is_witness()) else {
                     return match verdict {
                         Verdict::Rough => self.follow_roughness(now),
                         _ => self.follow(now, Verdict::Failed("stalled")),

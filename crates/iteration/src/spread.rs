@@ -1,0 +1,64 @@
+//! Spreading a stored vector from each block's own rows over its neighbours' patches, before a run proper can begin.
+
+use freewheel_model::{Patch, Slab};
+
+use crate::{
+    Channel, Payload, Update,
+    plain::{guess_for, is_guess, neighbour_index, take_guess},
+};
+
+/// Apart from the linear methods' own, and below those of [`rounds`](crate::rounds).
+pub(crate) const CHANNEL: Channel = Channel::Start(15);
+
+#[derive(Default)]
+pub(crate) struct Spread {
+    pub own: Vec<f64>,
+    has_spoken: bool,
+    borders: Vec<Option<Slab<f64>>>,
+    /// The newest of what has come meanwhile on each other channel.
+    others: Vec<Update>,
+}
+
+impl Spread {
+    pub fn new(patch: &Patch, own: Vec<f64>) -> Self {
+        Self { own, borders: vec![None; patch.neighbours.len()], ..Self::default() }
+    }
+
+    pub fn has_spoken(&self) -> bool {
+        self.has_spoken
+    }
+
+    pub fn speak(&mut self, patch: &Patch, publish: &mut Vec<Update>) {
+        self.has_spoken = true;
+        for (i, neighbour) in patch.neighbours.iter().enumerate() {
+            publish.push(Update::values(neighbour.block.into(), CHANNEL, guess_for(patch, i, Some(&self.own))));
+        }
+    }
+
+    pub fn receive(&mut self, patch: &Patch, update: Update) {
+        if update.channel != CHANNEL {
+            self.others.retain(|older| (older.peer, older.channel) != (update.peer, update.channel));
+            self.others.push(update);
+        } else if let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload)
+            && is_guess(patch, i, &values)
+        {
+            self.borders[i] = Some(values);
+        }
+    }
+
+    /// Whether it has spoken, and some neighbour has not.
+    pub fn is_waiting(&self) -> bool {
+        self.has_spoken && self.borders.iter().any(Option::is_none)
+    }
+
+    pub fn on_every_point(&mut self, patch: &Patch) -> Vec<f64> {
+        let mut x = std::mem::take(&mut self.own);
+        x.resize(patch.ids.len(), 0.0);
+        self.borders.iter().flatten().enumerate().for_each(|(i, border)| take_guess(patch, i, border, &mut x));
+        x
+    }
+
+    pub fn others(&mut self) -> impl Iterator<Item = Update> {
+        self.others.drain(..)
+    }
+}

@@ -1,0 +1,52 @@
+//! What a block is given to solve, and what its values are judged by, for each aim that a run can have.
+
+use std::sync::Arc;
+
+use freewheel_certificate::Equations;
+use freewheel_iteration::Start;
+use freewheel_model::{Patch, Remedy, Slab};
+
+use crate::notice::Aim;
+
+pub(super) struct Posed {
+    pub patch: Arc<Patch>,
+    pub start: Start,
+    /// Absent if it is judged by the job's own equations.
+    pub aside: Option<Equations>,
+}
+
+impl Posed {
+    pub fn new(
+        aim: Aim,
+        equations: &Equations,
+        guess: Option<Slab<f64>>,
+        centre: Option<Slab<f64>>,
+        late: bool,
+    ) -> Result<Self, String> {
+        let (patch, centre) = (equations.patch.clone(), centre.ok_or("its centre has the wrong length"));
+        // A checkpoint is no guess at a witness.
+        let (patch, rhs, guess, aside) = match aim {
+            Aim::Solution => (patch, equations.rhs.clone(), guess, None),
+            Aim::Witness => (patch, equations.patch.diagonals().collect(), None, Some(equations.comparison())),
+            Aim::WitnessByComparison => {
+                let (comparison, remedy) = (equations.comparison(), patch.remedy.as_ref().map(Remedy::unsigned));
+                (
+                    Arc::new(Patch { remedy, ..Patch::clone(&comparison.patch) }),
+                    comparison.rhs.clone(),
+                    None,
+                    Some(comparison),
+                )
+            }
+            Aim::TailoredWitness { unit, .. } => {
+                (patch, equations.rhs.clone(), None, Some(equations.tailored(centre?, unit)))
+            }
+            Aim::Fence { fence, .. } => {
+                let (centre, side) = (centre?, fence.side);
+                let guess = guess.map_or(centre.clone(), |guess| side.reflect(&guess, &centre));
+                let shifted = equations.shifted(fence, centre);
+                (patch, shifted.rhs.clone(), Some(guess), Some(shifted))
+            }
+        };
+        Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late }, aside })
+    }
+}
