@@ -17,10 +17,10 @@ use freewheel_model::{Hash, Patch, Slab};
 
 use crate::{Amplification, Dominance, Enclosure, Equations, Residual, Tally, Void, rows::Rows};
 
-/// The unit is this many times the mean of `|r| / d`, so that other vectors' bounds are only about a quarter looser...
-const MEANS: f64 = 4.0;
+/// The unit is this many times the mean of `|r| / d`, so that other vectors' bounds are only about half as large again...
+const MEANS: f64 = 2.0;
 /// ...and however the rows are scaled, no more than this many times...
-const MOST_GAIN: f64 = 100.0;
+const MOST_GAIN: f64 = 1000.0;
 /// ...and the rounding of `r` is no obstacle to finding `v`.
 const ROUNDINGS: f64 = 40.0;
 

@@ -41,8 +41,9 @@ impl Spread {
             self.others.push(update);
         } else if let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload)
             && is_guess(patch, i, &values)
+            && let Some(border) = self.borders.get_mut(i)
         {
-            self.borders[i] = Some(values);
+            *border = Some(values);
         }
     }
 

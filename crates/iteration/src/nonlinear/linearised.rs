@@ -8,16 +8,13 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Patch, Slab};
+use freewheel_model::Patch;
 
 use super::{first_values, linearise, relax};
 use crate::{
-    Channel, Payload, Readiness, Start, Step, Unit, Update,
-    plain::{guess_for, is_guess, neighbour_index, take_guess},
+    Readiness, Start, Step, Unit, Update,
+    spread::{self, Spread},
 };
-
-/// Apart from the linear methods' own, and below those of [`rounds`](crate::rounds).
-const ORIGIN: Channel = Channel::Start(15);
 
 type MakeLinear = Box<dyn Fn(Arc<Patch>) -> Box<dyn Unit> + Send>;
 
@@ -30,13 +27,11 @@ pub(crate) struct Linearised {
 #[derive(Default)]
 struct Run {
     start: Start,
-    /// A value for each own row from the first step on, and for each point once all neighbours have spoken.
+    /// The origin on its way to and from the neighbours, and then a value for each point.
+    spread: Spread,
     origin: Vec<f64>,
-    borders: Vec<Option<Slab<f64>>>,
     /// What the block does with a wait for its neighbours: its own rows, relaxed where they need nobody else's.
     interim: Vec<f64>,
-    /// The newest of what has come for the linear block before there was one.
-    early: Vec<Update>,
     linear: Option<Box<dyn Unit>>,
 }
 
@@ -47,16 +42,14 @@ impl Linearised {
 
     fn open(&mut self, publish: &mut Vec<Update>) {
         let Self { patch, run, .. } = self;
-        run.origin = first_values(patch, &run.start);
-        for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(neighbour.block.into(), ORIGIN, guess_for(patch, i, Some(&run.origin))));
-        }
+        run.spread.own = first_values(patch, &run.start);
+        run.spread.speak(patch, publish);
     }
 
     fn wait(&mut self) {
         let Self { patch, run, .. } = self;
         if run.interim.is_empty() {
-            return run.interim.clone_from(&run.origin);
+            return run.interim.clone_from(&run.spread.own);
         }
         let own = patch.own_rows();
         let interior = (0..own).filter(|&i| patch.row(i).0.iter().all(|&j| (j as usize) < own));
@@ -65,42 +58,27 @@ impl Linearised {
 
     fn linearise(&mut self) {
         let Self { patch, make_linear, run } = self;
-        run.origin.resize(patch.ids.len(), 0.0);
-        for (i, border) in run.borders.iter().flatten().enumerate() {
-            take_guess(patch, i, border, &mut run.origin);
-        }
+        run.origin = run.spread.on_every_point(patch);
         let (slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
         let (starts, columns, values) = (slopes.starts.into(), slopes.columns.into(), slopes.values.into());
         let mut linear = make_linear(Arc::new(Patch { starts, columns, values, terms: None, ..Patch::clone(patch) }));
         linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
-        run.early.drain(..).for_each(|update| linear.receive(update));
+        run.spread.others().for_each(|update| linear.receive(update));
         (run.linear, run.interim) = (Some(linear), Vec::new());
-    }
-
-    fn has_every_border(&self) -> bool {
-        self.run.borders.iter().all(Option::is_some)
     }
 }
 
 impl Unit for Linearised {
     fn begin(&mut self, start: Start) {
-        self.run = Run { start, borders: vec![None; self.patch.neighbours.len()], ..Run::default() };
+        self.run = Run { start, spread: Spread::new(&self.patch, Vec::new()), ..Run::default() };
     }
 
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
-        if update.channel == ORIGIN {
-            if let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload)
-                && is_guess(patch, i, &values)
-                && let Some(border) = run.borders.get_mut(i)
-            {
-                *border = Some(values);
-            }
-        } else if let Some(linear) = &mut run.linear {
-            linear.receive(update);
-        } else {
-            run.early.retain(|older| (older.peer, older.channel) != (update.peer, update.channel));
-            run.early.push(update);
+        match &mut run.linear {
+            Some(_) if update.channel == spread::CHANNEL => {}
+            Some(linear) => linear.receive(update),
+            None => run.spread.receive(patch, update),
         }
     }
 
@@ -108,7 +86,7 @@ impl Unit for Linearised {
         match &self.run.linear {
             Some(linear) => linear.readiness(),
             None if self.run.start.rhs.is_none() => Readiness::Blocked,
-            None if self.run.origin.is_empty() || self.has_every_border() => Readiness::Urgent,
+            None if !self.run.spread.is_waiting() => Readiness::Urgent,
             None => Readiness::Stale,
         }
     }
@@ -116,9 +94,9 @@ impl Unit for Linearised {
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         if let Some(linear) = &mut self.run.linear {
             return linear.step(publish);
-        } else if self.run.origin.is_empty() {
+        } else if !self.run.spread.has_spoken() {
             self.open(publish);
-        } else if self.has_every_border() {
+        } else if !self.run.spread.is_waiting() {
             self.linearise();
         } else {
             self.wait();
