@@ -34,11 +34,11 @@ impl Tailored {
 
     fn begin_the_block(&mut self, Waiting { patch, start, unit, mut centre }: Waiting) {
         let (x, b) = (centre.on_every_point(&patch), start.rhs.as_deref().expect("a block has a right-hand side"));
-        let of_row = |(((columns, entries), diagonal), &b): (((&[u32], &[f64]), f64), &f64)| {
-            let residual = columns.iter().zip(entries).fold(b, |r, (&column, entry)| r - entry * x[column as usize]);
-            diagonal + (residual / unit).copysign(diagonal)
-        };
-        let rhs = patch.rows().zip(patch.diagonals()).zip(b).map(of_row).collect();
+        let residuals = patch.rows().zip(b).map(|((columns, entries), &b)| {
+            columns.iter().zip(entries).fold(b, |r, (&column, entry)| r - entry * x[column as usize])
+        });
+        let rhs =
+            residuals.zip(patch.diagonals()).map(|(r, diagonal)| diagonal + (r / unit).copysign(diagonal)).collect();
         self.block.begin(Start { rhs: Some(rhs), guess: None, late: start.late });
         centre.others().for_each(|update| self.block.receive(update));
     }
