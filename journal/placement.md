@@ -67,8 +67,13 @@ sweeps of blocks out of six will last. A wrong bet doubles the price.
 No undisturbed run moved anything. Seed 51 misses. Its two victims were early in the lines of neighbouring sites, so their blocks
 probably faced each other across the link.
 
+**Chance, among hundreds.** With 37 workers to a core, a sweep's length is mostly queueing, and some worker is always 2.5 times the rest. The same job of 222
+workers took 16 s with no move and 41 s with six rounds of them. At a site of 16 or more, the slack now grows with the scatter of the quicker half.
+
 ## What it does not do
 
+- A worker is judged by its sweeps, so one that answers and yet crawls through its set-up is waited for. By accident we once gave two workers a hundredth of a core:
+  the job took 66 s, and they were relieved after 46.
 - A worker that is less than 2.5 times too slow is never relieved. A newcomer gets its share between jobs, and during one only if
   it would gain that much.
 - A worker with upper units and no blocks is not judged.

@@ -50,6 +50,9 @@ write and reads the truth in one step, so there is no code for "find out whether
 Suspicion starts at 250 ms within a site and stays three times the slowest answer seen lately. When several machines
 fall silent together the lead waits that many times longer, and time for which it was itself asleep is not counted.
 
+At a site of 336 the least suspicious silence is 1.9 s, since some one of so many is always late. That was half the cost of a destroyed machine. But all the workers
+of one machine are seldom late together, so that is now believed in half the time.
+
 ## What a loss costs
 
 Side 1732 on a quiet machine, struck at a live residual of 1e-4. Each column is three seeds, one run each, trusting the

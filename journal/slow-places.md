@@ -65,6 +65,41 @@ It went wrong twice. Such a block was first treated as one with no news, and so 
 other work; the simulator caught that. Then it waited by the clock, up to a second, and Norne, whose sweeps take a
 millisecond and whose rows differ so in scale that a small residual hides a large error, took 60 to 200 sweeps for 20.
 
+## Weighing the news
+
+Sitting out is blind: a block sweeps to learn whether it needed to. On nine virtual machines, at an eighth of full size, we logged
+every sweep of every block. The easy half were done after 20 sweeps and went on to make 30.
+
+A frame can tell in microseconds what its news would do, as the flows that the new ring and the moved coarse values drive. That
+*disturbance* was typically 20 times the residual that the next sweep left, over thirteen digits, and it is what a frozen vector
+would hold. So a block that has done its part now waits until its disturbance reaches its share of the tolerance.
+
+| Re-solves at side 5,590, 1,000 blocks on 72 cores, in turns | Sweeps | Seconds |
+| --- | --- | --- |
+| Sitting out for five rounds | 30.0, 33.2, 32.2 | 4.22, 4.75, 4.39 |
+| **Until the disturbance matters** | 27.5, 28.2, 29.9 | 4.03, 4.37, 4.44 |
+| The same, with the disturbance added to Southwell's claims | 27.8, 26.9, 27.1 | 4.36, 4.50, 4.51 |
+| Both, with twice the threshold and more weight | 26.7, 25.2, 29.4 | 4.40, 4.19, 5.26 |
+
+The sweeps fell by a tenth, and the time hardly at all: the slow places set that. As measured there, a worker whose blocks were all calm stood
+idle for up to a second. The simulator refused that in 12 seeds of 22,500, so such a worker still steps something every 150 ms.
+The algebraic hierarchy cannot weigh its news so cheaply, and sits out as before.
+
+## Extrapolation, tried after all
+
+The same logs showed the slow places' blocks sweeping 60 to 225 times at 0.76 a sweep, with large news each time. So we let a block overshoot
+what it says, by a part of its latest change, whenever two changes in a row point the same way (3008606).
+
+| Rehearsed seconds, side 1732 | 51 | 53 | 103 | 113 | 152 | 2 | 3 | 7 | 101 | Sum |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| **None** | 1.28 | 2.73 | 1.99 | 1.52 | 1.16 | 1.44 | 1.15 | 1.19 | 1.43 | 13.9 |
+| 0.4 of the change | 1.27 | 2.69 | 1.89 | 1.44 | 1.19 | 1.13 | 1.19 | 1.16 | 1.35 | 13.3 |
+| 0.4 of the distance from a running mean | 1.20 | 2.74 | 1.56 | 1.26 | 1.20 | 1.56 | 1.14 | 1.14 | 1.38 | 13.2 |
+| The same with a longer memory | 1.94 | 3.22 | 2.68 | 2.10 | 1.69 | 2.41 | 2.12 | 2.50 | 2.05 | 20.7 |
+
+Those are three of fifteen settings. The best gained 5%, nothing on the site border that we most wanted it for, and lay next to settings that lost
+50%. We removed it.
+
 ## What is left
 
 A slow place on the border between two sites still costs a crossing a step. In rehearsal seed 53 takes 2.7 s to

@@ -67,6 +67,18 @@ of which one missed. From the last call to the end took 0.29 to 0.35 s.
 Sitting out had a second fault. On `norne`, in 12 blocks on 4 busy workers, five blocks sat out for a second on estimates that were
 hundreds of times too small, and 31 runs of 40 took 75 to 226 sweeps. When a block looked again after eight rounds of its worker, all 40 took 16 to 37. It is [now five](slow-places.md).
 
+## No better estimate was found
+
+The factor still varies, and a miss costs 0.3 s. We hoped that a block's [disturbance](slow-places.md#weighing-the-news) would predict the true residual better
+than what its sweep leaves, since slow places hide a large error behind a small residual. Forty snapshots in twelve jobs, on a busy machine:
+
+| The true residual, over | Median | Scatter, in digits |
+| --- | --- | --- |
+| **What the last sweeps left** | 6.1 | 0.47 |
+| The rings' news before those sweeps | 0.2 | 0.58 |
+| The coarse news before them | 1.2 | 0.52 |
+| The rings' news at the freeze, which comes too late to use | 0.8 | 0.41 |
+
 ## Supervision
 
 A method is judged by *rounds*: sweeps made with news from every source. They stop passing when anything is paused or cut off,

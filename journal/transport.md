@@ -41,6 +41,19 @@ thread, and on this machine such a page fault can be very slow ([runtime.md](run
 CPU-seconds in them, in two loads on 24 workers. The buffer is now filled on another thread first. That the faults caused
 the suspicions is an inference.
 
+**A lost packet cost up to 1.4 s.** At an eighth of full size, most blocks had tallied 0.3 s after a snapshot's call, and a handful came at 0.5,
+0.7 or 1.15 s. We had seen such stragglers among the copies, and hedged them. The spacing gave it away: it is TCP's least timeout of 200 ms,
+doubling. One machine had counted 2,780 timeouts in a load and fourteen jobs. We take the same losses to be why healthy leads were deposed in mid-snapshot.
+A connection within a site now resends after 20 ms, without doubling (`resending.rs`; Linux 6.15 or later).
+
+| Side 5,590 on nine virtual machines, one model, a new night each time | Jobs | With a takeover, a move or a new lead | Seconds: median (worst) | From the call to the sum |
+| --- | --- | --- | --- | --- |
+| Before | 14 | 5 | 5.4 (10.9) | 0.7 to 2.2 |
+| **After** | 13 | 0 | 4.4 (5.5) | 0.6 to 1.2 |
+
+The second set ran after a restart, so its blocks lay differently, and both sets include trials of [another change](slow-places.md#weighing-the-news) that
+hardly moved the time.
+
 ## What it costs
 
 Two frames, there and back on one thread, take 18 µs with warm caches. In the main job on a loaded machine the

@@ -75,3 +75,15 @@ fn lenses_and_islands_are_turned_down_in_set_up_but_the_basin_is_not() {
 fn a_strong_grain_within_the_layers_is_turned_down_in_set_up() {
     assert!(is_turned_down(&bay(70, 1e3)));
 }
+
+#[test]
+fn a_block_weighs_its_news_in_the_units_of_the_residual() {
+    let mut rehearsal = Rehearsal::new(&rehearsal::basin(192, 9), Method::GridTiers, FLEET);
+    let load = rehearsal.load();
+    for tolerance in [1e-2, 1e-5, 1e-8] {
+        let residual = load * rehearsal.solve(tolerance, 60.0).residual;
+        let squares = rehearsal.members.values_mut().filter_map(|member| member.unit.disturbance());
+        let ratio = squares.sum::<f64>().sqrt() / residual;
+        assert!((0.1..10.0).contains(&ratio), "at {tolerance}: {ratio}");
+    }
+}

@@ -93,7 +93,7 @@ impl Rehearsal {
         self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
     }
 
-    fn load(&self) -> f64 {
+    pub fn load(&self) -> f64 {
         let own = self.patches.iter().zip(&self.rhs).flat_map(|(patch, b)| &b[..patch.own_rows()]);
         own.map(|b| b * b).sum::<f64>().sqrt()
     }
