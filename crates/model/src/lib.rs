@@ -41,7 +41,7 @@ pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use fixed_point::Links;
 pub use formats::{Vector, VectorWriter};
-pub use gallery::{Climate, Gallery, Web};
+pub use gallery::{Climate, Flow, Gallery, Web};
 pub use grid::{Grid, Stencil, Tile};
 pub use hash::Hash;
 pub use input::{Input, Parts};

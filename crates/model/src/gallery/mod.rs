@@ -18,6 +18,7 @@ mod whole;
 
 pub use basin::Climate;
 use serde::{Deserialize, Serialize};
+pub use transport::Flow;
 pub use web::Web;
 
 use self::{
@@ -47,8 +48,8 @@ pub enum Gallery {
     Wetland { side: u32, seed: u64, night: u32 },
     /// A Markov decision process whose discount is `1 − 1 / horizon`. Nonlinear. side² unknowns.
     Fishery { side: u32, seed: u64, horizon: u32, night: u32 },
-    /// A solute carried by meandering flows through eight layers, by upwind differences. 8 side² unknowns.
-    Transport { side: u32, seed: u64, night: u32 },
+    /// A solute carried by a flow through eight layers, by upwind differences. 8 side² unknowns.
+    Transport { side: u32, seed: u64, flow: Flow, night: u32 },
 }
 
 /// A model that makes its own blocks.
@@ -143,7 +144,7 @@ impl Gallery {
             Self::Cube { side, seed, night } => ("cube", side, seed, night),
             Self::Wetland { side, seed, night } => ("wetland", side, seed, night),
             Self::Fishery { side, seed, night, .. } => ("fishery", side, seed, night),
-            Self::Transport { side, seed, night } => ("transport", side, seed, night),
+            Self::Transport { side, seed, night, .. } => ("transport", side, seed, night),
         }
     }
 
@@ -158,7 +159,7 @@ impl Gallery {
             Self::Cube { .. } => Box::new(Cube { side, noise: basin.noise, night }),
             Self::Wetland { .. } => Box::new(Wetland(Basin { climate: Climate::Wet, ..basin })),
             Self::Fishery { horizon, .. } => Box::new(Fishery { side, noise: basin.noise, night, horizon }),
-            Self::Transport { .. } => Box::new(Transport { side, noise: basin.noise, night }),
+            Self::Transport { flow, .. } => Box::new(Transport { side, noise: basin.noise, flow, night }),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
-use super::{Climate, Gallery};
+use super::{Climate, Flow, Gallery};
 use crate::{
     Error, Result,
     error::{ensure, invalid},
@@ -17,6 +17,9 @@ impl fmt::Display for Gallery {
         }
         if let Self::Fishery { horizon, .. } = self {
             write!(f, "horizon={horizon},")?;
+        }
+        if let Self::Transport { flow, .. } = self {
+            write!(f, "flow={flow},")?;
         }
         write!(f, "night={night}")
     }
@@ -39,7 +42,9 @@ impl FromStr for Gallery {
             "cube" => Self::Cube { side: side?, seed, night },
             "wetland" => Self::Wetland { side: side?, seed, night },
             "fishery" => Self::Fishery { side: side?, seed, horizon: options.take("horizon")?.unwrap_or(100), night },
-            "transport" => Self::Transport { side: side?, seed, night },
+            "transport" => {
+                Self::Transport { side: side?, seed, flow: options.take("flow")?.unwrap_or_default(), night }
+            }
             _ => return Err(invalid!("the gallery has no model `{name}`; it has {}", Self::NAMES.join(", "))),
         };
         options.finish(name, &model)?;
@@ -65,6 +70,26 @@ impl FromStr for Climate {
             "wet" => Ok(Self::Wet),
             _ => Err(invalid!("a climate is arid or wet")),
         }
+    }
+}
+
+impl fmt::Display for Flow {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(match self {
+            Self::Meanders => "meanders",
+            Self::Seepage => "seepage",
+            Self::Torrent => "torrent",
+            Self::Gyre => "gyre",
+        })
+    }
+}
+
+impl FromStr for Flow {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let flow = Self::ALL.into_iter().find(|flow| flow.to_string() == text);
+        flow.ok_or_else(|| invalid!("a flow is one of {}", Self::ALL.map(|flow| flow.to_string()).join(", ")))
     }
 }
 

@@ -1,7 +1,12 @@
 //! Steady transport of a decaying solute through a layered aquifer, by upwind finite volumes: a nonsymmetric M-matrix.
 //!
-//! Each layer's flow comes from a stream function, so that water is conserved exactly. It runs from west to east, at a
-//! speed that differs from layer to layer, and meanders so much that it closes into eddies here and there.
+//! Each layer's flow comes from a stream function, so that water is conserved exactly. Its speed differs from layer to
+//! layer.
+
+use std::f64::consts::PI;
+
+use libm::sin;
+use serde::{Deserialize, Serialize};
 
 use super::{Source, noise::Noise};
 use crate::{
@@ -10,19 +15,55 @@ use crate::{
 
 const LAYERS: u32 = 8;
 const SPEEDS: [f64; LAYERS as usize] = [1.0, 0.7, 0.02, 1.5, 0.9, 0.01, 0.4, 0.2];
-/// The meanders' wavelengths in cells. Each adds flows of about this part of the mean.
+/// The meanders' wavelengths in cells.
 const WAVELENGTHS: [u32; 2] = [23, 97];
-const MEANDER: f64 = 0.5;
-/// Dispersion in a layer, as a part of its speed: a cell's Péclet number is 20. Between layers it is weaker still.
-const DISPERSION: f64 = 0.05;
+/// Dispersion between layers.
 const EXCHANGE: f64 = 0.002;
 const DECAY: f64 = 1e-5;
 /// The part of the top cells into which the solute leaks.
 const SPILLS: f64 = 0.01;
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Flow {
+    /// From west to east, but winding so much that it closes into eddies here and there. A cell's Péclet number is 20.
+    #[default]
+    Meanders,
+    /// The same at a Péclet number of a fifth, so that dispersion rules.
+    Seepage,
+    /// From west to east with gentle bends, at a Péclet number of 1,000.
+    Torrent,
+    /// Round and round the middle, at a Péclet number of 20. Nothing leaves but by decay.
+    Gyre,
+}
+
+impl Flow {
+    pub const ALL: [Self; 4] = [Self::Meanders, Self::Seepage, Self::Torrent, Self::Gyre];
+
+    /// In a layer, as a part of its speed.
+    fn dispersion(self) -> f64 {
+        match self {
+            Self::Meanders | Self::Gyre => 0.05,
+            Self::Seepage => 5.0,
+            Self::Torrent => 0.001,
+        }
+    }
+
+    /// The stream function at a corner of a cell. `waves` alone would drive flows of about the mean speed.
+    fn stream(self, (row, column): (u32, u32), side: u32, waves: f64) -> f64 {
+        let [row, column, side] = [row, column, side].map(f64::from);
+        match self {
+            Self::Meanders | Self::Seepage => row + 0.5 * waves,
+            Self::Torrent => row + 0.15 * waves,
+            Self::Gyre => sin(PI * row / side) * sin(PI * column / side) * (side / 2.0 + 0.15 * waves),
+        }
+    }
+}
+
 pub(super) struct Transport {
     pub side: u32,
     pub noise: Noise,
+    pub flow: Flow,
     pub night: u32,
 }
 
@@ -40,7 +81,7 @@ impl Source for Transport {
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
         let layout = Layout {
             symmetric: false,
-            advective: true,
+            advective: self.flow != Flow::Seepage,
             ..Layout::tiled(self.grid(), sites, blocks, crate::DEFAULT_OVERLAP)?
         };
         Ok(Layout { overlap: overlap::for_tiles(&layout), ..layout })
@@ -59,7 +100,7 @@ impl Source for Transport {
             let mut stream = vec![0.0; corners.area() as usize];
             for length in WAVELENGTHS {
                 let field = self.noise.field(u64::from(length << 8 | layer), &corners, &[length]);
-                let height = MEANDER * f64::from(length) / 2.0;
+                let height = f64::from(length) / 2.0;
                 stream.iter_mut().zip(field).for_each(|(stream, wave)| *stream += height * wave);
             }
             stream
@@ -67,18 +108,20 @@ impl Source for Transport {
         let meanders: Vec<_> = (0..LAYERS).map(meanders).collect();
         points.patch(|row, column, layer| {
             let speed = SPEEDS[layer as usize];
-            let stream = |row, column| speed * (f64::from(row) + meanders[layer as usize][corners.index(row, column)]);
+            let (dispersion, waves) = (self.flow.dispersion() * speed, &meanders[layer as usize]);
+            let stream =
+                |row, column| speed * self.flow.stream((row, column), self.side, waves[corners.index(row, column)]);
             let [north_west, north_east, south_west, south_east] =
                 [(0, 0), (0, 1), (1, 0), (1, 1)].map(|(down, along)| stream(row + down, column + along));
             // For each face: whether a cell lies beyond it, the water that enters by it, and its dispersion.
             let faces = [
-                (row > 0, north_west - north_east, DISPERSION * speed),
-                (column > 0, south_west - north_west, DISPERSION * speed),
+                (row > 0, north_west - north_east, dispersion),
+                (column > 0, south_west - north_west, dispersion),
                 (layer > 0, 0.0, EXCHANGE),
                 (false, 0.0, 0.0),
                 (layer + 1 < LAYERS, 0.0, EXCHANGE),
-                (column + 1 < self.side, north_east - south_east, DISPERSION * speed),
-                (row + 1 < self.side, south_east - south_west, DISPERSION * speed),
+                (column + 1 < self.side, north_east - south_east, dispersion),
+                (row + 1 < self.side, south_east - south_west, dispersion),
             ];
             // What enters from outside is clean, and as much water leaves as enters.
             let mut stencil =
