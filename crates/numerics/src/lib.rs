@@ -1,5 +1,6 @@
 //! Sparse kernels and multigrid. Nothing here knows of blocks, messages or time.
 
+pub mod aggregation;
 pub mod algebraic;
 mod compensated;
 mod csr;
