@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
-    hierarchy::{algebraic, layered},
+    hierarchy::{aggregated, algebraic, layered},
     krylov::{KrylovBlock, Summer},
     lockstep::{LockstepBlock, LockstepUpper},
     nonlinear::Linearised,
@@ -26,6 +26,8 @@ const LARGE_FLOW: u64 = 500_000;
 pub enum Method {
     /// The tiers, on a hierarchy that knows the system to be a layered grid.
     GridTiers,
+    /// The tiers, on aggregates that follow a flow.
+    FlowTiers,
     /// The tiers, on an algebraic hierarchy.
     Tiers,
     /// Chaotic relaxation: each block cycles on its patch against its neighbours' latest values.
@@ -52,12 +54,13 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 6] =
-        [Method::GridTiers, Method::Tiers, Method::Plain, Method::Krylov, Method::GaussSeidel, Method::Lockstep];
+    pub const ALL: [Method; 7] =
+        [Method::GridTiers, Method::FlowTiers, Method::Tiers, Method::Plain, Method::Krylov, Method::GaussSeidel, Method::Lockstep];
 
     pub fn name(self) -> &'static str {
         match self {
             Method::GridTiers => "grid-tiers",
+            Method::FlowTiers => "flow-tiers",
             Method::Tiers => "tiers",
             Method::Plain => "plain",
             Method::Krylov => "krylov",
@@ -82,7 +85,7 @@ impl Method {
 
     /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.
     pub fn lets_blocks_rest(self) -> bool {
-        matches!(self, Self::GridTiers | Self::Tiers)
+        matches!(self, Self::GridTiers | Self::FlowTiers | Self::Tiers)
     }
 
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
@@ -157,13 +160,14 @@ impl Method {
     fn tiered_block(self, layout: &Arc<Layout>, patch: Arc<Patch>, parent: UnitId) -> TieredBlock {
         let set_up = match self {
             Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
+            Method::FlowTiers => aggregated::set_up(Arc::clone(&patch)),
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
         TieredBlock::new(patch, set_up, parent)
     }
 
     fn is_tiered(self) -> bool {
-        matches!(self, Method::GridTiers | Method::Tiers | Method::Lockstep)
+        matches!(self, Method::GridTiers | Method::FlowTiers | Method::Tiers | Method::Lockstep)
     }
 }
 

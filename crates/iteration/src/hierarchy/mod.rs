@@ -7,8 +7,11 @@
 //!
 //! A [`SetUp`] builds a block's part of `P`, tells the tier above its [`CoarsePart`], and leaves a [`Hierarchy`].
 
+pub mod aggregated;
 pub mod algebraic;
 pub mod layered;
+mod reorder;
+mod rows;
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Slab};

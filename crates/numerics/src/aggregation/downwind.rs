@@ -10,6 +10,8 @@ use super::network::Network;
 const ONE_WAY: f32 = 1.5;
 /// ...and at least this part of the strongest.
 const FELT: f32 = 0.2;
+/// A hub's whole row would take too long to search again for each of its neighbours.
+const LONGEST_SEARCH: usize = 128;
 
 impl Network {
     pub fn downwind(&self) -> Vec<u32> {
@@ -19,16 +21,13 @@ impl Network {
             if std::mem::replace(&mut is_seen[start], true) {
                 continue;
             }
-            path.push((start, self.least_felt(start), self.pulls.entries(start)));
-            while let Some((point, least, sources)) = path.last_mut() {
-                let is_upstream = |&(source, pull): &(usize, f32)| {
-                    (pull > *least) & !is_seen[source] && pull > ONE_WAY * self.pull(source, *point)
-                };
-                if let Some((source, _)) = sources.find(is_upstream) {
+            path.push(start);
+            while let Some(&point) = path.last() {
+                if let Some(source) = self.strongest_upstream(point, &is_seen) {
                     is_seen[source] = true;
-                    path.push((source, self.least_felt(source), self.pulls.entries(source)));
+                    path.push(source);
                 } else {
-                    order.push(*point as u32);
+                    order.push(point as u32);
                     path.pop();
                 }
             }
@@ -36,13 +35,16 @@ impl Network {
         order
     }
 
-    fn least_felt(&self, point: usize) -> f32 {
-        FELT * self.pulls.row(point).1.iter().fold(0.0, |most, &pull| if pull > most { pull } else { most })
-    }
-
-    /// 0 for a hub, whose row would take too long to search for each of its neighbours.
-    fn pull(&self, point: usize, source: usize) -> f32 {
-        const LONGEST_SEARCH: usize = 128;
-        self.pulls.entries(point).take(LONGEST_SEARCH).map(|(j, pull)| if j == source { pull } else { 0.0 }).sum()
+    fn strongest_upstream(&self, point: usize, is_seen: &[bool]) -> Option<usize> {
+        let pulls = |point| self.pulls.entries(point).take(LONGEST_SEARCH);
+        let strongest = pulls(point).fold(0.0, |most, (_, pull)| if pull > most { pull } else { most });
+        let (mut upstream, mut to_beat) = (None, FELT * strongest);
+        for (source, pull) in pulls(point) {
+            let back = || pulls(source).map(|(j, back)| if j == point { back } else { 0.0 }).sum::<f32>();
+            if (pull > to_beat) & !is_seen[source] && pull > ONE_WAY * back() {
+                (upstream, to_beat) = (Some(source), pull);
+            }
+        }
+        upstream
     }
 }

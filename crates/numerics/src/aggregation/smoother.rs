@@ -53,14 +53,6 @@ impl Smoother {
         Some(Self { rows, words, column_mask: mask as u32 })
     }
 
-    pub fn height(&self) -> usize {
-        self.rows.len()
-    }
-
-    pub fn entries(&self) -> usize {
-        self.words.len() + self.rows.len()
-    }
-
     /// A vector of zeros, long enough for any column that a word could name. Its tail is never touched.
     pub fn vector(&self) -> Vec<f32> {
         vec![0.0; self.column_mask as usize + 1]
@@ -78,15 +70,6 @@ impl Smoother {
                 }
             }
             first_word = rows[rows.len() - 1].end;
-        }
-    }
-
-    /// `image = A z`.
-    pub fn multiply(&self, z: &[f32], image: &mut [f32]) {
-        let (z, mut start) = (&z[..=self.column_mask as usize], 0);
-        for ((row, image), own) in self.rows.iter().zip(image).zip(z) {
-            *image = (own - row.scale * self.sum(start, row.end, z)) / row.inverse_diagonal;
-            start = row.end;
         }
     }
 

@@ -9,7 +9,8 @@ use freewheel_numerics::{
     algebraic::{Interpolation, Strength, Transfer, coarsen, is_dominant},
 };
 
-use super::{finest::Finest, rows::Rows};
+use super::{finest::Finest};
+use crate::hierarchy::rows::Rows;
 
 /// The slowest rate of coarsening, over all levels, that the number of exchanges allows for.
 const SLOWEST_RATE: f64 = 3.3;

@@ -10,7 +10,7 @@ use freewheel_numerics::{
     algebraic::{Interpolation, Transfer},
 };
 
-use super::rows::{Rows, Ties};
+use crate::hierarchy::rows::{Rows, Ties};
 
 pub(super) struct Finest {
     pub transfer: Transfer,

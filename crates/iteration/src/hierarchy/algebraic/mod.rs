@@ -13,8 +13,6 @@
 mod border;
 mod descent;
 mod finest;
-mod reorder;
-mod rows;
 mod sweep;
 
 use std::sync::Arc;

@@ -12,7 +12,8 @@ use freewheel_numerics::{
     algebraic::{Flows, Level, Multigrid, Transfer},
 };
 
-use super::{border::Border, descent::Descent, finest::Finest, rows::Rows};
+use super::{border::Border, descent::Descent, finest::Finest};
+use crate::hierarchy::rows::Rows;
 use crate::hierarchy::Hierarchy;
 
 const SWEEPS: u32 = 1;
