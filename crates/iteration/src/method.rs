@@ -17,8 +17,8 @@ use crate::{
     turned::Turned,
 };
 
-/// Along a flow the tiers leave a fifteenth of the rows to the top, and beyond this size it holds everybody up. A flow
-/// carries news across a block in one sweep, so plain relaxation does well there unless it goes round in great circles.
+/// Along a flow the algebraic hierarchy leaves a fifteenth of the rows to the top, and beyond this size it holds everybody
+/// up. Aggregates then do better, and failing those plain relaxation, unless the flow goes round in great circles.
 const LARGE_FLOW: u64 = 500_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -75,12 +75,14 @@ impl Method {
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
+        let is_large_flow = layout.advective && layout.unknowns > LARGE_FLOW;
+        let flow = (is_large_flow && layout.overlap > 0 && !contracts(layout)).then_some(Method::FlowTiers);
         let mut bolder = [algebraic, Some(Method::Plain)];
         // Relaxing a contraction as it is beats setting up for every step of Newton's method, unless it is very slow.
-        if layout.advective && layout.unknowns > LARGE_FLOW || contracts(layout) {
+        if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
-        grid.into_iter().chain(bolder.into_iter().flatten()).chain([Method::Krylov, Method::GaussSeidel]).collect()
+        [grid, flow].into_iter().chain(bolder).flatten().chain([Method::Krylov, Method::GaussSeidel]).collect()
     }
 
     /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.

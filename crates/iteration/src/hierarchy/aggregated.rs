@@ -5,7 +5,7 @@
 //! however large the aggregates. The price is that it spreads a plume too fast, so errors that only dispersion removes
 //! take more sweeps than on the [classical hierarchy](super::algebraic).
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::{Patch, Slab};
@@ -15,6 +15,10 @@ use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp, rows::Rows};
 
 /// The level of the patch's cycle whose points go to the tier above: about one for 64 rows.
 const DEPTH: usize = 3;
+/// Around hubs rows do not pair off. With fewer than this many to an aggregate, the tier above would hold everybody up...
+const LEAST_RATIO: usize = 8;
+/// ...unless a block has only a few.
+const FEW: usize = 100;
 
 pub fn set_up(patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(Stage::Start(patch))
@@ -51,6 +55,7 @@ fn aggregate(rows: Rows) -> Option<(Stage, Progress)> {
     let (aggregates, mut first_rows) = (cycle.aggregates(DEPTH), vec![None; patch.stored_rows()]);
     let root = |(&aggregate, row): (&u32, u32)| *first_rows[aggregate as usize].get_or_insert(row);
     let roots: Vec<u32> = aggregates[..own].iter().zip(0..).map(root).collect();
+    (first_rows.iter().flatten().count() <= FEW + own / LEAST_RATIO).then_some(())?;
     let message = |exports: &[Slab<u32>]| {
         let ids = Vec::from_iter(all(exports).map(|point| patch.ids[roots[point] as usize]));
         postcard::to_stdvec(&ids).expect("a message can be written to memory").into()
@@ -96,7 +101,7 @@ impl Sweeper {
         let mut roots = Vec::from_iter(roots.into_iter().map(Some));
         (heard.len() == patch.neighbours.len()).then_some(())?;
         for (neighbour, message) in patch.neighbours.iter().zip(heard) {
-            let (ids, mut numbers) = (postcard::from_bytes::<Vec<u64>>(message).ok()?, std::collections::HashMap::new());
+            let (ids, mut numbers) = (postcard::from_bytes::<Vec<u64>>(message).ok()?, HashMap::new());
             (ids.len() == all(&neighbour.imports).count()).then_some(())?;
             for (point, id) in all(&neighbour.imports).zip(ids) {
                 aggregates[point] = *numbers.entry(id).or_insert_with(|| {

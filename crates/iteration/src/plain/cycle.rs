@@ -18,7 +18,6 @@ const NEAR_ROUNDING: f64 = 1e3 * f64::EPSILON;
 pub(super) enum Cycle {
     Relaxation(Box<Relaxation>),
     Multigrid(Box<Checked>),
-    Flow(Box<freewheel_numerics::aggregation::Aggregation>, Vec<f64>),
 }
 
 /// Multigrid under conjugate residuals, so that a cycle that would diverge by itself cannot spoil a sweep.
@@ -31,7 +30,6 @@ pub(super) struct Checked {
 
 impl Cycle {
     pub fn new(a: CsrView, overlap: usize) -> Self {
-        if let Some(cycle) = std::env::var_os("FREEWHEEL_AGGREGATE").and_then(|_| freewheel_numerics::aggregation::Aggregation::new(a, a.height())) { return Self::Flow(Box::new(cycle), vec![0.0; a.height()]); }
         let relaxes =
             if overlap == 0 { is_dominant_by(small_world::DOMINANCE, a, false) } else { is_dominant(a, false) };
         if let Some(relaxation) = relaxes.then(|| Relaxation::new(a)).flatten() {
@@ -52,7 +50,6 @@ impl Cycle {
     pub fn improve(&mut self, a: CsrView, b: &[f64], x: &mut [f64], own: usize) -> f64 {
         match self {
             Self::Relaxation(relaxation) => relaxation.sweep(a, b, x, own),
-            Self::Flow(c, r) => { a.residual(b, x, r); c.correct(r, x); squared(&r[..own]) }
             Self::Multigrid(checked) => checked.improve(a, b, x, own),
         }
     }

@@ -4,6 +4,7 @@
 
 use super::{
     network::{Merger, Network},
+    pairs::Class,
     smoother::Smoother,
 };
 use crate::CsrView;
@@ -36,15 +37,15 @@ struct Level {
 
 impl Aggregation {
     /// Columns past the last row are ignored. No aggregate mixes the first `own` rows with the rest. `None` unless `a` is
-    /// near an M-matrix, or its negative.
+    /// near an M-matrix.
     pub fn new(a: CsrView, own: usize) -> Option<Self> {
         let (given, scale) = Network::of(a)?;
         let (mut network, places) = given.reordered(&given.downwind());
+        let mut classes = places.carry(&Vec::from_iter((0..a.height()).map(|i| given.class(i, i < own))));
         drop(given);
-        let mut sides = places.carry(&Vec::from_iter((0..a.height()).map(|i| i < own)));
         let mut levels = Vec::new();
-        while let Some((coarse, merger)) = coarsened(&network, &sides) {
-            sides = merger.carry(&sides);
+        while let Some((coarse, merger)) = coarsened(&network, &classes) {
+            classes = merger.carry(&classes);
             levels.push(Level::new(&network, if levels.is_empty() { FINEST_PASSES } else { 1 }, merger.targets)?);
             network = coarse;
         }
@@ -73,11 +74,11 @@ impl Aggregation {
 }
 
 /// Pairs of pairs, in downwind order.
-fn coarsened(network: &Network, sides: &[bool]) -> Option<(Network, Merger)> {
+fn coarsened(network: &Network, classes: &[Class]) -> Option<(Network, Merger)> {
     (network.points() > FEWEST_POINTS).then_some(())?;
-    let first = network.pairs(sides);
+    let first = network.pairs(classes);
     let halved = network.merged(&first);
-    let second = halved.pairs(&first.carry(sides));
+    let second = halved.pairs(&first.carry(classes));
     (second.count as f64 <= SLOWEST_COARSENING * network.points() as f64).then_some(())?;
     let quartered = halved.merged(&second);
     let (coarse, places) = quartered.reordered(&quartered.downwind());

@@ -21,13 +21,11 @@ pub(super) struct Merger {
 }
 
 impl Network {
-    /// Also returns the factor by which it has scaled `a`. `None` unless that is near an M-matrix, or its negative.
+    /// Also returns the factor by which it has scaled `a`. `None` unless that is near an M-matrix.
     /// Columns past the last row are held at 0.
     pub fn of(a: CsrView) -> Option<(Self, f64)> {
         let height = a.height();
-        let diagonal = |i| a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value);
-        let largest = a.values.iter().fold(0.0, |largest, value| value.abs().max(largest));
-        let scale = largest.recip().copysign((0..height).next().map_or(1.0, diagonal));
+        let scale = a.values.iter().fold(0.0, |most, &value| if value > most { value } else { most }).recip();
         let (mut pulls, mut leaks) = (Csr::with_capacity(height, height, a.nonzeros()), Vec::with_capacity(height));
         for i in 0..height {
             let (mut leak, mut diagonal, mut push) = (0.0, 0.0, 0.0);
