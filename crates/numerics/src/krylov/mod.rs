@@ -1,6 +1,7 @@
 //! Methods that minimise the residual over a growing set of directions.
 
 mod conjugate_residuals;
+mod folding;
 mod subspace;
 
 pub use conjugate_residuals::ConjugateResiduals;

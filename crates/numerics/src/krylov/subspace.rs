@@ -2,10 +2,10 @@
 //!
 //! It is conjugate residuals, with two cures for indefinite matrices. After a step that gained little, the next direction
 //! comes from the last image and not from the residual, which would only give the same one again (Jiránek and Rozložník,
-//! 2010). And when memory is full, the directions are folded into the one correction that they made, which is kept
-//! (de Sturler, 1996): a plain restart forgets so much that it stalls.
+//! 2010). And when memory is full, the directions are [folded](folding) into half as many: a plain restart forgets so
+//! much that it stalls.
 
-use super::{add, dot};
+use super::{add, dot, folding};
 
 /// A step that removes less than this part of the squared residual has gained little.
 const LITTLE: f64 = 0.2;
@@ -22,9 +22,8 @@ pub struct Subspace {
     x: Vec<f64>,
     residual: Vec<f64>,
     capacity: usize,
-    /// Their images are orthonormal, and orthogonal to the residual. The first few are folded ones.
+    /// Their images are orthonormal, and orthogonal to the residual.
     directions: Vec<Direction>,
-    folded: usize,
     /// The squared residual of all the blocks when there were no directions.
     first_squared: f64,
     /// With the squared size that its image had, if that has been projected once.
@@ -46,23 +45,14 @@ struct Direction {
     z: Vec<f64>,
     /// `A z`.
     image: Vec<f64>,
-    /// How far `x` has moved along it.
+    /// How far `x` has moved along it since the last fold.
     length: f64,
 }
 
 impl Subspace {
     /// Every block must have the same `capacity`, which is how many directions it may hold.
     pub fn new(x: Vec<f64>, residual: Vec<f64>, capacity: usize) -> Self {
-        Self {
-            x,
-            residual,
-            capacity,
-            directions: Vec::new(),
-            folded: 0,
-            first_squared: 0.0,
-            candidate: None,
-            is_stagnant: false,
-        }
+        Self { x, residual, capacity, directions: Vec::new(), first_squared: 0.0, candidate: None, is_stagnant: false }
     }
 
     pub fn x(&self) -> &[f64] {
@@ -99,8 +89,12 @@ impl Subspace {
         self.candidate = Some((Direction { z, image, length: 0.0 }, None));
     }
 
-    /// Takes the products of the proposed direction, summed over all blocks.
+    /// Takes the products of the proposed direction, or those that were pending, summed over all blocks.
     pub fn absorb(&mut self, sums: &[f64]) -> Absorbed {
+        if self.directions.len() == self.capacity {
+            self.fold(sums);
+            return Absorbed::Stepped;
+        }
         let (Some((mut new, first_size)), Some((&[strays, residual_squared, size, gain], overlaps))) =
             (self.candidate.take(), sums.split_first_chunk())
         else {
@@ -133,21 +127,18 @@ impl Subspace {
         self.is_stagnant = strays == 0.0 && new.length * new.length < LITTLE * residual_squared;
         self.directions.push(new);
         if self.directions.len() == self.capacity {
-            self.fold();
+            return Absorbed::Pending(folding::gram(&Vec::from_iter(self.directions.iter().map(|old| &old.z[..]))));
         }
         Absorbed::Stepped
     }
 
-    fn fold(&mut self) {
-        let recent = self.directions.split_off(self.folded);
-        let length = recent.iter().map(|direction| direction.length * direction.length).sum::<f64>().sqrt();
-        if length.is_normal() {
-            let mut sum = Direction { z: vec![0.0; self.x.len()], image: vec![0.0; self.residual.len()], length };
-            recent.iter().for_each(|direction| sum.add(direction.length / length, direction));
-            self.directions.push(sum);
-        }
-        self.directions.drain(..self.directions.len().saturating_sub(self.capacity / 3));
-        (self.folded, self.is_stagnant) = (self.directions.len(), false);
+    fn fold(&mut self, gram: &[f64]) {
+        let kept = folding::worth_keeping(gram, self.directions.iter().map(|old| old.length).collect());
+        folding::combine(self.directions.iter_mut().map(|old| &mut old.z[..]).collect(), &kept);
+        folding::combine(self.directions.iter_mut().map(|old| &mut old.image[..]).collect(), &kept);
+        self.directions.truncate(kept.len());
+        self.directions.iter_mut().for_each(|old| old.length = 0.0);
+        self.is_stagnant = false;
     }
 }
 
