@@ -12,7 +12,8 @@ import graphs
 from basin import Basin
 from lab import Cluster, Fleet, Lab, wait_until
 from lab.build import ROOT
-from support import aquifer, save_system
+from residuals import Saved
+from support import aquifer, freewheel, save_system
 
 
 def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resumes(tmp_path):
@@ -121,3 +122,26 @@ def test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
         cluster.check_for_crashes()
     assert job["certified"] and job["method"] == "plain"
     assert graphs.relative_residual(links, 0.9, np.load(tmp_path / "x.npy"), teleport) <= 1e-8
+
+
+def test_transport_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
+    # The gyre passes through every site, so the job lasts many crossings.
+    model = "transport:side=64,flow=gyre"
+    freewheel("gallery", model, "--out", tmp_path, "--json").json()
+    with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client = cluster.client
+        client("load", model, "--name", "gyre", "--blocks", 18)
+        doomed = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
+        job = client("submit", "gyre", "--method", "flow-tiers")
+
+        def has_swept():
+            return any(it["machine"] == doomed.name and it["sweeps"] > 5 for it in client("workers")["workers"])
+
+        wait_until(has_swept, f"{doomed.name} to sweep", seconds=60)
+        doomed.kill()
+        assert client("status", job["id"])["state"] == "running"
+        assert client("watch", job["id"])["certified"]
+        client("fetch", job["id"], "--out", tmp_path / "x.npy")
+        cluster.check_for_crashes()
+    assert Saved(tmp_path).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8

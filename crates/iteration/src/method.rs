@@ -54,8 +54,15 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 7] =
-        [Method::GridTiers, Method::FlowTiers, Method::Tiers, Method::Plain, Method::Krylov, Method::GaussSeidel, Method::Lockstep];
+    pub const ALL: [Method; 7] = [
+        Method::GridTiers,
+        Method::FlowTiers,
+        Method::Tiers,
+        Method::Plain,
+        Method::Krylov,
+        Method::GaussSeidel,
+        Method::Lockstep,
+    ];
 
     pub fn name(self) -> &'static str {
         match self {

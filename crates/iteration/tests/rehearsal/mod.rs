@@ -19,7 +19,7 @@ use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
 pub use member::Member;
 pub use outcome::Outcome;
-pub use systems::{basin, block, line};
+pub use systems::{basin, block, line, transport};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fleet {

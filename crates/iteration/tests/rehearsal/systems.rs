@@ -1,7 +1,7 @@
 //! Small systems, cut for three sites.
 
 use freewheel_iteration::UnitId;
-use freewheel_model::{BlockId, Cutting, Gallery, Parts, SiteShare, System};
+use freewheel_model::{BlockId, Cutting, Flow, Gallery, Parts, SiteShare, System};
 
 fn sites() -> Vec<SiteShare> {
     SiteShare::equal(["north", "middle", "south"])
@@ -29,4 +29,9 @@ pub fn line(rows: u32, blocks: u32) -> Parts {
     let system = System::from_csr(&starts, &columns, &values, (0..rows).map(|i| f64::from(i).cos()).collect()).unwrap();
     let cutting = Cutting { sites: sites(), blocks: Some(blocks), overlap: Some(2), ..Cutting::default() };
     system.cut(&cutting).unwrap().parts().unwrap()
+}
+
+pub fn transport(side: u32, flow: Flow, blocks: u32) -> Parts {
+    let gallery = Gallery::Transport { side, seed: 3, flow, night: 0 };
+    gallery.parts(&gallery.layout(&sites(), Some(blocks)).unwrap())
 }

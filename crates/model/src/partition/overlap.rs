@@ -19,7 +19,8 @@ pub(crate) fn for_tiles(layout: &Layout) -> u32 {
         let tiles = layout.blocks.iter().filter_map(|block| layout.grid.zip(block.tile.as_ref()));
         tiles.map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
     };
-    let affordable = (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
+    let affordable =
+        (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
     let coarse_cell = layout.grid.filter(|_| layout.symmetric).map(|grid| alignment(grid, layout.blocks.len()));
     affordable.max(coarse_cell).unwrap_or(1)
 }

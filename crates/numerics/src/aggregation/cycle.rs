@@ -88,7 +88,13 @@ fn coarsened(network: &Network, classes: &[Class]) -> Option<(Network, Merger)> 
 impl Level {
     fn new(network: &Network, passes: u32, aggregates: Vec<u32>) -> Option<Self> {
         let smoother = Smoother::new(network)?;
-        Some(Self { residual: vec![0.0; network.points()], correction: smoother.vector(), smoother, passes, aggregates })
+        Some(Self {
+            residual: vec![0.0; network.points()],
+            correction: smoother.vector(),
+            smoother,
+            passes,
+            aggregates,
+        })
     }
 }
 

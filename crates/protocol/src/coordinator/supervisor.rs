@@ -60,12 +60,14 @@ pub(super) struct Patience {
 }
 
 impl Patience {
+    pub const SHORTEST: Self = Self { rounds: 60, factor: 0.3 };
+
     /// The fewer methods are left to try, the less the next is likely to do better.
     pub fn with_methods_left(left: usize) -> Self {
         match left {
             0 => Self { rounds: 1000, factor: 0.99 },
             1..=3 => Self { rounds: 200, factor: 0.9 },
-            _ => Self { rounds: 60, factor: 0.3 },
+            _ => Self::SHORTEST,
         }
     }
 }

@@ -9,7 +9,7 @@ use freewheel_numerics::{
     algebraic::{Interpolation, Strength, Transfer, coarsen, is_dominant},
 };
 
-use super::{finest::Finest};
+use super::finest::Finest;
 use crate::hierarchy::rows::Rows;
 
 /// The slowest rate of coarsening, over all levels, that the number of exchanges allows for.

@@ -13,8 +13,8 @@ use freewheel_numerics::{
 };
 
 use super::{border::Border, descent::Descent, finest::Finest};
-use crate::hierarchy::rows::Rows;
 use crate::hierarchy::Hierarchy;
+use crate::hierarchy::rows::Rows;
 
 const SWEEPS: u32 = 1;
 

@@ -130,7 +130,10 @@ impl Coordinator {
         let later = self.methods_after(order, &layout);
         let can_be_polished =
             later.contains(&Method::GaussSeidel) && order.aim == Aim::Solution && layout.nonlinear.is_none();
-        let (patience, is_last_method) = (Patience::with_methods_left(later.len()), later.is_empty());
+        // A flow that goes round in circles needs a coarse level, so nothing slow is put up with while one is left to try.
+        let is_impatient = layout.advective && layout.nonlinear.is_none() && later.contains(&Method::Tiers);
+        let patience = if is_impatient { Patience::SHORTEST } else { Patience::with_methods_left(later.len()) };
+        let is_last_method = later.is_empty();
         let supervisor = Supervisor::new(patience, layout.closed, can_be_polished);
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
