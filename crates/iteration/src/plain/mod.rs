@@ -143,6 +143,13 @@ impl PlainBlock {
         (start.guess.is_some() || start.late) && peers.iter().any(|peer| !peer.has_guessed)
     }
 
+    /// In a small world some neighbour always has news, and a sweep costs as much for one as for all.
+    fn awaits_more_news(&self) -> bool {
+        let Run { peers, x, .. } = &self.run;
+        let news = peers.iter().filter(|peer| peer.ring.is_some() || peer.guess.is_some()).count();
+        self.small_world.is_some() && !x.is_empty() && 2 * news < peers.len() && !peers.iter().any(|it| it.has_asked)
+    }
+
     /// Returns the squared norm of the residual that it met on the own rows.
     fn relax(&mut self) -> f64 {
         let b = self.run.start.rhs.clone().expect("a block begins with a right-hand side");
@@ -244,6 +251,8 @@ impl Unit for PlainBlock {
         } else if settling && self.sweep == Sweep::FrozenSlopes {
             // Such a job is some tens of long sweeps, so a successor that took turns would all but repeat it.
             Readiness::Urgent
+        } else if self.awaits_more_news() && !settling {
+            Readiness::Stale
         } else if run.sweeps_on_this_ring < SWEEPS_ON_ONE_RING || run.peers.is_empty() || settling {
             Readiness::Fresh
         } else {
