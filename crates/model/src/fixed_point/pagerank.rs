@@ -4,7 +4,10 @@
 //! should send its surfers to `c`, which would make its column dense. But that only adds a multiple of `c`, and so only
 //! scales `x`. Its column is therefore left empty, and the ranks are `x` divided by its sum.
 
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::{
+    iter::from_fn,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use super::Links;
 use crate::{
@@ -15,8 +18,14 @@ use crate::{
     storage::{Scratch, tabulate},
 };
 
-/// A link as `to << 32 | from`, which orders links as the matrix does its entries.
+/// A link, as its target's place in its piece of rows, then its source, and then its source's number of links. That
+/// orders links as the matrix does its entries, and spares each a search through memory for that number.
 type Key = u64;
+
+const DEGREE_BITS: u32 = 18;
+const TARGET_SHIFT: u32 = Key::BITS - CHUNK.ilog2();
+/// Stands for this many links or more.
+const MANY: u32 = (1 << DEGREE_BITS) - 1;
 
 impl System {
     /// The system whose solution, divided by its sum, is the pages' ranks. A link that is repeated counts each time.
@@ -32,26 +41,27 @@ impl System {
         let (mut keys, sizes, degrees) = group_by_target(links, pages, threads)?;
         let mut groups = parallel::split(&mut keys, sizes);
         let lengths = parallel::map(threads, parallel::pieces(pages, CHUNK).zip(&mut groups), |(rows, keys)| {
-            sort(keys);
-            rows.len() + keys.chunk_by(Key::eq).filter(|repeats| repeats[0] as u32 != (repeats[0] >> 32) as u32).count()
+            sort(keys, pages);
+            let is_coupling = |key: Key| source(key) as usize != rows.start + target(key);
+            let couplings = keys.windows(2).map(|pair| usize::from((pair[0] != pair[1]) & is_coupling(pair[0])));
+            rows.len() + couplings.sum::<usize>() + usize::from(keys.last().is_some_and(|&key| is_coupling(key)))
         });
         let matrix = Matrix::written(pages, &lengths, threads, |piece, rows, writer| {
-            let degree = |page: u32| f64::from(degrees[page as usize].load(Relaxed));
-            let share =
-                |repeats: &[Key]| (repeats[0] as u32, damping * repeats.len() as f64 / degree(repeats[0] as u32));
+            let degree = |key: Key| match key as u32 & MANY {
+                MANY => f64::from(degrees[source(key) as usize].load(Relaxed)),
+                degree => f64::from(degree),
+            };
+            let share = |repeats: &[Key]| (source(repeats[0]), damping * repeats.len() as f64 / degree(repeats[0]));
             // 1 less the page's own share. Subtracting that would cancel, and lose more than a certificate allows for.
-            let kept = |page, loops: f64| (degree(page) - loops + (1.0 - damping) * loops) / degree(page);
+            let kept = |key, loops: f64| (degree(key) - loops + (1.0 - damping) * loops) / degree(key);
             let mut links = groups[piece].chunk_by(Key::eq).peekable();
-            for row in rows.start as u32..rows.end as u32 {
-                let diagonal = key(row, row);
-                while let Some((from, share)) = links.next_if(|repeats| repeats[0] < diagonal).map(share) {
-                    writer.push(from, -share);
-                }
-                let loops = links.next_if(|repeats| repeats[0] == diagonal);
-                writer.push(row, loops.map_or(1.0, |loops| kept(row, loops.len() as f64)));
-                while let Some((from, share)) = links.next_if(|repeats| repeats[0] < key(0, row + 1)).map(share) {
-                    writer.push(from, -share);
-                }
+            for (place, row) in rows.enumerate() {
+                let mut next_before = |end: usize| {
+                    links.next_if(|repeats| (target(repeats[0]) == place) & ((source(repeats[0]) as usize) < end))
+                };
+                from_fn(|| next_before(row)).map(share).for_each(|(from, share)| writer.push(from, -share));
+                writer.push(row as u32, next_before(row + 1).map_or(1.0, |loops| kept(loops[0], loops.len() as f64)));
+                from_fn(|| next_before(pages)).map(share).for_each(|(from, share)| writer.push(from, -share));
                 writer.end_row();
             }
         })?;
@@ -59,8 +69,16 @@ impl System {
     }
 }
 
-fn key(from: u32, to: u32) -> Key {
-    u64::from(to) << 32 | u64::from(from)
+fn key(from: u32, to: u32, degree: u32) -> Key {
+    Key::from(to) << TARGET_SHIFT | Key::from(from) << DEGREE_BITS | Key::from(degree.min(MANY))
+}
+
+fn source(key: Key) -> u32 {
+    (key >> DEGREE_BITS) as u32 & Matrix::MAX_ROWS as u32
+}
+
+fn target(key: Key) -> usize {
+    (key >> TARGET_SHIFT) as usize
 }
 
 /// The links, grouped by the piece of rows that they lead to; each group's size; and each page's number of links.
@@ -90,25 +108,63 @@ fn group_by_target(links: &Links, pages: usize, threads: usize) -> Result<(Scrat
     }
     parallel::map(threads, shares.into_iter().zip(places), |(share, mut places)| {
         for (from, to) in share.map(|link| links.get(link)) {
-            *places[to as usize / CHUNK].next().expect("the link was counted") = key(from, to);
+            let key = key(from, to, degrees[from as usize].load(Relaxed));
+            *places[to as usize / CHUNK].next().expect("the link was counted") = key;
         }
     });
     let sizes = (0..groups).map(|group| counts.iter().map(|counts| counts[group]).sum()).collect();
     Ok((keys, sizes, degrees))
 }
 
-/// A counting sort of one group by target. If the list was in order of source, that leaves nothing more to do.
-fn sort(keys: &mut [Key]) {
-    let row = |key: Key| (key >> 32) as usize % CHUNK;
-    let mut starts = vec![0; CHUNK + 1];
-    keys.iter().for_each(|&key| starts[row(key) + 1] += 1);
-    (1..starts.len()).for_each(|row| starts[row] += starts[row - 1]);
-    let unsorted = keys.to_vec();
-    for key in unsorted {
-        keys[starts[row(key)]] = key;
-        starts[row(key)] += 1;
+/// A radix sort of one group. If the list was in order of source, only the targets are left to sort by.
+fn sort(keys: &mut [Key], pages: usize) {
+    const DIGIT_BITS: u32 = 12;
+    let mut spare = Vec::new();
+    if !keys.is_sorted_by_key(|&key| source(key)) {
+        for shift in (0..=pages.ilog2()).step_by(DIGIT_BITS as usize) {
+            sort_by_digit(keys, &mut spare, 1 << DIGIT_BITS, |key| (source(key) >> shift) as usize % (1 << DIGIT_BITS));
+        }
     }
-    if !keys.is_sorted() {
-        keys.chunk_by_mut(|a, b| a >> 32 == b >> 32).for_each(<[Key]>::sort_unstable);
+    sort_by_digit(keys, &mut spare, CHUNK, target);
+}
+
+fn sort_by_digit(keys: &mut [Key], spare: &mut Vec<Key>, digits: usize, digit: impl Fn(Key) -> usize) {
+    let mut starts = vec![0; digits + 1];
+    keys.iter().for_each(|&key| starts[digit(key) + 1] += 1);
+    (1..starts.len()).for_each(|next| starts[next] += starts[next - 1]);
+    (*keys).clone_into(spare);
+    for &key in spare.iter() {
+        keys[starts[digit(key)]] = key;
+        starts[digit(key)] += 1;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::hash::mix;
+
+    #[test]
+    fn the_order_of_the_links_makes_no_difference() {
+        let link = |k: u64| [mix(k) % 70_000, (mix(!k) % 265).pow(2)].map(|page| page as u32);
+        let mut list = Vec::from_iter((0..100_000).map(link));
+        let rows = |list: &[[u32; 2]]| {
+            let ends = tabulate(2 * list.len(), 1, |at| list.as_flattened()[at]).unwrap();
+            let system = System::pagerank(&Links::new(ends.into(), false, 1).unwrap(), 0.5, None, 2).unwrap();
+            Vec::from_iter(system.matrix.all_entries())
+        };
+        let shuffled = rows(&list);
+        list.sort_unstable();
+        assert!(shuffled == rows(&list) && shuffled.is_sorted_by(|a, b| (a.0, a.1) < (b.0, b.1)));
+    }
+
+    #[test]
+    fn a_page_with_more_links_than_a_key_can_count_shares_its_score_among_them_all() {
+        let degree = MANY as usize + 5;
+        let ends = tabulate(2 * degree, 1, |at| (at % 2 * at.div_ceil(2)) as u32).unwrap();
+        let system = System::pagerank(&Links::new(ends.into(), false, 1).unwrap(), 0.5, None, 2).unwrap();
+        for page in [1, CHUNK as u64 - 1, CHUNK as u64, degree as u64] {
+            assert_eq!(Vec::from_iter(system.row(page)), [(0, -0.5 / degree as f64), (page, 1.0)]);
+        }
     }
 }

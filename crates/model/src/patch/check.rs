@@ -1,5 +1,7 @@
 //! Everything that a patch promises, checked, so that its users may index without looking.
 
+use std::hint::select_unpredictable;
+
 use super::TilePoints;
 use crate::{Layout, Neighbour, Patch, Remedy, Result, error::ensure};
 
@@ -108,14 +110,33 @@ impl Patch {
             "its entries are miscounted"
         );
         ensure!(values.iter().fold(true, |all, value| all & value.is_finite()), "an entry is not finite");
+        match self.ring_before_a_run() {
+            // Such a ring may be too large for the cache, and the order of its ids is known without them.
+            Some(before) => self.check_columns(|point| rank_about_a_run(point, self.within[0], before).into()),
+            None => self.check_columns(|point| ids[point as usize]),
+        }
+    }
+
+    /// If there is no overlap and the own rows are a run of numbers, how many of the ring's come before it.
+    fn ring_before_a_run(&self) -> Option<u32> {
+        let (own, ring) = self.ids.split_at(self.own_rows());
+        let (first, last) = (own[0], own[own.len() - 1]);
+        let before = ring.partition_point(|&id| id < first);
+        let is_run = last - first == own.len() as u64 - 1 && ring.get(before).is_none_or(|&id| id > last);
+        (is_run && self.overlap() == 0).then_some(before as u32)
+    }
+
+    /// `rank` orders the points as their row numbers do.
+    fn check_columns(&self, rank: impl Fn(u32) -> u64) -> Result<()> {
+        let (ids, starts, columns, values) = (&*self.ids, &*self.starts, &*self.columns, &*self.values);
         for distance in 0..=self.overlap() {
-            let reachable = &ids[..self.within[distance + 1] as usize];
+            let reach = self.within[distance + 1];
             for point in self.shell(distance) {
                 let entries = starts[point as usize] as usize..starts[point as usize + 1] as usize;
                 let (mut previous, mut in_order, mut diagonal) = (None, true, 0);
                 for (entry, &column) in columns[entries.clone()].iter().enumerate() {
                     // Out of reach is `None`, which follows nothing.
-                    let id = reachable.get(column as usize).copied();
+                    let id = (column < reach).then(|| rank(column));
                     in_order &= id > previous;
                     diagonal = if column == point { entries.start + entry + 1 } else { diagonal };
                     previous = id;
@@ -150,6 +171,16 @@ impl Patch {
         ensure!(!imported.contains(&false), "a point has no owner");
         Ok(())
     }
+}
+
+/// A point's place in order of row number, where the `own` points are a run with so many of the ring `before` it.
+fn rank_about_a_run(point: u32, own: u32, before: u32) -> u32 {
+    let in_ring = point.wrapping_sub(own);
+    select_unpredictable(
+        point < own,
+        point.wrapping_add(before),
+        select_unpredictable(in_ring < before, in_ring, point),
+    )
 }
 
 /// Never stops early, so that it vectorises.
