@@ -16,7 +16,7 @@ from .janitor import Janitor
 from .links import Traffic
 from .machine import Machine
 from .network import Loopback, Sites, Unavailable, why_no_namespaces
-from .processor import V1, Cgroup, cgroup_root, deal_cores, is_throng
+from .processor import V1, Cgroup, cgroup_root, cores_for_leads, deal_cores
 
 
 class Lab:
@@ -43,7 +43,7 @@ class Lab:
         for part in ("data", "logs"):
             (self.folder / part).mkdir()
         core_of, self.spare_cores = deal_cores(self.fleet)
-        self._lead_cores = [self.spare_cores.pop() for _ in range(SITES)] if is_throng(self.fleet.workers) else []
+        self._lead_cores = [self.spare_cores.pop() for _ in range(cores_for_leads(self.fleet.workers))]
         if reason := why_no_namespaces():
             self._fall_short(f"plain loopback, with no delay, rate limit or partitions ({reason})")
         else:
@@ -65,7 +65,7 @@ class Lab:
         """Where many workers share each core, lets all their threads but the computing one go first.
 
         On a machine of its own a worker answers at once, however busy. Here it would wait for thirty others' sweeps.
-        Those of the `leads` also get a core each.
+        Those of the `leads` also get cores of their own.
         """
         if self._cgroup_root != V1:
             return
@@ -76,7 +76,7 @@ class Lab:
                 with suppress(ProcessLookupError):
                     prompt.adopt(thread)
                     if worker in leads:
-                        os.sched_setaffinity(int(thread), [self._lead_cores[worker.site]])
+                        os.sched_setaffinity(int(thread), [self._lead_cores[worker.site % len(self._lead_cores)]])
         self._fall_short("so many workers share each core that only their computing is slowed, not their messages")
 
     @property

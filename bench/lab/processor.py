@@ -51,17 +51,18 @@ class Cgroup:
         return ["sh", "-c", 'echo $$ >"$0" && exec "$@"', self.path / "cgroup.procs", *command]
 
 
-def is_throng(workers):
-    """Whether there are so many workers to a core that none could lead a site from its share of one."""
+def cores_for_leads(workers):
+    """How many are set aside: none, unless so many workers share each that none could lead a site from its share."""
     cores = len(os.sched_getaffinity(0))
-    return cores >= 16 and workers > 8 * cores
+    return min(SITES, cores // 8) if workers > 8 * cores else 0
 
 
 def deal_cores(fleet):
     """A core for each worker, and the cores left for the emulator, etcd and clients."""
     cores = _idlest_first(os.sched_getaffinity(0))
     crowded = fleet.workers > len(cores)
-    spare = len(cores) // 16 + (SITES if is_throng(fleet.workers) else 0)
+    leads = cores_for_leads(fleet.workers)
+    spare = max(len(cores) // 16, bool(leads)) + leads
     taken = cores[: len(cores) - spare] if crowded else cores[: fleet.workers]
     # Dealing the fast workers first and then the slow ones gives every shared core the same mix.
     order = sorted(range(fleet.workers), key=fleet.is_slow) if crowded else range(fleet.workers)
