@@ -1,6 +1,7 @@
 """Two slow ways to lose data, on real processes: copies that rot unread, and an etcd that has forgotten what it confirmed."""
 
 import shutil
+import struct
 
 import numpy as np
 import pytest
@@ -29,13 +30,28 @@ def assert_fetches(cluster, job, tmp_path):
     assert relative_residual(A, B, np.load(tmp_path / "x.npy")) <= 1e-8
 
 
-def blobs(workers):
+def files(workers):
     """The bytes of each, by path."""
     paths = [path for worker in workers for path in worker.data.glob("blobs/*") if not path.suffix]
     try:
         return {path: path.read_bytes() for path in paths}
     except FileNotFoundError:
-        return blobs(workers)
+        return files(workers)
+
+
+def blobs(workers):
+    """The same without the other blobs that chance has put in each file. None for a file that lacks its own."""
+
+    def own(path, content):
+        index_bytes, start = 40 * int.from_bytes(content[-4:], "little"), 0
+        if not 0 < index_bytes < len(content):
+            return None
+        for name, length, plain_length in struct.iter_unpack("<32sII", content[-4 - index_bytes : -4]):
+            if path.name.endswith(name.hex()):
+                return content[start : start + length], plain_length
+            start += length
+
+    return {path: own(path, content) for path, content in files(workers).items()}
 
 
 def settled_blobs(cluster):
@@ -47,8 +63,9 @@ def test_copies_that_rot_unread_are_replaced_before_the_others_rot_too(lab, tmp_
     cluster = Cluster(lab, ["--scrub-interval", 1])
     job = solve_from_files(cluster, tmp_path)
     sound = settled_blobs(cluster)
+    assert all(sound.values())
     for one_at_each_site in (cluster.workers[::2], cluster.workers[1::2]):
-        for path, content in blobs(one_at_each_site).items():
+        for path, content in files(one_at_each_site).items():
             path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
         wait_until(lambda: blobs(cluster.workers) == sound, "the rotten copies to be replaced")
     assert_fetches(cluster, job, tmp_path)

@@ -74,7 +74,9 @@ def test_a_copy_that_has_rotted_on_disk_is_never_returned(cluster):
     hashes = cluster.ask("GET", f"/v1/jobs/{job['id']}/vector")["values"]["blocks"]
     for block, name in enumerate(hashes):
         copy = sorted(cluster.folder.glob(f"worker*/data/**/*{name}*"))[block % 2]
-        copy.write_bytes(copy.read_bytes()[:-8] + bytes(8))
+        content = copy.read_bytes()
+        copy.unlink()  # Other blocks may share the file, and each is to keep one sound copy.
+        copy.write_bytes(content[:-8] + bytes(8))
     assert_fetches(cluster, job)
 
 

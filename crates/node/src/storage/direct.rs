@@ -39,7 +39,7 @@ pub fn read(file: &mut File, length: usize) -> io::Result<Bytes> {
     Ok(Bytes::from(buffer).slice(start..start + length))
 }
 
-/// Repeats a transfer until `length` bytes are done. If the file system objects to it, goes on through the cache.
+/// Repeats a transfer until `length` bytes are done. If the file system objects to it or to where it begins, goes on through the cache.
 fn insisting(
     file: &mut File,
     mut transfer: impl FnMut(&mut File, usize) -> io::Result<usize>,

@@ -1,10 +1,10 @@
 //! Blobs as files, each named for its dataset, its block and its hash. Everything here blocks.
 //!
-//! A file holds the packed bytes, and then the length of the plain ones.
+//! Blobs that were written together are one [parcel](super::parcel), which has all their names as hard links.
 
 use std::{
     fs::{self, File},
-    io::{self, ErrorKind, Read, Write},
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
     time::Duration,
 };
@@ -12,7 +12,7 @@ use std::{
 use freewheel_model::{BlockId, Hash, Packed};
 use freewheel_protocol::{BlobName, DatasetId};
 
-use super::{Folder, MAX_BLOB_BYTES, direct};
+use super::{Folder, parcel};
 use crate::{Result, error::Context};
 
 pub struct Disk {
@@ -52,21 +52,27 @@ impl Disk {
         scrub().trying_to(format_args!("check the data in {}", self.blobs.display()))
     }
 
-    /// Either the blob is durable, or nothing of it is left and the error says why.
-    pub fn write(&self, name: BlobName, Packed { bytes, plain_length }: &Packed) -> Result<(), String> {
-        let path = self.path(name);
-        let draft = path.with_extension("part");
+    /// Either all the blobs are durable, or nothing of them is left and the error says why.
+    pub fn write(&self, blobs: &[(BlobName, Packed)]) -> Result<(), String> {
+        let paths = Vec::from_iter(blobs.iter().map(|&(name, _)| self.path(name)));
+        let Some((first, others)) = paths.split_first() else { return Ok(()) };
+        let draft = first.with_extension("part");
         let write = || {
-            let mut file = File::create(&draft)?;
-            direct::write(&mut file, bytes)?;
-            file.write_all(&(*plain_length as u32).to_le_bytes())?;
+            let mut file = File::create_new(&draft)?;
+            parcel::write(&mut file, blobs)?;
             file.sync_data()?;
-            fs::rename(&draft, &path)?;
+            for path in others {
+                // One that has left the shelf may still have its file.
+                fs::remove_file(path).ok();
+                fs::hard_link(&draft, path)?;
+            }
+            fs::rename(&draft, first)?;
             self.directory.sync_all()
         };
         write().map_err(|error| {
-            fs::remove_file(&draft).or_else(|_| fs::remove_file(&path)).ok();
-            let (folder, length) = (self.blobs.display(), bytes.len());
+            paths.iter().chain([&draft]).for_each(|path| drop(fs::remove_file(path)));
+            let (folder, length) =
+                (self.blobs.display(), blobs.iter().map(|(_, blob)| blob.bytes.len()).sum::<usize>());
             match error.kind() {
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded => format!(
                     "the disk that holds {folder} is full, with {length} bytes to write; \
@@ -130,15 +136,6 @@ fn name_of(path: &Path) -> Option<BlobName> {
     Some(BlobName { dataset, block, hash: parts.next()?.parse().ok()? })
 }
 
-/// Copied, not mapped: a mapped file could change after it had been checked.
 fn read(path: &Path, hash: Hash) -> io::Result<Packed> {
-    let corrupt = || io::Error::new(ErrorKind::InvalidData, "it does not match its hash");
-    let mut file = File::open(path)?;
-    let length = usize::try_from(file.metadata()?.len()).ok();
-    let packed_length = length.and_then(|length| length.checked_sub(size_of::<u32>()));
-    let bytes = direct::read(&mut file, packed_length.filter(|&length| length <= MAX_BLOB_BYTES).ok_or_else(corrupt)?)?;
-    let mut plain_length = [0; size_of::<u32>()];
-    file.read_exact(&mut plain_length)?;
-    let blob = Packed { bytes, plain_length: u32::from_le_bytes(plain_length) as usize };
-    if blob.matches(hash) { Ok(blob) } else { Err(corrupt()) }
+    parcel::read(&mut File::open(path)?, hash)
 }

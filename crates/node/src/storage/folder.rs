@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Error, Result, error::Context};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const LABEL: &str = "cluster.json";
 const LINEAGE: &str = "lineage.json";
 
@@ -106,7 +106,7 @@ impl Label {
         let label = serde_json::from_slice::<Self>(&text).ok();
         match label.filter(|label| *label == Self::sealed(label.format, label.authority, label.store)) {
             Some(Self { format, .. }) if format != FORMAT => Err(Error::Invalid(format!(
-                "{} has format {format}, but this build reads {FORMAT}; use a newer build",
+                "{} has format {format}, but this build reads {FORMAT}; use the build that wrote it",
                 path.display()
             ))),
             Some(label) => Ok(Some(label)),

@@ -6,8 +6,10 @@
 mod direct;
 mod disk;
 mod folder;
+mod parcel;
 #[cfg(test)]
 pub mod tests;
+mod writer;
 
 use std::{
     collections::HashMap,
@@ -20,6 +22,7 @@ pub use folder::Folder;
 use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
+use writer::Writer;
 
 use crate::Result;
 
@@ -29,6 +32,7 @@ pub const MAX_BLOB_BYTES: usize = 1 << 30;
 pub struct Shelf {
     held: Mutex<HashMap<BlobName, Place>>,
     disk: Option<Arc<Disk>>,
+    writer: Writer,
     /// The latest that it was told to remember, and the turn to write that down.
     lineage: Mutex<Arc<Lineage>>,
     remembering: Turn<()>,
@@ -45,8 +49,8 @@ enum Place {
 
 impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
-        let (held, lineage, remembering) = Default::default();
-        Self { held, disk: None, lineage, remembering, turns: std::array::from_fn(|_| Turn::new(())), worker }
+        let (held, writer, lineage, remembering) = Default::default();
+        Self { held, disk: None, writer, lineage, remembering, turns: std::array::from_fn(|_| Turn::new(())), worker }
     }
 
     /// Reads the whole folder, and keeps what is sound.
@@ -106,9 +110,10 @@ impl Shelf {
         if !self.holds(&name) && !self.share_twin(name).await {
             let place = match self.disk.clone() {
                 None => Place::Memory(blob),
-                Some(disk) => off_thread(move || disk.write(name, &blob).map(|()| Place::Disk(disk)))
-                    .await
-                    .map_err(|reason| self.refuse(reason))?,
+                Some(disk) => {
+                    self.writer.write(&disk, name, blob).await.map_err(|reason| self.refuse(reason))?;
+                    Place::Disk(disk)
+                }
             };
             self.held.lock().unwrap().insert(name, place);
         }

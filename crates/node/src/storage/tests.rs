@@ -105,6 +105,70 @@ async fn the_same_block_in_another_dataset_shares_its_file_unless_that_has_rotte
     assert_eq!((links(), shelf.load(twin(4)).await.unwrap()), (vec![2, 2, 1], bytes));
 }
 
+/// Saves them all at once.
+async fn save_together(shelf: &Arc<Shelf>, blobs: &[(BlobName, Bytes)]) -> Vec<Result<(), Refusal>> {
+    let mut saves = tokio::task::JoinSet::new();
+    for (shelf, (name, bytes)) in std::iter::repeat(shelf.clone()).zip(blobs.to_vec()) {
+        saves.spawn(async move { shelf.save(name, bytes).await });
+    }
+    saves.join_all().await
+}
+
+#[tokio::test]
+async fn small_blobs_that_come_together_share_files_and_still_go_one_by_one() {
+    use std::{collections::BTreeSet, os::unix::fs::MetadataExt};
+    let folder = tempdir().unwrap();
+    let in_two_datasets = |block| {
+        let (name, bytes) = blob(block, 3000 + 100 * block as usize);
+        (BlobName { dataset: DatasetId(u64::from(block % 2)), ..name }, bytes)
+    };
+    let ((shelf, _), blobs) = (open(folder.path()), Vec::from_iter((0..200).map(in_two_datasets)));
+    assert!(save_together(&shelf, &blobs).await.iter().all(Result::is_ok));
+    let inodes = |dataset: &str| -> BTreeSet<_> {
+        let is_of_it = |path: &&PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with(dataset);
+        files(folder.path()).iter().filter(is_of_it).map(|path| path.metadata().unwrap().ino()).collect()
+    };
+    assert!(inodes("").len() < 100 && inodes("0-").is_disjoint(&inodes("1-")));
+
+    let (deleted, kept) = blobs.split_at(77);
+    for (name, _) in deleted {
+        shelf.delete(*name).await;
+    }
+    drop(shelf);
+    let (shelf, _) = open(folder.path());
+    assert_eq!(shelf.holdings().len(), kept.len());
+    for (name, bytes) in kept {
+        assert_eq!(shelf.load(*name).await.unwrap(), bytes);
+    }
+}
+
+#[test]
+fn any_flipped_bit_or_cut_in_a_parcel_is_noticed_and_gives_no_wrong_blob() {
+    use std::os::unix::fs::FileExt;
+    let blobs = [0, 1, 2].map(|block| blob(block, 50)).map(|(name, bytes)| (name, Packed::from(bytes)));
+    let mut file = tempfile::tempfile().unwrap();
+    parcel::write(&mut file, &blobs).unwrap();
+    let sound_blobs = |file: &mut fs::File| {
+        let read = |(name, blob): &&(BlobName, Packed)| match parcel::read(file, name.hash) {
+            Ok(read) => (read.bytes == blob.bytes).then_some(true).expect("a wrong blob"),
+            Err(error) => (error.kind() == std::io::ErrorKind::InvalidData).then_some(false).expect("not damage"),
+        };
+        blobs.iter().filter(read).count()
+    };
+    let mut contents = vec![0; file.metadata().unwrap().len() as usize];
+    file.read_exact_at(&mut contents, 0).unwrap();
+    for (place, &byte) in contents.iter().enumerate() {
+        assert_eq!(sound_blobs(&mut file), 3);
+        for bit in 0..8 {
+            file.write_all_at(&[byte ^ 1 << bit], place as u64).unwrap();
+            assert!(if place < 150 { 2..3 } else { 0..3 }.contains(&sound_blobs(&mut file)), "{place} {bit}");
+        }
+        file.set_len(place as u64).unwrap();
+        assert_eq!(sound_blobs(&mut file), 0);
+        file.write_all_at(&contents, 0).unwrap();
+    }
+}
+
 #[test]
 fn a_folder_serves_one_worker_of_one_cluster() {
     let folder = tempdir().unwrap();
