@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 
 from .build import program
 from .client import API_PORT, Client
@@ -10,6 +11,8 @@ from .fleet import SITES
 from .waiting import wait_until
 
 WORKER_PORT = 7700
+SPEEDS_SETTLE_SECONDS = 10
+"""Workers that start together on one core measure each other. They probe again, apart, over the next seconds."""
 
 
 class Cluster:
@@ -31,6 +34,7 @@ class Cluster:
         self.wait_for_workers(seconds=60 + len(self.workers) // 5)
         if lab.is_thronged:
             lab.ease_throng(computing_thread="compute", leads=self.leads())
+            time.sleep(SPEEDS_SETTLE_SECONDS)
 
     def start_worker(self, machine):
         """Also for a machine that is added later, with `lab.add_machine`."""
