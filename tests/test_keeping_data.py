@@ -32,7 +32,7 @@ def assert_fetches(cluster, job, tmp_path):
 
 def files(workers):
     """The bytes of each, by path."""
-    paths = [path for worker in workers for path in worker.data.glob("blobs/*") if not path.suffix]
+    paths = [path for worker in workers for path in worker.data.glob("blobs/*")]
     try:
         return {path: path.read_bytes() for path in paths}
     except FileNotFoundError:

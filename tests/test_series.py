@@ -110,7 +110,7 @@ def test_a_series_raises_unless_all_is_certified():
 
 def test_edits_by_http_store_only_the_blocks_that_they_change_and_survive_a_machine(tmp_path):
     def stored_bytes():
-        files = [file.stat() for file in cluster.folder.glob("*/**/blobs/*") if file.suffix != ".part"]
+        files = [file.stat() for file in cluster.folder.glob("*/**/blobs/*")]
         return sum({file.st_ino: file.st_size for file in files}.values())
 
     with LocalCluster(tmp_path, "--workers=9") as cluster:

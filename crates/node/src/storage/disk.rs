@@ -35,17 +35,14 @@ impl Disk {
             let mut sound = Vec::new();
             for entry in fs::read_dir(&self.blobs)? {
                 let path = entry?.path();
-                match name_of(&path).filter(|&name| self.path(name) == path) {
-                    Some(name) => match read(&path, name.hash) {
-                        Ok(_) => sound.push(name),
-                        Err(error) if is_damage(&error) => self.discard(name, &error.to_string()),
-                        Err(error) => return Err(error),
-                    },
-                    None if path.extension() == Some("part".as_ref()) => fs::remove_file(path)?,
-                    None => {}
+                let Some(name) = name_of(&path).filter(|&name| self.path(name) == path) else { continue };
+                // A worker that was killed may have left files and names that were never synced.
+                match read(&path, name.hash).and_then(|_| File::open(&path)?.sync_all()) {
+                    Ok(()) => sound.push(name),
+                    Err(error) if is_damage(&error) => self.discard(name, &error.to_string()),
+                    Err(error) => return Err(error),
                 }
             }
-            // A worker that was killed may have left names that were never synced.
             self.directory.sync_all()?;
             Ok(sound)
         };
@@ -53,24 +50,23 @@ impl Disk {
     }
 
     /// Either all the blobs are durable, or nothing of them is left and the error says why.
+    ///
+    /// They are written in place. A torn file fails its hash, and a draft to rename would cost three writes more.
     pub fn write(&self, blobs: &[(BlobName, Packed)]) -> Result<(), String> {
         let paths = Vec::from_iter(blobs.iter().map(|&(name, _)| self.path(name)));
         let Some((first, others)) = paths.split_first() else { return Ok(()) };
-        let draft = first.with_extension("part");
+        let remove_all = || blobs.iter().for_each(|&(name, _)| self.remove(name));
         let write = || {
-            let mut file = File::create_new(&draft)?;
+            // A blob that has left the shelf may still have its name, on a file that others need.
+            remove_all();
+            let mut file = File::create_new(first)?;
             parcel::write(&mut file, blobs)?;
-            file.sync_data()?;
-            for path in others {
-                // One that has left the shelf may still have its file.
-                fs::remove_file(path).ok();
-                fs::hard_link(&draft, path)?;
-            }
-            fs::rename(&draft, first)?;
+            others.iter().try_for_each(|path| fs::hard_link(first, path))?;
+            file.sync_all()?;
             self.directory.sync_all()
         };
         write().map_err(|error| {
-            paths.iter().chain([&draft]).for_each(|path| drop(fs::remove_file(path)));
+            remove_all();
             let (folder, length) =
                 (self.blobs.display(), blobs.iter().map(|(_, blob)| blob.bytes.len()).sum::<usize>());
             match error.kind() {

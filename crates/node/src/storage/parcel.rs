@@ -15,22 +15,28 @@ use freewheel_protocol::BlobName;
 use super::{MAX_BLOB_BYTES, direct};
 
 pub const MOST_BLOBS: usize = 64;
+/// Up to this size a file goes through the cache, where it is one write to the disk and not a body and a tail.
+const CACHED_BYTES: usize = 256 << 10;
 const NUMBER_BYTES: usize = size_of::<u32>();
 /// A hash, the packed length and the plain one.
 const ENTRY_BYTES: usize = size_of::<Hash>() + 2 * NUMBER_BYTES;
 
 pub fn write(file: &mut File, blobs: &[(BlobName, Packed)]) -> io::Result<()> {
-    match blobs {
-        [(_, only)] => direct::write(file, &only.bytes)?,
-        _ => direct::write(file, &Vec::from_iter(blobs.iter().map(|(_, blob)| &blob.bytes[..])).concat())?,
-    }
     let mut index = Vec::new();
     for (name, Packed { bytes, plain_length }) in blobs {
         index.extend(name.hash.0);
         index.extend([bytes.len(), *plain_length].into_iter().flat_map(|length| (length as u32).to_le_bytes()));
     }
     index.extend((blobs.len() as u32).to_le_bytes());
-    file.write_all(&index)
+    match blobs {
+        [(_, only)] if only.bytes.len() > CACHED_BYTES => {
+            direct::write(file, &only.bytes).and_then(|()| file.write_all(&index))
+        }
+        _ => {
+            let whole = Vec::from_iter(blobs.iter().map(|(_, blob)| &blob.bytes[..]).chain([&index[..]])).concat();
+            if whole.len() > CACHED_BYTES { direct::write(file, &whole) } else { file.write_all(&whole) }
+        }
+    }
 }
 
 /// Copied, not mapped: a mapped file could change after it had been checked.

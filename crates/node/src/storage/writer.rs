@@ -1,6 +1,6 @@
 //! Group commit (DeWitt and others, 1984): small blobs that come while one is being synced share the next file.
 //!
-//! A file costs the disk about eight writes however small it is. Nothing waits for company, so an idle disk is as prompt
+//! A file costs the disk about five writes however small it is. Nothing waits for company, so an idle disk is as prompt
 //! as ever, and the busier it is the fewer files it is given.
 
 use std::sync::{Arc, Mutex};
