@@ -3,7 +3,6 @@
 //! A host waits for nobody. If its lead falls silent, it carries on with its last briefing. Its life is one loop: choose a
 //! [`task`] by the [`schedule`], have the driver run it, take in the [`outcome`], and do its [`reporting`].
 
-mod bundle;
 mod cut;
 mod due;
 mod effort;
@@ -22,7 +21,6 @@ mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use bundle::Bundle;
 use bytes::Bytes;
 pub use effort::Effort;
 use freewheel_iteration::UnitId;
@@ -56,7 +54,6 @@ pub(crate) struct Host {
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Option<Computing>,
-    bundle: Bundle,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     credit_s: f64,
     rest: Rest,
@@ -105,7 +102,6 @@ impl Host {
             made: BTreeMap::new(),
             unsaved: Vec::new(),
             computing: None,
-            bundle: Bundle::default(),
             credit_s: 0.0,
             rest: Rest::default(),
             snapshot_heard: None,
@@ -141,11 +137,6 @@ impl Host {
 
     pub fn unit_computing(&self) -> Option<UnitId> {
         self.computing.as_ref()?.unit
-    }
-
-    /// Whether its letters should wait for those of the task that it is computing.
-    pub fn is_bundling(&self) -> bool {
-        self.bundle.is_gathering()
     }
 
     pub fn next_wake(&self) -> Option<Time> {
@@ -217,12 +208,7 @@ impl Host {
         }
         self.wake = None;
         if self.computing.is_none() {
-            let choice = self.choose(now, &post.library, mailbox, out);
-            let rows =
-                |unit: &Option<UnitId>| Some(self.residents.get(unit.as_ref()?)?.equations.as_ref()?.patch.own_rows());
-            let of_block = choice.as_ref().and_then(|(unit, work)| Some((work, rows(unit)?)));
-            self.bundle.handle_choice(of_block, self.residents.len());
-            match choice {
+            match self.choose(now, &post.library, mailbox, out) {
                 Some((unit, work)) => {
                     self.computing = Some(Computing { since: now, unit });
                     out.push(Output::Compute(Task(Box::new(work))));

@@ -28,9 +28,6 @@ use crate::{
     notice::{Heard, Library, Notice, Topic},
 };
 
-/// Well under the silence that is suspicious, even with a beat added and with its margin.
-const ACK_BEATS: u32 = 2;
-
 pub(crate) fn encode<T: serde::Serialize>(value: &T) -> Bytes {
     postcard::to_stdvec(value).expect("messages have a binary form").into()
 }
@@ -197,15 +194,10 @@ impl Post {
 
     /// Sends what the links have room for. On a beat, also probes those that are owed an answer.
     ///
-    /// While there is a `brisk_beat`, acknowledgements within the site wait for a frame that is going anyway: that of a
-    /// ping until the next beat, and others for a few.
-    pub fn flush(&mut self, now: Time, beat: bool, brisk_beat: Option<Time>, out: &mut Vec<Output>) {
-        let ack_delay = |link: &Link| brisk_beat.filter(|_| !link.far).map(|beat| beat * ACK_BEATS);
+    /// While beats are `brisk`, acknowledgements within the site wait for the next, or for a frame that is going anyway.
+    pub fn flush(&mut self, now: Time, beat: bool, brisk: bool, out: &mut Vec<Output>) {
         if beat {
-            let owing = |link: &mut Link| {
-                let delay = ack_delay(link).unwrap_or_default();
-                link.probe_if_owed(now, 2 * delay) || link.are_acks_due(now, delay)
-            };
+            let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
             self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
         }
         out.extend(self.bundles.iter_mut().flat_map(std::mem::take).map(|(to, bundle)| Output::Hand { to, bundle }));
@@ -213,7 +205,7 @@ impl Post {
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
-            let hold_acks = ack_delay(link).is_some_and(|delay| !beat || !link.are_acks_due(now, delay));
+            let hold_acks = brisk && !beat && !link.far;
             let frames = std::iter::from_fn(|| link.poll_frame(now, sender, hold_acks));
             out.extend(frames.map(|frame| Output::Send { to, frame }));
             if let Some(next) = link.paced_until(now) {

@@ -190,13 +190,9 @@ impl Running {
             self.host.poll(now, beat, lead, &mut self.post, &mut self.mailbox, &mut self.out);
             first = false;
         }
-        self.letters_due = None;
-        // A lead has other workers' letters to relay.
-        if self.lead.is_some() || !self.host.is_bundling() {
-            self.dispatch_letters(now);
-        }
+        self.dispatch_letters(now);
         self.set_beat();
-        self.post.flush(now, beat, self.is_busy().then_some(self.beat), &mut self.out.list);
+        self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
     }
 

@@ -64,8 +64,6 @@ pub(super) struct Link {
     acks: Vec<Ack>,
     bytes_unacknowledged: usize,
     ping: bool,
-    /// The peer awaits an answer to a ping of its own.
-    is_pinged: bool,
     /// When it last sent a frame that asks for an answer.
     asked_at: Option<Time>,
     unanswered_since: Option<Time>,
@@ -147,11 +145,11 @@ impl Link {
         if ping || !pieces.is_empty() {
             self.asked_at = Some(now);
             self.unanswered_since.get_or_insert(now);
-        } else if self.acks.is_empty() || (hold_acks && self.bytes_unacknowledged < NEAR_UPDATE_BYTES / 4) {
+        } else if !self.owes_acks() || (hold_acks && self.bytes_unacknowledged < NEAR_UPDATE_BYTES / 4) {
             return None;
         }
         self.frames_sent += 1;
-        (self.bytes_unacknowledged, self.is_pinged) = (0, false);
+        self.bytes_unacknowledged = 0;
         self.bytes_sent += flight.bytes as u64;
         if !pieces.is_empty() {
             self.bytes_in_flight += flight.bytes;
@@ -188,7 +186,6 @@ impl Link {
             self.broken = false;
         }
         if frame.ping || !frame.pieces.is_empty() {
-            self.is_pinged |= frame.ping;
             let mut accepted = true;
             for piece in frame.pieces {
                 self.bytes_unacknowledged += piece.bytes.len() + OVERHEAD_BYTES;
@@ -250,9 +247,8 @@ impl Link {
         *self = Self { far: self.far, outbox, frames_sent, ..Self::default() };
     }
 
-    /// Whether the peer has pinged, or an acknowledgement has waited this long.
-    pub fn are_acks_due(&self, now: Time, delay: Duration) -> bool {
-        self.acks.first().is_some_and(|ack| self.is_pinged || now >= ack.arrived_at + delay)
+    pub fn owes_acks(&self) -> bool {
+        !self.acks.is_empty()
     }
 
     pub fn ping_if_quiet(&mut self, now: Time, interval: Duration) {
@@ -261,11 +257,8 @@ impl Link {
     }
 
     /// Pings a peer that owes an acknowledgement, since only a later one can show that a frame was lost.
-    ///
-    /// The peer may hold one back for this `grace`.
-    pub fn probe_if_owed(&mut self, now: Time, grace: Duration) -> bool {
-        let is_overdue = self.broken || self.unanswered_since.is_none_or(|since| now >= since + grace);
-        if is_overdue && (!self.in_flight.is_empty() || !self.outbox.is_empty()) {
+    pub fn probe_if_owed(&mut self, now: Time) -> bool {
+        if !self.in_flight.is_empty() || !self.outbox.is_empty() {
             self.ping_if_quiet(now, PROBE_INTERVAL.start);
         }
         self.ping

@@ -93,7 +93,7 @@ impl Wire {
                 self.received.insert(letter.from.index, (letter, count + 1));
             }
         }
-        self.ends[end].probe_if_owed(self.now, Duration::ZERO);
+        self.ends[end].probe_if_owed(self.now);
         while let Some(frame) = self.ends[end].poll_frame(self.now, SENDER, false) {
             let takes = Duration::from_secs_f64(frame.len() as f64 / self.bytes_per_second);
             let leaves = self.free_at[end].max(self.now) + takes;
