@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use freewheel_protocol::{JobOptions, JobRecord};
+use freewheel_protocol::{JobOptions, JobRecord, Location, Reply, Request};
 
 use super::{far_lead, order, play, problem, see_certified, submit, tells_of};
 use crate::{
-    Breach, Client, Dice, Order, Simulation,
+    Breach, Client, Dice, Fleet, Node, Order, Simulation,
     world::{Cue, Death},
 };
 
@@ -22,10 +22,43 @@ fn a_new_lead_starts_no_block_before_it_knows_the_origin() {
         let lead = far_lead(simulation);
         simulation.world().crash(lead, Death::Killed);
 
-        let job = see_certified(client, job).await?;
-        let steps = Vec::from_iter(job.history.iter().map(|milestone| milestone.relative_residual));
-        assert!(steps.is_sorted_by(|before, after| after < before), "as in peace, each step should gain: {steps:?}");
-        Ok(())
+        see_each_step_gain(client, job).await
+    });
+}
+
+/// The sites are apart meanwhile, so the coordinator never hears that a block of the origin had no copy.
+#[test]
+fn a_successor_waits_for_an_origin_that_is_out_of_sight() {
+    play(0..3, &[3, 3], async |simulation, client, dice| {
+        let job = reach_the_third_step(simulation, client, dice).await?;
+        let (lead, origin) = (far_lead(simulation), job.checkpoint.expect("two steps have been taken").vector.id);
+        let site = simulation.world()[lead].site;
+        let (far, near): (Vec<_>, Vec<_>) = (0..6).map(Node).partition(|&node| simulation.world()[node].site == site);
+        let Ok(Reply::Locations(places)) =
+            client.ask(Request::Locate { site: Fleet::site_name(site), dataset: origin }).await?
+        else {
+            panic!("the origin is nowhere")
+        };
+        let host_of = |place: &Location| Node::of(place.home.as_ref().expect("it has a home").worker);
+        let place = places.iter().find(|place| host_of(place) != lead).expect("the lead has not every block");
+        let (host, name) = (host_of(place), simulation.auditor().names(origin)[place.block.index()]);
+        {
+            let world = &mut *simulation.world();
+            world.network.cuts = vec![(far.clone(), near.clone()), (near, far.clone())];
+            world.store.out_of_reach.extend(far.iter().filter(|&&node| node != host));
+            for &node in far.iter().filter(|&&node| node != host) {
+                let disk = &mut world[node].disk;
+                disk.rotten.extend(disk.synced.contains_key(&name).then_some(name));
+            }
+            world.pause(host);
+        }
+        simulation.sleep(Duration::from_secs(2)).await;
+        simulation.world().crash(host, Death::Killed);
+        simulation.world().start(host);
+        simulation.sleep(Duration::from_secs(2)).await;
+        simulation.world().network.cuts.clear();
+        simulation.world().store.out_of_reach.clear();
+        see_each_step_gain(client, job).await
     });
 }
 
@@ -51,6 +84,14 @@ fn a_step_whose_origin_has_lost_a_block_is_taken_again_without_it() {
         assert!(!tells_of(&job, "went back"), "{:?}", job.events);
         Ok(())
     });
+}
+
+/// As in peace.
+async fn see_each_step_gain(client: &Client, job: JobRecord) -> Result<(), Breach> {
+    let job = see_certified(client, job).await?;
+    let steps = Vec::from_iter(job.history.iter().map(|milestone| milestone.relative_residual));
+    assert!(steps.is_sorted_by(|before, after| after < before), "{steps:?} after {:?}", job.events);
+    Ok(())
 }
 
 /// Only the ends of its steps are reported.
