@@ -13,6 +13,8 @@ use crate::{Checkpoint, Enclosing, Time, notice::Aim};
 
 /// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
 pub(super) const TAILORED_AT: f64 = 1e-8;
+/// How much less is asked of a centre for each of Newton's steps that has gained nothing.
+const LENIENCE: f64 = 0.25;
 
 impl Run {
     /// Only a quick method can afford digits that a loose bound would not need, and only on the witness's own set-up.
@@ -48,7 +50,9 @@ impl Coordinator {
         let run = self.run.as_ref().filter(|run| run.order.aim == Aim::Solution)?;
         let criterion = self.criterion(run.order.job);
         let on_centre = if self.needs_fences() {
-            Fence::demand_on_centre(residual)
+            // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
+            let demand = Fence::demand_on_centre(residual);
+            Demand { limit: demand.limit * (1.0 + LENIENCE * f64::from(run.job.newton.futile_steps)), ..demand }
         } else {
             criterion.tolerance.max_error.filter(|_| criterion.amplification.is_none() && run.can_tailor())?;
             let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
