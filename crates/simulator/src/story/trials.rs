@@ -35,28 +35,32 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
     let life = simulation.world().pause(victim);
     let (paused_at, has_ended) = (simulation.now(), || simulation.auditor().catalog.jobs[&job.id].state.has_ended());
     // A worker that never steps again has no rest that ends. So each is also looked at when the pause or the job does.
-    let open_rests = OnceCell::new();
-    let note_open_rests = || {
-        let rest = |host| simulation.now().saturating_sub(simulation.world().busy_until(host).max(paused_at));
-        open_rests.get_or_init(|| BTreeMap::from_iter(hosts.iter().map(|&host| (host, rest(host)))))
+    let take_longest_rest = |host| simulation.world().take_longest_rest(host);
+    let in_pause = OnceCell::new();
+    let rests_in_pause = || {
+        let open_rest = |host| simulation.now().saturating_sub(simulation.world().busy_until(host).max(paused_at));
+        let rest = |host| take_longest_rest(host).max(open_rest(host));
+        in_pause.get_or_init(|| BTreeMap::from_iter(hosts.iter().map(|&host| (host, rest(host)))))
     };
     let pause = async {
         simulation.sleep(dice.seconds(1.0, 5.0)).await;
-        note_open_rests();
+        rests_in_pause();
         let kept = hosts_of_blocks(client, &order).await;
         simulation.world().resume(victim, life);
         kept
     };
-    let rests = async {
+    let later_rests = async {
         while !has_ended() {
             simulation.wait_for(Some(Cue::Committed), Duration::from_secs(1)).await;
         }
-        let open_rests = note_open_rests();
-        let longest = |host| simulation.world().take_longest_rest(host).max(open_rests[&host]);
-        Ok(Vec::from_iter(hosts.iter().map(|&host| (host, longest(host)))))
+        rests_in_pause();
+        Ok(BTreeMap::from_iter(hosts.iter().map(|&host| (host, take_longest_rest(host)))))
     };
-    let (kept, rests, _) = try_join3(pause, rests, client.see_through(job.clone(), &order)).await?;
-    for (host, rest) in rests.into_iter().filter(|(host, _)| *host != victim && kept.contains(host)) {
+    let (kept, later_rests, _) = try_join3(pause, later_rests, client.see_through(job.clone(), &order)).await?;
+    for &host in hosts.intersection(&kept).filter(|&&host| host != victim) {
+        // A worker that has given its blocks away since the pause may have had nothing to do.
+        let is_excused = later_rests[&host] > LONGEST_REST && !hosts_of_blocks(client, &order).await?.contains(&host);
+        let rest = rests_in_pause()[&host].max(if is_excused { Duration::ZERO } else { later_rests[&host] });
         require!(NeverWaits, rest <= LONGEST_REST, "{host} stood still for {rest:?} in job {}", job.id);
         simulation.auditor().count("workers watched while another was paused");
     }
