@@ -109,7 +109,7 @@ The same seeds, once, on 102 virtual machines. No vector, bound or report was wr
 | Varied runs | 202 of 204 | 2,071 faults, 2,679 converged jobs: 1,099 nonlinear, 840 edited, 753 with `max_error`, 142 by `krylov`; 1,128 bounds recomputed |
 | Simulator | 101,997 of 102,000 | The others are 26087, 48500 and 49910, in which a job steps down under faults and not in peace |
 
-- **6104, open: a breach of promise 3.** A worker was lost in a step of Newton's, the tiers were then said not to suit the wetland, and
+- **6104: a breach of promise 3.** A worker was lost in a step of Newton's, the tiers were then said not to suit the wetland, and
   the job stepped down to `plain`. It certified.
 - **2004.** A worker had a block and made no sweep for 7 s while another was paused. Its own copies had been corrupted 2 s before, so with
   the pause two machines of the site were out, and the job duly named that block as without a copy. That is beyond the promise, but
@@ -126,13 +126,24 @@ The same seeds again, once. No vector, bound or report was wrong, and no job or 
 | Varied runs | 203 of 204 | 2,046 faults, 2,615 converged jobs: 1,078 nonlinear, 809 edited, 746 with `max_error`, 141 by `krylov`; 1,088 bounds recomputed |
 | Simulator | 101,997 of 102,000 | The others are 4520, 49910 and 52300, in which a job steps down under faults and not in peace |
 
-**6135, open**, is 6104 again: just after a takeover the tiers "do not suit", and the job steps down. Nothing was changed for 2004, 6075
+**6135** is 6104 again: just after a takeover the tiers "do not suit", and the job steps down. Nothing was changed for 2004, 6075
 or 6104, so their passing now shows only that a seed does not fix the timing.
 
 **On separate machines**, at all three commits: fifteen in three sites, 80 ms apart, with no breach. There were 110 s of varied load under eight faults
 (power lost on machines and on a site, pauses, partitions), in which 44, 47 and 46 jobs converged. Then every machine lost power within about a
 second of an acknowledgement, and again of "converged". Last, a machine with an etcd member was destroyed just after an acknowledgement,
 and every result was fetched again.
+
+### What was behind the last failures
+
+| Seeds | Cause | Cure |
+| --- | --- | --- |
+| 6005, 6104, 6135 | A new lead started a successor without the origin of its Newton step. | See [the-origin-of-a-step.md](the-origin-of-a-step.md). |
+| 2004 | A worker came back with corrupt copies, and 1.3 s later the holder of the others was stalled. The site had been 33 copies short all that time, because repair waits 1.5 s for a silent worker, and did so though nobody was silent. (The job said that it was paused after 2.9 s. The 8 s above was a misreading.) | A lost copy is made again at once if no worker is away. The window is shorter and not closed: two machines out at once are beyond the promise, and the check would still count it. |
+| 6075 | Counts were few for two reasons. Each `workers` took 1.8 s, since it waited for the site that it knew to be silent. And a site that had itself been stalled then took 6 s or more to suspect another: each late answer from its own pause tripled the timeout again. | A survey waits 0.3 s for such a site. One pause lengthens the timeout between sites once. |
+
+The first row and the repair were reproduced in the simulator. The rest was read from the records and the code, and the timeout has a test of its own.
+Each of the four seeds then ran once and was clean, which by itself shows little.
 
 ### The tests that had been changed
 

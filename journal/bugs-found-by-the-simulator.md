@@ -54,12 +54,23 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 - **48500.** An error bound was asked for at the very floor of float64. A witness was accepted up to three times worse than the best, so whether the tiers could meet the bound
   depended on when theirs was caught. It must now be within a quarter, and the tiers start again from their best vector before they hand over to Gauss-Seidel.
 
-Still failing, of seeds 0 to 100,000 after those two mends:
+## After that
 
-- **4520, 49910, 52300.** In each, a model's second job asks for an error bound at the floor of float64, and is handed to Gauss-Seidel for its last digits, which counts as a step down.
-  The retrial in peace runs that job alone, so it must first find a witness, and does not come to the same pass. In 49910 the last fault is long past. No answer is wrong.
-  As an experiment, half the retrials were preceded by a job that leaves a witness. 4520 and 49910 then came to the same pass in peace, so no fault is to blame for them. 52300 did not in twelve tries.
-  The retrial has not been changed, since that needs an independent review.
+| Seed | What happened | Fix |
+| --- | --- | --- |
+| 207073 | **A breach of promise 2.** A draining worker was released with one of the two copies of a result. The coordinator had just gone, and a former lead came back to office with the orders of its last term, which were older than that result. Nothing that they named was short of copies. | A worker is released only if the orders account for every blob on its disk. |
+| 4520, 49910, 52300 | A model's second job asked for an error bound at float64's floor, and was handed to Gauss-Seidel for its last digits. Whether it needed that was a matter of timing. | See below. |
+| 232300 | Newton's steps "did not settle". The centre for the fences had to have a residual under its own rounding, which at the floor is luck: the retrials took from 3 steps to 17 and more, and this run was not lucky in 36. | A quarter more is allowed for each step that gains nothing. In 4,000 varied seeds, methods that failed in peace too fell from 8 to 4. |
+
+**Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:
+had a fault then taken a block of the vector, the slowest method would have had the whole system to solve. So polishing is now a run within the job's own method.
+If the vector is found a thousand times its rounding from the floor, the method takes it up again; the fourth time, the job does step down.
+The first version went back and still failed, since the damaged checkpoint kept its old residual, and no later vector could displace it.
+The checks are unchanged, but they no longer see a polishing, as the job's method stays the same.
+
+Staging that showed something that we did not mend. On a wet basin of side 8, the grid's tiers are at times too slow at finding a witness, and the job steps down in peace.
+
+**Time steps** (`simulate --series`) found nothing: models that are cut alike, each job from the last one's result, which may be deleted meanwhile.
 
 ## In the methods
 
@@ -87,4 +98,6 @@ Each of these flagged a run in which no promise was broken.
   independent review called that too lax. Now the same method must fail for the same cause, at the same tolerance.
 - The rest check saw only rests that ended. Its first mend also counted a worker whose job was over (14350), or whose
   blocks had been moved away (17500). An open rest is now measured when the pause or the job ends.
+- The rest check went on after the pause, and counted a worker that had since given its block away and held only a top (209320). Such a worker is now judged
+  only during the pause.
 - A job that its user gave up on after a minute did not count as "stalled", which it was in all 12 retrials (9238).

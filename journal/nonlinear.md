@@ -26,6 +26,7 @@ Three designs were weighed, and only the last was built.
    hardly moves that error, and one with it off that should be on overshoots. So it can work only once the switches have settled.
 3. **Linearise at a snapshot, and run any linear method on the correction.** A step costs a snapshot and a set-up. A step's origin is
    the run's guess, which is already on two machines, so a successor finds the same slopes, and recovery needed nothing new at first.
+   [That was too hopeful](the-origin-of-a-step.md).
 
 The wetland at 10,035,200 unknowns, in the riverbend lab, takes eleven steps of about a second:
 
