@@ -48,7 +48,14 @@ fn cycles_reach_double_precision_in_any_units() {
 fn three_levels_gather_some_tens_of_rows_and_never_mix_own_rows_with_others() {
     let (a, own) =
         (Csr::from_triplets(4000, 4000, (0..4000).flat_map(|i| [(i, i, 1.1), ((i + 1) % 4000, i, -1.0)])), 2501);
-    let aggregates = Aggregation::new(a.view(), own).unwrap().aggregates(3);
-    assert!((40..100).contains(aggregates.iter().max().unwrap()));
-    assert!(aggregates[own..].iter().all(|aggregate| !aggregates[..own].contains(aggregate)));
+    let roots = Aggregation::new(a.view(), own).unwrap().roots(3);
+    assert!((40..100).contains(&roots.iter().zip(0..).filter(|&(&root, row)| root == row).count()));
+    assert!(roots.iter().enumerate().all(|(row, &root)| (row < own) == ((root as usize) < own)));
+}
+
+#[test]
+fn a_root_is_upstream_of_its_aggregate() {
+    let a = Csr::from_triplets(999, 999, (0..999).map(|i| (i, i, 1.0)).chain((1..999).map(|i| (i - 1, i, -1.0))));
+    let roots = Aggregation::new(a.view(), 999).unwrap().roots(2);
+    assert!(roots.iter().zip(0..).all(|(&root, row)| root >= row) && roots[0] >= 8, "{roots:?}");
 }

@@ -4,6 +4,9 @@
 //! which aggregate each of their points is in. `PᵀA P` is an upwind scheme again, as sparse as A and as well conserving,
 //! however large the aggregates. The price is that it spreads a plume too fast, so errors that only dispersion removes
 //! take more sweeps than on the [classical hierarchy](super::algebraic).
+//!
+//! An aggregate's *root*, whose value is the coarse one, is its row furthest upstream. In step any row would do. But with
+//! stale coarse values, a root that lies downstream hands its corrections back against the flow, and they can grow.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -26,7 +29,7 @@ pub fn set_up(patch: Arc<Patch>) -> Box<dyn SetUp> {
 
 enum Stage {
     Start(Arc<Patch>),
-    /// With each own row's *root*: the row that stands for its aggregate. The neighbours' are awaited.
+    /// With each own row's root. The neighbours' are awaited.
     Naming(Rows, Aggregation, Vec<u32>),
     Finishing(Box<Sweeper>),
     Over,
@@ -52,10 +55,9 @@ fn aggregate(rows: Rows) -> Option<(Stage, Progress)> {
     // A share needs the neighbours' rows that draw on this block.
     (patch.overlap() > 0).then_some(())?;
     let cycle = Aggregation::new(rows.view(), own)?;
-    let (aggregates, mut first_rows) = (cycle.aggregates(DEPTH), vec![None; patch.stored_rows()]);
-    let root = |(&aggregate, row): (&u32, u32)| *first_rows[aggregate as usize].get_or_insert(row);
-    let roots: Vec<u32> = aggregates[..own].iter().zip(0..).map(root).collect();
-    (first_rows.iter().flatten().count() <= FEW + own / LEAST_RATIO).then_some(())?;
+    let mut roots = cycle.roots(DEPTH);
+    roots.truncate(own);
+    (roots.iter().zip(0..).filter(|&(&root, row)| root == row).count() <= FEW + own / LEAST_RATIO).then_some(())?;
     let message = |exports: &[Slab<u32>]| {
         let ids = Vec::from_iter(all(exports).map(|point| patch.ids[roots[point] as usize]));
         postcard::to_stdvec(&ids).expect("a message can be written to memory").into()

@@ -54,11 +54,17 @@ impl Aggregation {
         Some(Self { scale, places: places.targets, levels })
     }
 
-    /// For each row, its aggregate so many levels down, or on the last level. Each is about a quarter of the one above.
-    pub fn aggregates(&self, depth: usize) -> Vec<u32> {
-        let levels = &self.levels[..depth.min(self.levels.len() - 1)];
-        let descend = |&place: &u32| levels.iter().fold(place, |point, level| level.aggregates[point as usize]);
-        self.places.iter().map(descend).collect()
+    /// For each row, the one furthest upstream in its aggregate so many levels down, or on the last level. Each level has
+    /// about a quarter of the points of the one above.
+    pub fn roots(&self, depth: usize) -> Vec<u32> {
+        let (levels, height) = (&self.levels[..depth.min(self.levels.len() - 1)], self.places.len());
+        let (mut downwind, mut roots, mut root_of_aggregate) = (vec![0; height], vec![0; height], vec![None; height]);
+        self.places.iter().zip(0..).for_each(|(&place, row)| downwind[place as usize] = row);
+        for (place, row) in downwind.into_iter().enumerate() {
+            let aggregate = levels.iter().fold(place, |point, level| level.aggregates[point] as usize);
+            roots[row as usize] = *root_of_aggregate[aggregate].get_or_insert(row);
+        }
+        roots
     }
 
     /// One cycle on `A z = r`, from zero: adds `z` to `x`.
