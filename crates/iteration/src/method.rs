@@ -169,7 +169,7 @@ impl Method {
     fn tiered_block(self, layout: &Arc<Layout>, patch: Arc<Patch>, parent: UnitId) -> TieredBlock {
         let set_up = match self {
             Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
-            Method::FlowTiers => aggregated::set_up(Arc::clone(&patch)),
+            Method::FlowTiers => aggregated::set_up(layout, Arc::clone(&patch)),
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
         TieredBlock::new(patch, set_up, parent)

@@ -26,7 +26,7 @@ fn reduction(a: &Csr, cycles: usize) -> f64 {
     let (b, mut x, mut r) = (vec![1.0; a.height()], vec![0.0; a.height()], vec![1.0; a.height()]);
     let mut aggregation = Aggregation::new(a.view(), a.height()).unwrap();
     for _ in 0..cycles {
-        aggregation.correct(&r, &mut x);
+        aggregation.correct(&r, 1.0, &mut x);
         a.view().residual(&b, &x, &mut r);
     }
     r.iter().fold(0.0, |most, r| r.abs().max(most))

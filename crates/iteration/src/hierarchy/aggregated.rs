@@ -11,24 +11,31 @@
 use std::{collections::HashMap, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_model::{Patch, Slab};
+use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::{Csr, CsrView, aggregation::Aggregation};
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp, rows::Rows};
 
-/// The level of the patch's cycle whose points go to the tier above: about one for 64 rows.
-const DEPTH: usize = 3;
+/// The tier above gets the points three levels down the patch's cycle, about one for 64 rows. Over more than this many
+/// blocks it would fall behind them, and gets those of the fourth.
+const MANY_BLOCKS: usize = 24;
+/// Slack against the growth that stale values can cause, for about a twentieth more sweeps.
+const DAMPING: f64 = 0.85;
 /// Around hubs rows do not pair off. With fewer than this many to an aggregate, the tier above would hold everybody up...
 const LEAST_RATIO: usize = 8;
 /// ...unless a block has only a few.
 const FEW: usize = 100;
 
-pub fn set_up(patch: Arc<Patch>) -> Box<dyn SetUp> {
-    Box::new(Stage::Start(patch))
+pub fn set_up(layout: &Layout, patch: Arc<Patch>) -> Box<dyn SetUp> {
+    let depth = if layout.blocks.len() > MANY_BLOCKS * layout.sites.len() { 4 } else { 3 };
+    Box::new(Stage::Start { patch, depth })
 }
 
 enum Stage {
-    Start(Arc<Patch>),
+    Start {
+        patch: Arc<Patch>,
+        depth: usize,
+    },
     /// With each own row's root. The neighbours' are awaited.
     Naming(Rows, Aggregation, Vec<u32>),
     Finishing(Box<Sweeper>),
@@ -38,7 +45,7 @@ enum Stage {
 impl SetUp for Stage {
     fn advance(&mut self, heard: &[Bytes]) -> Progress {
         let next = match std::mem::replace(self, Self::Over) {
-            Self::Start(patch) => aggregate(Rows::new(patch)),
+            Self::Start { patch, depth } => aggregate(Rows::new(patch), depth),
             Self::Naming(rows, cycle, roots) => Sweeper::new(rows, cycle, &roots, heard)
                 .map(|(sweeper, part)| (Self::Finishing(Box::new(sweeper)), Progress::Coarse(part))),
             Self::Finishing(sweeper) => Some((Self::Over, Progress::Done(sweeper))),
@@ -50,12 +57,12 @@ impl SetUp for Stage {
     }
 }
 
-fn aggregate(rows: Rows) -> Option<(Stage, Progress)> {
+fn aggregate(rows: Rows, depth: usize) -> Option<(Stage, Progress)> {
     let (patch, own) = (&rows.patch, rows.patch.own_rows());
     // A share needs the neighbours' rows that draw on this block.
     (patch.overlap() > 0).then_some(())?;
     let cycle = Aggregation::new(rows.view(), own)?;
-    let mut roots = cycle.roots(DEPTH);
+    let mut roots = cycle.roots(depth);
     roots.truncate(own);
     (roots.iter().zip(0..).filter(|&(&root, row)| root == row).count() <= FEW + own / LEAST_RATIO).then_some(())?;
     let message = |exports: &[Slab<u32>]| {
@@ -162,7 +169,7 @@ impl Hierarchy for Sweeper {
             *x = d + u[aggregate as usize];
         }
         self.rows.view().residual(&self.rhs, &self.x, &mut self.residual);
-        self.cycle.correct(&self.residual, &mut self.detail);
+        self.cycle.correct(&self.residual, DAMPING, &mut self.detail);
         let at_root = |root: &Option<u32>| root.map_or(0.0, |root| self.detail[root as usize]);
         self.subtract(&Vec::from_iter(self.roots.iter().map(at_root)));
         self.residual[..self.rows.patch.own_rows()].iter().map(|r| r * r).sum()

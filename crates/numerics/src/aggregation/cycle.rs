@@ -67,14 +67,14 @@ impl Aggregation {
         roots
     }
 
-    /// One cycle on `A z = r`, from zero: adds `z` to `x`.
-    pub fn correct(&mut self, r: &[f64], x: &mut [f64]) {
+    /// One cycle on `A z = r`, from zero: adds `damping · z` to `x`.
+    pub fn correct(&mut self, r: &[f64], damping: f64, x: &mut [f64]) {
         // In units of the largest residual, single precision neither overflows nor underflows.
         let unit = r.iter().fold(f64::MIN_POSITIVE, |unit, r| if r.abs() > unit { r.abs() } else { unit });
         let (residual, to_unit) = (&mut self.levels[0].residual, unit.recip());
         self.places.iter().zip(r).for_each(|(&place, r)| residual[place as usize] = (r * to_unit) as f32 + TRICKLE);
         cycle(&mut self.levels);
-        let (correction, unit) = (&self.levels[0].correction, unit * self.scale);
+        let (correction, unit) = (&self.levels[0].correction, damping * unit * self.scale);
         self.places.iter().zip(x).for_each(|(&place, x)| *x += unit * f64::from(correction[place as usize]));
     }
 }
