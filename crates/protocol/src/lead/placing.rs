@@ -38,7 +38,19 @@ impl Lead {
                 self.arrears = Arrears::default();
                 self.adopt(run);
             }
+            if run.is_some() && orders.work.running && self.planned.as_ref().is_some_and(|it| !it.work.running) {
+                self.put_off_moves(model);
+            }
             self.settle(model, order.rows, orders, post.me());
+        }
+    }
+
+    /// Moves that were free between jobs no longer are. Their rows would arrive one by one, and each would upset the job.
+    fn put_off_moves(&mut self, model: ModelId) {
+        let placement = self.placements.get_mut(&model).expect("it has just been placed");
+        for (unit, place) in &mut placement.units {
+            let host = self.cast.parts.get(unit).and_then(|part| part.host);
+            place.home = host.filter(|&host| self.members.usable_profile(host).is_some()).or(place.home);
         }
     }
 

@@ -19,6 +19,10 @@ pub(crate) struct Holder {
 }
 
 impl Directory {
+    pub fn of_site(site: &str, lead: Holder) -> Self {
+        Self { coordinator: None, leads: [(site.to_owned(), lead)].into() }
+    }
+
     pub fn lead(&self, site: &str) -> Option<Holder> {
         self.leads.get(site).copied()
     }

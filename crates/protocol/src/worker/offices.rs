@@ -4,10 +4,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Running, directory::Holder};
+use super::{
+    Running,
+    directory::{Directory, Holder},
+};
 use crate::{
-    Catalog, Outcome, Output, Term, Time, Transaction, TransactionId, coordinator::Coordinator, keys, lead::Lead,
-    notice::Notice,
+    Catalog, Outcome, Output, Term, Time, Transaction, TransactionId,
+    coordinator::Coordinator,
+    keys,
+    lead::Lead,
+    notice::{Heard, Notice},
 };
 
 /// Between one candidate's turn to claim a seat and the next's: time for a claim and for word of it to spread.
@@ -35,6 +41,8 @@ impl Running {
         self.watch_lead(now);
         if self.lead.is_some() {
             self.watch_other_leads(now);
+        } else {
+            self.redirect_followers();
         }
     }
 
@@ -91,6 +99,17 @@ impl Running {
             (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
         if self.lead_seat.is_due(now, me, holder, in_office, delay) {
             self.out.transact(|id| self.lead_seat.claim(id, me));
+        }
+    }
+
+    /// A worker that joined just as this one left office is unknown to the new lead, and would wait for its own turn to
+    /// claim the seat before it heard of the change. At a large site that takes half a minute.
+    fn redirect_followers(&mut self) {
+        let Some(lead) = self.directory.lead(&self.config.site) else { return };
+        let is_astray = |heard: &Heard| heard.profile.as_ref().is_some_and(|profile| profile.term < lead.term);
+        let strays = self.post.all_heard().filter(|&(id, heard)| id != self.config.id && is_astray(heard));
+        for stray in Vec::from_iter(strays.map(|(id, _)| id)) {
+            self.post.tell(stray, Notice::Greeting(Directory::of_site(&self.config.site, lead)));
         }
     }
 
