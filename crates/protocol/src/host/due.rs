@@ -59,6 +59,8 @@ impl Host {
                 Readiness::Urgent => (now, Rank::OutOfCredit),
                 Readiness::Fresh if due_with_news <= now => (rest_ends, Rank::Fresh),
                 Readiness::Fresh => (rest_ends.max(due_with_news.min(due_without)), Rank::Stale),
+                // Blocks that keep each other busy would otherwise starve one that waits for more news, and all who wait for it.
+                Readiness::Stale if resident.stepped_at + LONGEST_NEGLECT <= now => (rest_ends, Rank::Fresh),
                 Readiness::Stale => (rest_ends.max(due_without), Rank::Stale),
                 Readiness::Blocked => return None,
             };
