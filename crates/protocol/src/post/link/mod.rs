@@ -162,9 +162,12 @@ impl Link {
     }
 
     /// Whatever the window says, an update that set out now would be old when it arrived.
+    ///
+    /// Control messages never stop, so on a path that has become slow for good they would keep all else out for ever.
     fn is_backed_up(&self, now: Time) -> bool {
         let overdue = |flight: &Flight| now > flight.sent_at + self.least_round_trip() + BACKED_UP;
-        self.far && self.in_flight.values().next().is_some_and(overdue)
+        let is_bulky = |flight: &&Flight| flight.stubs.iter().any(|stub| stub.slot.class() != Class::Control);
+        self.far && self.in_flight.values().find(is_bulky).is_some_and(overdue)
     }
 
     /// When the next frame may go, if there is one that only its pace holds back.

@@ -8,6 +8,7 @@ use freewheel_model::Slab;
 use super::*;
 use crate::{
     SetupId,
+    notice::{Notice, Progress},
     post::{Lane, Letter, Stamp},
 };
 
@@ -20,6 +21,7 @@ struct Wire {
     ends: [Link; 2],
     /// Frames on their way to each end, and when they arrive.
     travelling: [VecDeque<(Time, Bytes)>; 2],
+    delay: Duration,
     bytes_per_second: f64,
     free_at: [Time; 2],
     bytes_sent: usize,
@@ -41,6 +43,7 @@ impl Wire {
             now,
             ends,
             travelling,
+            delay: DELAY,
             bytes_per_second,
             free_at,
             bytes_sent,
@@ -88,7 +91,7 @@ impl Wire {
             for message in
                 self.ends[end].handle_frame(self.now, SENDER.incarnation, Frame::decode(&frame).unwrap()).messages
             {
-                let Message::Letter(letter) = message else { unreachable!() };
+                let Message::Letter(letter) = message else { continue };
                 let count = self.received.get(&letter.from.index).map_or(0, |(_, count)| *count);
                 self.received.insert(letter.from.index, (letter, count + 1));
             }
@@ -103,7 +106,7 @@ impl Wire {
             if self.frames.is_multiple_of(self.lose_every) {
                 self.frames_lost += 1;
             } else {
-                self.travelling[1 - end].push_back((leaves + DELAY, frame));
+                self.travelling[1 - end].push_back((leaves + self.delay, frame));
             }
         }
     }
@@ -202,6 +205,21 @@ fn a_wide_link_is_kept_busy_although_both_its_ends_have_become_slow_to_look() {
         }
         assert!(wire.bytes_sent > 40_000_000, "{} bytes in four seconds", wire.bytes_sent);
     }
+}
+
+#[test]
+fn a_path_that_has_become_slow_for_good_carries_more_than_control_messages() {
+    let mut wire = Wire { delay: 10 * DELAY, ..Wire::once_idle(25e6, Duration::ZERO) };
+    for beat in 0..200 {
+        wire.ends[0].put(Message::Notice(Notice::SitePulse(Progress::default())));
+        wire.write(1, RING, wavy(100, 1.0));
+        if beat == 150 {
+            wire.write(99, Lane::Border, wavy(100, 1.0));
+        }
+        wire.run(50);
+    }
+    let age_ms = wire.now.as_millis() as u64 - wire.received[&1].0.stamp.sequence;
+    assert!(age_ms < 1500 && wire.received.contains_key(&99), "the latest ring is {age_ms} ms old");
 }
 
 #[test]
