@@ -12,7 +12,8 @@ from .waiting import wait_until
 
 WORKER_PORT = 7700
 SPEEDS_SETTLE_SECONDS = 10
-"""Workers that start together on one core measure each other. They probe again, apart, over the next seconds."""
+"""Workers that start together on one core measure each other. They probe again over the next seconds, and a lead
+that turns out slow hands over."""
 
 
 class Cluster:
@@ -33,8 +34,8 @@ class Cluster:
             self.start_worker(worker)
         self.wait_for_workers(seconds=60 + len(self.workers) // 5)
         if lab.is_thronged:
-            lab.ease_throng(computing_thread="compute", leads=self.leads())
             time.sleep(SPEEDS_SETTLE_SECONDS)
+            lab.ease_throng(computing_thread="compute", leads=self.leads())
 
     def start_worker(self, machine):
         """Also for a machine that is added later, with `lab.add_machine`."""
