@@ -1,16 +1,8 @@
 # A thousand processes on one machine
 
-`bench/nightly --workers 1000 --blocks 8000 --idle 8 --kill worker` puts 37 workers on each core of a quiet 32-core virtual
-machine. **It certifies, slowly and with stumbles.** This is its one run with the final rule for moves:
-
-| Mark | Measured at 1,000 workers | |
-| --- | --- | --- |
-| Certifies, and survives a kill | 98.6 s with a worker killed at 17 s; the re-solve 29.0 s; both answers checked | met |
-| An idle worker under 20 MB | 3.1 MB of its own; 20.8 MB resident with the program's code, which all share; a lead 37.5 | met only by its own memory |
-| An idle worker under 0.2% of a core | median 0.022%, 99th percentile 0.16%, a lead 3.5%, in another run, 12 s after joining. In the first 8 s, while they probe their speed, the median is 0.43% | met, but for leads |
-| Connections go with neighbours | idle: median 9 sockets. After two jobs: median 55, 99th percentile 89, a lead 688 | met, but for leads |
-
-A lead has two connections to each worker of its site, and hears from each for every snapshot: from 333, not from 1,000.
+`bench/nightly --workers 1000 --blocks 8000` puts 37 workers on each core of a quiet 32-core virtual machine.
+[The page on scale](../docs/scale.md#a-thousand-workers-on-one-machine) lists the runs. Rehearsals have 222 workers and 1,776 blocks
+at side 816, on 8 cores of a shared machine, which is as crowded.
 
 ## What stopped it, in the order found
 
@@ -57,11 +49,44 @@ such a step only after 25 to 150 ms of idling (`host/idling.rs`). Every worker t
 being prepared again until the end. Only blocks were given back to a worker that returned; now upper units are too, and in the
 final run three of four wrong suspicions were undone in a second.
 
+**8. The disk.** The job then certified, in 98.6 s with a kill, four wrong suspicions and three changes of coordinator. We suspected the
+16,000 files of each stored snapshot. The proof was the same job with the data folders in memory:
+
+| | Load | Job | Of which storing, after the tally | Re-solve | Until it is admitted |
+| --- | --- | --- | --- | --- | --- |
+| On the disk | 17.5 s | 29.1 s | 4.6, 4.7 s | 20.8 s | 7.1 s |
+| In memory | 6.0 s | 22.7 s | 0, 0.1 s | 15.1 s | 1.0 s |
+
+Small blobs now [share a file](storage.md#many-small-blobs). Storing then took 0.8 to 1.9 s, and the re-solve was admitted after 1.3 s.
+
+**9. Messages cost more than sweeps, and bundling them did not help.** In a rehearsal the protocol's threads have 58% of the cores and computing 21%.
+The profile is flat: two fifths kernel, and then allocation and maps, all on caches that 36 other workers have just used. We held a worker's
+letters while it swept its small blocks, so that each peer got one frame for all, and held acknowledgements for two beats (`e8639dc`, since removed).
+
+| | Job | Re-solve |
+| --- | --- | --- |
+| 1,000 workers, as it was | 29.1 s, 63 sweeps | 20.8 s, 52 sweeps |
+| Bundled | 31.8 s, 84 sweeps | 24.2 s, 69 sweeps |
+| Rehearsal, as it was | 16.4 s, 38 sweeps | 13.2 s, 34 sweeps |
+| Bundled | 14.5 s, 47 sweeps | 13.5 s, 46 sweeps |
+
+Sweeps came a fifth sooner and a third more were needed. What a job waits for is news, and holding it back only adds sweeps on old news.
+The later acknowledgements alone made no sweep quicker.
+
+**10. A late lead stopped the slow links.** About half of all rehearsals took 80 to 156 sweeps, and the others 34 to 47. We blamed needless moves, then
+speeds measured too early, then a slow mode of the numerics. But with moves forbidden and the very same cut it still happened. Watching single blocks showed
+residuals that stood still to three digits for 20 s, on blocks that had not heard from some neighbour for as long. A link between two leads had 125 letters
+waiting, and carried 1 to 3 kB a second. There were two faults.
+
+- The lab gave cores to the first leads, and a second or two later some handed over to a quicker heir. That one shared its core with 36 others, and answered
+  0.5 to 3 s late. The lab now waits 10 s. Denying one lead its core brought the trouble back, in two tries of two.
+- A link holds back all but control messages while a frame is 400 ms overdue. Control messages never stop, so on a path that stays slow one always was. A real route
+  that got longer would have done the same, and no job would have ended. Now only the other frames count. With the starved lead the job certified after 45 s, where
+  before it had not by 47 s; the link's own test shows the difference plainly.
+
 ## What is left
 
-- **Stumbles.** The 98.6 s had four wrong suspicions, etcd timing out, and three changes of coordinator, and storing the result took
-  16.6 s. The re-solve had a quiet run: 21.4 s to the last snapshot, 3.4 s to tally it and 3.8 s to store it. We suspect the one disk,
-  which etcd shares with 16,000 small files for each stored snapshot, but did not prove it. One file for each worker would be the cure.
-- **Messages cost more than sweeps.** A block has 3,000 unknowns here. In a profile the protocol's threads had 56% of the machine and
-  computing 35%. On a smaller throng about half of the former was in the kernel. Holding a worker's letters until it has swept all its
-  blocks would save most frames. We did not try it, since no sensible cut has such small blocks.
+- **A lead needs a core of its own**, and the lab does not give one to a lead that takes office during a run.
+- **An idle worker has 21 MB resident,** of which 3.2 MB are its own. The rest is one copy of the program for all thousand. We did not shrink the program.
+- **An idle lead of 333 takes 3 to 5% of a core,** for a ping and a pulse from each worker every 1.7 s. It has two connections to each, and hears from each for
+  every snapshot. That is no bottleneck yet: the job's sum was ready 0.03 to 0.2 s after the last block's tally, crossing included.

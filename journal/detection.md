@@ -1,8 +1,8 @@
 # What it costs to know when to stop
 
 The marks: at 1,000 processes, snapshots, reductions and checkpoints take at most 2% of compute over a long job, and a job
-ends within 1 s plus one sweep of the slowest worker after it first could have. **The first is not shown at 1,000
-processes, and the second is missed there.**
+ends within 1 s plus one sweep of the slowest worker after it first could have. **At 1,000 processes the first is met, at
+about 0.5%, and the second is missed: a job ends about 4 s late.**
 
 **How it is bounded.** Workers time their freezing and tallying, and the next status snapshot waits 80 times as long as
 the slowest took. That holds the share to 1.25% at any size. A job may name another with `--status-share`. At 0 it takes
@@ -18,12 +18,13 @@ its own noise, and also takes snapshots back to back, to magnify their cost.
 | --- | --- | --- | --- | --- | --- |
 | 9 workers, 36 blocks, shared machine, jobs of 4 and 8 s | -1.2% | 10% | 0.9 sweeps | 0.6% | 0.4% |
 | 240 workers on 16 shared cores, jobs of 10 and 20 s | 9.9% | 13% | too few to say | | |
-| 1,000 workers, quiet machine | no figure | | | | |
+| 1,000 workers, quiet machine, jobs of 45 and 210 s | 1.8% | 5.4% | 1.7 sweeps | **0.5%** | 0.4% |
 
-The second shows nothing: its usual job took no snapshot at all. At 1,000 the benchmark stopped twice, because it then wanted a
-live estimate from every block within its first job of 14 and 10 s. That is mended, and was not run again at that size. It will need
-jobs of minutes there. All that we have at 1,000 is the own account of two jobs in the tiers, about 1% and 2%, which leaves out
-sending borders, summing at the leads and writing checkpoints.
+The second shows nothing: its usual job took no snapshot at all. In the third the direct figure is within its noise too, and the magnified one is the evidence.
+The two jobs with no snapshots made 115 and 124 sweeps, and those with six each made 112 and 109, checkpoints included. Taking the quicker of the first two as the yardstick, a snapshot
+costs 2.4 sweeps, which is 0.7%. The usual job took one snapshot in 545 sweeps and was charged for one and a half. It was too short for a checkpoint.
+
+Snapshots are that rare because the slowest of a thousand workers sets the interval. The price of the low overhead is a status that is minutes old.
 
 ## The lag
 
@@ -33,9 +34,11 @@ sending borders, summing at the leads and writing checkpoints.
 | --- | --- | --- | --- | --- | --- |
 | 9, shared machine | | | | 0.57, 0.32 s | 1.05, 1.15 s |
 | 240 on 16 shared cores | 2.2, 1.3 s | 0.9, 1.0 s | 0 | **3.2, 2.4 s** | 1.2 s |
-| 1,000, quiet machine, from `bench/nightly` | not known | 3.6, 3.4 s | 16.6, 3.8 s | **over 20.9, 7.6 s** | about 1.5 s |
+| 1,000, quiet machine, a file for each blob | not known | 2.3, 1.8 s | 4.6, 4.7 s | **over 7.2, 6.8 s** | about 1.3 s |
+| 1,000, with [parcels](storage.md#many-small-blobs) | 1.0, 0.8, 1.2 s | 1.6, 1.8, 1.6 s | 1.0, 1.0, 1.3 s | **3.7, 3.8, 4.3 s** | 1.3 s |
 
-With 37 workers to a core, freezing and tallying alone take several sweeps, and 16,000 files are synced on one disk.
+By a sweep of the worker that swept least, the last row's mark would be 2.0 to 2.4 s, which is missed too. The call waits until it expects to pass with a margin, which is three or four sweeps.
+The accord takes 0.6 s to go down three tiers, each of which has a thirty-seventh of a core. Freezing and tallying then cost about a sweep each. No one cure would meet the mark.
 
 **A flooded link is the other exception.** There a snapshot costs link time and not compute, the live residual says
 nothing, and a job can end 10 s late: see [pacing](pacing.md).

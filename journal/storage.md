@@ -17,7 +17,7 @@ itself, so a torn one does no harm. 24 processes wrote eight files each at once,
 | The same, with space allocated first | 193 to 256 | 12 to 18 |
 | No sync at all | 24 to 49 | 15 to 18 |
 
-The guess was wrong: the disk takes 2 GB/s however it is asked. So the rename stays, and the only way to hide these 200 ms
+The guess was wrong: the disk takes 2 GB/s however it is asked. So the rename stayed, [for a time](#many-small-blobs), and the only way to hide these 200 ms
 is for the protocol to start saving before it knows that the snapshot passes. A file system with a journal may differ.
 
 ## Past the page cache
@@ -31,11 +31,32 @@ patch from the device and not from the cache.
 Blobs are copied into memory and not mapped. A mapped file could change after its hash was checked, and the certificate
 would then vouch for other equations.
 
+## Many small blobs
+
+With [a thousand workers](a-thousand-processes.md) on one disk, blobs are tens of kilobytes, and the disk counts requests and not bytes. In a trial on a shared machine, 250 threads
+saved 16 blobs of 12 kB each. In a second, 1,000 threads saved four groups of four.
+
+| Way | Writes to the device | Seconds |
+| --- | --- | --- |
+| Each under a temporary name, as we did | 30,500 | 0.48 |
+| Each in place, and the folder synced once | 14,600 | 0.24 |
+| Appended to a log, each synced | 12,600 | 0.20 |
+| Appended to a log, synced in fours | 3,200 | 0.08 |
+| Second trial: a log, synced in fours | 13,500 | 0.43 |
+| Second trial: a file for each four, in place, with their names as hard links | 19,700 | 0.55 |
+
+So what counts is syncing together, and a log adds little to that. We took the last way, since a folder of names stays the whole truth: deleting, scrubbing and sharing
+between models work as before, and there is nothing to compact. Blobs of up to 512 kB that come while one is being synced form the next *parcel*. Nothing waits for company.
+Larger ones, such as the main job's heads, are still written side by side.
+
+At 1,000 workers, storing after the tally fell from 4.6 to 5.4 s to between 1.0 and 1.25 s with parcels. Writing in place as well gave 0.8 and 1.9 s, so its gain is not shown there.
+A damaged index now costs one machine's copies of up to 64 blobs and not of one, and a parcel's space is free only when its last name goes.
+
 ## Receipts
 
 - A worker can delete a blob while the news that it was saved is still in its queue. The driver drops such news, or it
   would be a receipt for nothing. Operations on one name take turns, so a slow deletion cannot remove a later save.
-- At the start every file is read and hashed, and the folder is synced: a killed process may have renamed without syncing.
+- At the start every file is read and hashed, and it and the folder are synced: a killed process may have written without syncing.
 - A file is dropped when it is corrupt, but not when the process is merely out of descriptors or memory.
 - A worker deletes what the catalog does not name, so meeting an empty catalog would destroy everything. The folder is
   labelled with the authority and with the store's identity, and refuses others. The first version also refused to start
