@@ -12,9 +12,11 @@ mod members;
 mod placement;
 mod placing;
 mod plan;
+mod planning;
 mod repair;
 mod summary;
 mod views;
+mod watch;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -28,13 +30,12 @@ use cast::Cast;
 use census::Census;
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
-use members::{Members, Turnover};
+use members::Members;
 use placement::Placement;
-use plan::Plan;
 
 use crate::{
-    BlobName, Config, DatasetId, ModelId, RunId, SetupId, Term, Time, WorkerId,
-    notice::{Briefing, Bulletin, Notice, Orders, Routes, RunOrder, Storage, Tallied, Warm},
+    BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
+    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Tallied},
     post::Post,
     worker::Directory,
 };
@@ -185,115 +186,6 @@ impl Lead {
     fn is_pressed(&self) -> bool {
         let snapshot = self.planned.as_ref().and_then(|orders| orders.work.snapshot);
         self.tallied.is_some() && snapshot.is_some_and(|order| order.is_pressing)
-    }
-
-    fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
-        let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
-        for worker in lost {
-            tracing::warn!("lost worker {worker}");
-            self.cast.lose(worker);
-            self.lately_lost = Some(worker);
-        }
-        for worker in arrived {
-            self.reinstate(worker, post);
-        }
-        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post);
-        let was_mustering = !self.mustering.is_empty();
-        let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
-        self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
-        if was_mustering && self.mustering.is_empty() {
-            tracing::debug!(target: "timeline", "mustered");
-            self.plan_is_stale = true;
-        }
-        self.plan_is_stale |= changed;
-
-        let theirs = self.members.alive.values().filter_map(|member| member.profile.run);
-        self.highest_run = self.highest_run.into_iter().chain(theirs).max_by_key(RunOrder::rank);
-        if self.planned.is_none() {
-            self.inherited = self.highest_run.map(|run| run.run);
-        }
-
-        if !self.placements.is_empty() {
-            self.abdication.settle_in();
-        }
-        let bulletin =
-            self.members.bulletin(self.term, post.me(), |is_sluggish| self.abdication.is_due(now, is_sluggish));
-        let bulletin = share(&mut self.bulletin, bulletin);
-        for &worker in &self.members.known {
-            post.tell(worker, Notice::Bulletin(bulletin.clone()));
-            beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
-        }
-
-        let silent = directory.leads.iter().filter(|(_, lead)| post.is_silent(now, lead.worker, 1));
-        let silent: BTreeSet<_> = silent.map(|(site, _)| site.clone()).collect();
-        if let Some(site) = silent.symmetric_difference(&self.silent_sites).next() {
-            let change = if silent.contains(site) { "lost touch with" } else { "is in touch again with" };
-            self.upset(format!("site {} {change} site {site}", self.site));
-        }
-        self.silent_sites = silent;
-    }
-
-    fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
-        let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
-        self.census = Census::take(&self.members, post);
-        self.place(&orders, post);
-
-        let mut plan = Plan::default();
-        if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
-            self.direct(&orders, run, &post.library, &mut plan);
-        }
-        self.lately_lost = None;
-        self.warm(&orders, &mut plan);
-        self.planned = Some(orders.clone());
-        self.reduce(post);
-        self.storage = self.repair(now, &orders, post, &mut plan);
-
-        let routes = share(&mut self.routes, self.cast.routes());
-        let layouts = post.library.layouts.clone();
-        for (&worker, member) in &self.members.alive {
-            for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
-                post.tell(worker, Notice::Layout(model, layout.clone()));
-            }
-            let own = plan.briefings.remove(&worker).unwrap_or_default();
-            let released = member.profile.draining
-                && own.duties.is_empty()
-                && self.storage.short_of_copies == 0
-                && !self.awaits_roll_call
-                && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
-            let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
-            post.tell(worker, Notice::Routes(routes.clone()));
-            post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));
-        }
-    }
-
-    /// The coordinator's orders, or else the last that it could follow.
-    fn orders(&self, directory: &Directory, post: &Post) -> Option<Arc<Orders>> {
-        let can_follow = |orders: &&Arc<Orders>| {
-            let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
-            let has_layout =
-                |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.is_dead(run.model.0);
-            // Orders overtake manifests. Without this one, blocks would start as if there were no guess.
-            let is_on_its_way = |guess: &DatasetId| {
-                orders.datasets.get(guess).is_some_and(|it| it.pinned) && !post.library.manifests.contains_key(guess)
-            };
-            let is_known = |run: RunOrder| has_layout(run) && !run.guess.iter().any(is_on_its_way);
-            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(is_known)
-        };
-        let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
-        newest.filter(can_follow).or(self.planned.as_ref()).cloned()
-    }
-
-    /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.
-    fn warm(&self, orders: &Orders, plan: &mut Plan) {
-        let newest = orders.models.last_key_value();
-        let next = newest.filter(|(model, _)| orders.work.run.is_none_or(|run| run.job.0 < model.0));
-        let Some(((&model, &datasets), placement)) = next.and_then(|next| Some((next, self.placements.get(next.0)?)))
-        else {
-            return;
-        };
-        for (block, home) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?))) {
-            plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
-        }
     }
 
     fn upset(&mut self, what: String) {

@@ -8,7 +8,7 @@ use freewheel_model::BlockId;
 
 use super::{Lead, members::SLUGGISH, placement::Place, plan::Plan};
 use crate::{
-    BlobName, DatasetId, Time, WorkerId,
+    BlobName, DatasetId, Manifest, Time, WorkerId,
     notice::{DatasetOrder, Make, Orders, Profile, Storage},
     post::Post,
 };
@@ -22,13 +22,7 @@ const STRAGGLING: Duration = Duration::from_millis(200);
 
 impl Lead {
     pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
-        let leaving =
-            self.members.alive.iter().filter(|(_, member)| member.profile.draining).map(|(&id, _)| id).collect();
-        if std::mem::replace(&mut self.leaving, leaving) != self.leaving || orders.live.horizon != self.storage.horizon
-        {
-            self.roll_called_at = now;
-        }
-        self.awaits_roll_call = false;
+        self.call_the_roll(now, orders);
         let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
         let mut short_since = BTreeMap::new();
         // Then a copy that there once was is not coming back.
@@ -44,12 +38,7 @@ impl Lead {
             };
             let (mut receipts, mut short) = (Some(Vec::new()), Vec::new());
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
-                let hash = match manifest {
-                    Some(manifest) => manifest.get(block.index()).copied(),
-                    None => self.frozen_hash(dataset, block).or_else(|| self.census.any_hash(dataset, block)),
-                };
-                let name = hash.map(|hash| BlobName { dataset, block, hash });
-                let Some(name) = name.filter(|&name| self.census.holders(name).next().is_some()) else {
+                let Some(name) = self.held_blob(dataset, block, manifest) else {
                     receipts = None;
                     supply(dataset, block, order, place, plan, &mut storage);
                     continue;
@@ -74,16 +63,41 @@ impl Lead {
             }
             let is_tallied = self.tallied.as_ref().is_some_and(|tallied| dataset == tallied.snapshot.into());
             if is_tallied && order.awaited && short.len() <= placement.units.len().div_ceil(BLOCKS_PER_STRAGGLER) {
-                for (name, place, _) in short.into_iter().filter(|&(.., since)| now >= since + STRAGGLING) {
-                    self.bystander(name, place)
-                        .into_iter()
-                        .for_each(|to| plan.copy(name, self.census.holders(name), to));
-                }
+                self.hedge(now, &short, plan);
             }
             storage.stored.extend(receipts.filter(|_| order.awaited).map(|receipts| (dataset, receipts)));
         }
         self.short_since = short_since;
         storage
+    }
+
+    /// A new request for receipts, or a new worker that is leaving, needs new signs of life from the holders.
+    fn call_the_roll(&mut self, now: Time, orders: &Orders) {
+        let leaving =
+            self.members.alive.iter().filter(|(_, member)| member.profile.draining).map(|(&id, _)| id).collect();
+        if std::mem::replace(&mut self.leaving, leaving) != self.leaving || orders.live.horizon != self.storage.horizon
+        {
+            self.roll_called_at = now;
+        }
+        self.awaits_roll_call = false;
+    }
+
+    /// The version of a block that counts, if some worker has it.
+    fn held_blob(&self, dataset: DatasetId, block: BlockId, manifest: Option<&Manifest>) -> Option<BlobName> {
+        let hash = match manifest {
+            Some(manifest) => *manifest.get(block.index())?,
+            None => self.frozen_hash(dataset, block).or_else(|| self.census.any_hash(dataset, block))?,
+        };
+        Some(BlobName { dataset, block, hash }).filter(|&name| self.census.holders(name).next().is_some())
+    }
+
+    /// Has another copy made of each blob that has been short of one for too long.
+    fn hedge(&self, now: Time, short_since: &[(BlobName, &Place, Time)], plan: &mut Plan) {
+        for &(name, place, _) in short_since.iter().filter(|&&(.., since)| now >= since + STRAGGLING) {
+            if let Some(to) = self.bystander(name, place) {
+                plan.copy(name, self.census.holders(name), to);
+            }
+        }
     }
 
     /// Whether repair by these orders keeps a blob, if it is needed. They may be older than an earlier lead's receipt

@@ -1,0 +1,76 @@
+//! Making a plan: from the coordinator's orders and what the workers hold, to a briefing for each of them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use super::{Lead, census::Census, plan::Plan, share};
+use crate::{
+    DatasetId, Time,
+    notice::{Briefing, Notice, Orders, RunOrder, Warm},
+    post::Post,
+    worker::Directory,
+};
+
+impl Lead {
+    pub(super) fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
+        let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
+        self.census = Census::take(&self.members, post);
+        self.place(&orders, post);
+
+        let mut plan = Plan::default();
+        if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
+            self.direct(&orders, run, &post.library, &mut plan);
+        }
+        self.lately_lost = None;
+        self.warm(&orders, &mut plan);
+        self.planned = Some(orders.clone());
+        self.reduce(post);
+        self.storage = self.repair(now, &orders, post, &mut plan);
+
+        let routes = share(&mut self.routes, self.cast.routes());
+        let layouts = post.library.layouts.clone();
+        for (&worker, member) in &self.members.alive {
+            for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
+                post.tell(worker, Notice::Layout(model, layout.clone()));
+            }
+            let own = plan.briefings.remove(&worker).unwrap_or_default();
+            let released = member.profile.draining
+                && own.duties.is_empty()
+                && self.storage.short_of_copies == 0
+                && !self.awaits_roll_call
+                && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
+            let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
+            post.tell(worker, Notice::Routes(routes.clone()));
+            post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));
+        }
+    }
+
+    /// The coordinator's orders, or else the last that it could follow.
+    pub(super) fn orders(&self, directory: &Directory, post: &Post) -> Option<Arc<Orders>> {
+        let can_follow = |orders: &&Arc<Orders>| {
+            let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
+            let has_layout =
+                |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.is_dead(run.model.0);
+            // Orders overtake manifests. Without this one, blocks would start as if there were no guess.
+            let is_on_its_way = |guess: &DatasetId| {
+                orders.datasets.get(guess).is_some_and(|it| it.pinned) && !post.library.manifests.contains_key(guess)
+            };
+            let is_known = |run: RunOrder| has_layout(run) && !run.guess.iter().any(is_on_its_way);
+            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(is_known)
+        };
+        let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
+        newest.filter(can_follow).or(self.planned.as_ref()).cloned()
+    }
+
+    /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.
+    fn warm(&self, orders: &Orders, plan: &mut Plan) {
+        let newest = orders.models.last_key_value();
+        let next = newest.filter(|(model, _)| orders.work.run.is_none_or(|run| run.job.0 < model.0));
+        let Some(((&model, &datasets), placement)) = next.and_then(|next| Some((next, self.placements.get(next.0)?)))
+        else {
+            return;
+        };
+        for (block, home) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?))) {
+            plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
+        }
+    }
+}

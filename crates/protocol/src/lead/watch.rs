@@ -1,0 +1,71 @@
+//! Keeping watch: which members have come or gone, what they are told of each other, and which sites are silent.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use super::{Lead, members::Turnover, share};
+use crate::{
+    Time, WorkerId,
+    notice::{Notice, RunOrder},
+    post::Post,
+    worker::Directory,
+};
+
+impl Lead {
+    pub(super) fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
+        let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
+        for worker in lost {
+            tracing::warn!("lost worker {worker}");
+            self.cast.lose(worker);
+            self.lately_lost = Some(worker);
+        }
+        for worker in arrived {
+            self.reinstate(worker, post);
+        }
+        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post);
+        self.muster(now, post);
+        self.plan_is_stale |= changed;
+
+        let theirs = self.members.alive.values().filter_map(|member| member.profile.run);
+        self.highest_run = self.highest_run.into_iter().chain(theirs).max_by_key(RunOrder::rank);
+        if self.planned.is_none() {
+            self.inherited = self.highest_run.map(|run| run.run);
+        }
+
+        self.issue_bulletin(now, beat, post);
+        self.watch_sites(now, directory, post);
+    }
+
+    /// Stops waiting for those of the last lead's members that have reported, or fallen silent, or had long enough.
+    fn muster(&mut self, now: Time, post: &Post) {
+        let was_mustering = !self.mustering.is_empty();
+        let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
+        self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
+        if was_mustering && self.mustering.is_empty() {
+            tracing::debug!(target: "timeline", "mustered");
+            self.plan_is_stale = true;
+        }
+    }
+
+    fn issue_bulletin(&mut self, now: Time, beat: Option<Duration>, post: &mut Post) {
+        if !self.placements.is_empty() {
+            self.abdication.settle_in();
+        }
+        let bulletin =
+            self.members.bulletin(self.term, post.me(), |is_sluggish| self.abdication.is_due(now, is_sluggish));
+        let bulletin = share(&mut self.bulletin, bulletin);
+        for &worker in &self.members.known {
+            post.tell(worker, Notice::Bulletin(bulletin.clone()));
+            beat.into_iter().for_each(|beat| post.watch(now, worker, false, beat));
+        }
+    }
+
+    fn watch_sites(&mut self, now: Time, directory: &Directory, post: &Post) {
+        let silent = directory.leads.iter().filter(|(_, lead)| post.is_silent(now, lead.worker, 1));
+        let silent: BTreeSet<_> = silent.map(|(site, _)| site.clone()).collect();
+        if let Some(site) = silent.symmetric_difference(&self.silent_sites).next() {
+            let change = if silent.contains(site) { "lost touch with" } else { "is in touch again with" };
+            self.upset(format!("site {} {change} site {site}", self.site));
+        }
+        self.silent_sites = silent;
+    }
+}
