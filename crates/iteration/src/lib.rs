@@ -4,11 +4,14 @@
 //! Where they run and how their updates travel is the protocol's business, and nothing here is trusted: only the
 //! certificate decides whether an answer is good.
 
+mod channels;
+mod guess;
 pub mod hierarchy;
 mod krylov;
 mod lockstep;
 mod method;
 mod nonlinear;
+mod patches;
 mod plain;
 mod remedied;
 mod rounds;

@@ -7,10 +7,7 @@ use std::collections::BTreeMap;
 
 use freewheel_model::Slab;
 
-use crate::{Channel, Payload, UnitId, Update};
-
-/// Lower numbers are left to what is said at the start of a run.
-const FIRST_CHANNEL: u8 = 16;
+use crate::{Channel, Payload, UnitId, Update, channels::FIRST_OF_ROUNDS};
 
 /// One of the things that a unit says to another in a round.
 #[derive(Clone, Copy)]
@@ -60,6 +57,6 @@ impl Rounds {
     }
 
     fn channel(&self, Topic(topic): Topic) -> Channel {
-        Channel::Start(FIRST_CHANNEL + 2 * topic + (self.number % 2) as u8)
+        Channel::Start(FIRST_OF_ROUNDS + 2 * topic + (self.number % 2) as u8)
     }
 }

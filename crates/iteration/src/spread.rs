@@ -3,12 +3,11 @@
 use freewheel_model::{Patch, Slab};
 
 use crate::{
-    Channel, Payload, Update,
-    plain::{guess_for, is_guess, neighbour_index, take_guess},
+    Payload, Update,
+    channels::SPREAD,
+    guess::{guess_for, is_guess, take_guess},
+    patches::neighbour_index,
 };
-
-/// Apart from the linear methods' own, and below those of [`rounds`](crate::rounds).
-pub(crate) const CHANNEL: Channel = Channel::Start(15);
 
 #[derive(Default)]
 pub(crate) struct Spread {
@@ -31,12 +30,12 @@ impl Spread {
     pub fn speak(&mut self, patch: &Patch, publish: &mut Vec<Update>) {
         self.has_spoken = true;
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(neighbour.block.into(), CHANNEL, guess_for(patch, i, Some(&self.own))));
+            publish.push(Update::values(neighbour.block.into(), SPREAD, guess_for(patch, i, Some(&self.own))));
         }
     }
 
     pub fn receive(&mut self, patch: &Patch, update: Update) {
-        if update.channel != CHANNEL {
+        if update.channel != SPREAD {
             self.others.retain(|older| (older.peer, older.channel) != (update.peer, update.channel));
             self.others.push(update);
         } else if let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload)

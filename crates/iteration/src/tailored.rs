@@ -7,10 +7,7 @@ use std::sync::Arc;
 
 use freewheel_model::{Patch, Slab};
 
-use crate::{
-    Readiness, Start, Step, Unit, Update,
-    spread::{self, Spread},
-};
+use crate::{Readiness, Start, Step, Unit, Update, channels::SPREAD, spread::Spread};
 
 pub struct Tailored {
     block: Box<dyn Unit>,
@@ -53,7 +50,7 @@ impl Unit for Tailored {
     fn receive(&mut self, update: Update) {
         match &mut self.waiting {
             Some(Waiting { patch, centre, .. }) => centre.receive(patch, update),
-            None if update.channel == spread::CHANNEL => {}
+            None if update.channel == SPREAD => {}
             None => self.block.receive(update),
         }
     }

@@ -14,7 +14,7 @@ const LONGEST_WAIT_ROUNDS: f64 = 4.0;
 pub struct Claim {
     /// The worker's steps since the unit's last, over the number of its units.
     pub rounds_waited: f64,
-    /// Of a block whose last step was a sweep. Any other unit simply takes its turn.
+    /// Known for a block whose last step was a sweep. Any other unit simply takes its turn.
     pub residual_squared: Option<f64>,
 }
 

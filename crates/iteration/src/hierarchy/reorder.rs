@@ -6,7 +6,7 @@
 use freewheel_model::{Neighbour, Patch, Slab};
 use freewheel_numerics::Csr;
 
-use crate::plain::rows_of;
+use crate::patches::rows_of;
 
 /// A patch this small stays in the cache in any order.
 const FEW_ROWS: usize = 8192;

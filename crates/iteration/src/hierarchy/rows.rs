@@ -6,7 +6,7 @@ use freewheel_model::{Patch, Slab};
 use freewheel_numerics::{Csr, CsrView};
 
 use super::reorder::{is_shuffled, reordered};
-use crate::plain::rows_of;
+use crate::patches::rows_of;
 
 /// Some rows in order, each with the strength of its tie to the ring.
 pub(super) type Ties = Vec<(u32, f64)>;

@@ -6,7 +6,7 @@ use freewheel_model::{Layout, Patch};
 use freewheel_numerics::{Absorbed, Subspace};
 
 use super::{BORDER, OVERLAP, PRODUCTS, preconditioner::Preconditioner};
-use crate::{Channel, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds};
+use crate::{Channel, Readiness, Start, Step, Unit, UnitId, Update, patches::rows_of, rounds::Rounds};
 
 /// All blocks together keep directions with about this many values...
 const DIRECTION_VALUES: u64 = 8 << 20;

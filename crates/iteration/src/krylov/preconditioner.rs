@@ -11,7 +11,8 @@ use freewheel_numerics::{Csr, algebraic::Multigrid};
 
 use crate::{
     Channel, Start, Unit, Update,
-    plain::{PlainBlock, Sweep, rows_of},
+    patches::rows_of,
+    plain::{PlainBlock, Sweep},
 };
 
 /// A wait of this many idle moments is only a crossing or a slower block's turn.

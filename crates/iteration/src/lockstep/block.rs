@@ -6,7 +6,8 @@ use freewheel_model::Patch;
 
 use super::{BORDER, OVERLAP, PRODUCTS, TIERS, is_set_up};
 use crate::{
-    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::rows_of, rounds::Rounds, tiers::TieredBlock,
+    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, patches::rows_of, rounds::Rounds,
+    tiers::TieredBlock,
 };
 
 pub(crate) struct LockstepBlock {

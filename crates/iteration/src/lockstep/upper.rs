@@ -23,7 +23,7 @@ pub(crate) struct LockstepUpper {
 enum Phase {
     Cycling,
     Gathering,
-    /// With the sums of the children's products.
+    /// Holds the sums of the children's products.
     Scattering(Vec<f64>),
     Lost,
 }

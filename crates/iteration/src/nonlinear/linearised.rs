@@ -11,10 +11,7 @@ use std::sync::Arc;
 use freewheel_model::Patch;
 
 use super::{first_values, linearise, relax};
-use crate::{
-    Readiness, Start, Step, Unit, Update,
-    spread::{self, Spread},
-};
+use crate::{Readiness, Start, Step, Unit, Update, channels::SPREAD, spread::Spread};
 
 type MakeLinear = Box<dyn Fn(Arc<Patch>) -> Box<dyn Unit> + Send>;
 
@@ -76,7 +73,7 @@ impl Unit for Linearised {
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
         match &mut run.linear {
-            Some(_) if update.channel == spread::CHANNEL => {}
+            Some(_) if update.channel == SPREAD => {}
             Some(linear) => linear.receive(update),
             None => run.spread.receive(patch, update),
         }

@@ -7,7 +7,7 @@ use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;
 
-use crate::{Start, plain::rows_of};
+use crate::{Start, patches::rows_of};
 
 /// The guess for the own rows, or else where their kind would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {

@@ -18,20 +18,16 @@ use std::{
 
 use cycle::Cycle;
 use freewheel_model::{Layout, Patch, Slab};
-use freewheel_numerics::CsrView;
 use scale::Scale;
 use small_world::SmallWorld;
 
 use crate::{
-    Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
+    Channel, Payload, Readiness, Start, Step, Unit, Update,
+    channels::{ANSWER, GUESS, QUESTION},
+    guess::{guess_for, is_guess, take_guess},
     nonlinear::{self, frozen_slopes},
+    patches::{neighbour_index, rows_of},
 };
-
-/// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
-pub(crate) const GUESS: Channel = Channel::Start(0);
-/// A successor asks for its neighbours' present values, which serve it better than their first guesses.
-const QUESTION: Channel = Channel::Start(1);
-const ANSWER: Channel = Channel::Start(2);
 
 /// How many sweeps are worth making on the same ring.
 const SWEEPS_ON_ONE_RING: u32 = 2;
@@ -308,28 +304,4 @@ fn gauss_seidel(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator<Ite
         residual_squared += residual * residual;
     }
     residual_squared
-}
-
-pub(crate) fn rows_of(patch: &Patch) -> CsrView<'_> {
-    CsrView { width: patch.ids.len(), starts: &patch.starts, columns: &patch.columns, values: &patch.values }
-}
-
-pub(crate) fn neighbour_index(patch: &Patch, unit: UnitId) -> Option<usize> {
-    patch.neighbours.binary_search_by_key(&unit.block()?, |neighbour| neighbour.block).ok()
-}
-
-/// The own values that lie on a neighbour's overlap and ring.
-pub(crate) fn guess_for(patch: &Patch, neighbour: usize, own: Option<&[f64]>) -> Vec<f64> {
-    let points = patch.neighbours[neighbour].exports.iter().flat_map(|points| points.iter());
-    own.map_or_else(Vec::new, |own| points.map(|&point| own[point as usize]).collect())
-}
-
-pub(crate) fn is_guess(patch: &Patch, neighbour: usize, values: &[f64]) -> bool {
-    values.is_empty() || values.len() == patch.neighbours[neighbour].imports.iter().map(|points| points.len()).sum()
-}
-
-/// Writes what [`guess_for`] gave a neighbour into `x`, which has a value for each point.
-pub(crate) fn take_guess(patch: &Patch, neighbour: usize, guess: &[f64], x: &mut [f64]) {
-    let points = patch.neighbours[neighbour].imports.iter().flat_map(|points| points.iter());
-    points.zip(guess).for_each(|(&point, &value)| x[point as usize] = value);
 }

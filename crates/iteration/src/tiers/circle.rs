@@ -13,14 +13,10 @@ use std::collections::BTreeMap;
 
 use freewheel_model::Slab;
 
-use crate::{Channel, Payload, UnitId, Update, plain::GUESS};
-
-/// `[0]` while a unit waits, or `[-1]` if it is a block at a cold start, and `[1]` once it is under way.
-const STANDING: Channel = Channel::Start(3);
-/// To a successor: the mean square of the last change in its predecessor's values.
-const LAST_CHANGE: Channel = Channel::Start(4);
-/// An occasion, and then a top's offer or a parent's coarse values for it.
-pub(super) const ACCORD: Channel = Channel::Start(5);
+use crate::{
+    Channel, Payload, UnitId, Update,
+    channels::{ACCORD, GUESS, LAST_CHANGE, STANDING},
+};
 
 /// A successor has settled when its values change less than its predecessor's did, or than its neighbours' rings do. If
 /// all was still, it has settled when this many sweeps in a row have failed to cut its squared residual to...
@@ -28,7 +24,7 @@ const FLAT_SWEEPS: u32 = 3;
 /// ...this fraction of the least so far. It has then reached the level of its surroundings.
 const PROGRESS: f64 = 0.8;
 const MOST_SWEEPS_TO_SETTLE: u32 = 80;
-/// Between sweeps that count it may make so many more. Without a limit it could starve the very unit that it waits for.
+/// A successor may make so many sweeps between two that count. With no limit it could starve the unit that it waits for.
 const MOST_SWEEPS_AHEAD: u32 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,9 +48,9 @@ pub(super) struct Heard {
     pub values: Option<Slab<f64>>,
     /// What `values` replaced, if both came while it was under way.
     former: Option<Slab<f64>>,
-    /// It has been succeeded, and has yet to be told this.
+    /// How much its predecessor's values last changed, if it is a successor that has yet to be told so.
     last_change: Option<f64>,
-    /// What it has told this unit of the same kind.
+    /// What it has told this unit about the last change in this unit's own predecessor.
     predecessors_change: f64,
     /// Whether `values` came after they were last [used](Contact::take).
     pub is_fresh: bool,

@@ -39,7 +39,7 @@ pub(super) struct Border {
 }
 
 impl Border {
-    /// With a message for each neighbour.
+    /// Also returns a message for each neighbour.
     pub fn new(descent: &Descent) -> (Self, Vec<Bytes>) {
         let patch = &descent.rows.patch;
         let point = |(&point, &owner): (&u32, _)| CoarsePoint { id: patch.ids[point as usize], owner };

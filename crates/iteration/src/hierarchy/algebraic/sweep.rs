@@ -35,7 +35,7 @@ pub(super) struct Sweeper {
     outward_rows: Vec<u32>,
 
     rhs: Slab<f64>,
-    /// On the patch and the ring.
+    /// The iterate, on the patch and the ring.
     x: Vec<f64>,
     /// The neighbours' latest detail.
     ring: Vec<f64>,

@@ -17,7 +17,7 @@ pub(super) struct Exchanges {
     /// How many exchanges the block has opened, and whether it awaits the answers to the last.
     opened: u16,
     is_awaiting: bool,
-    /// By exchange, and then by neighbour. A successor is sent every exchange at once.
+    /// What has come, by exchange and then by neighbour. A successor is sent every exchange at once.
     heard: BTreeMap<u16, BTreeMap<usize, Bytes>>,
 }
 

@@ -6,7 +6,8 @@ use freewheel_model::Patch;
 
 use crate::{
     Channel, Start, Unit, Update,
-    plain::{GUESS, PlainBlock, Sweep},
+    channels::GUESS,
+    plain::{PlainBlock, Sweep},
 };
 
 /// The wait is usually short, and its work is then thrown away. So this many idle moments, a second's worth or more, are

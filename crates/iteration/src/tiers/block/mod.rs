@@ -18,8 +18,10 @@ use super::{
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
+    channels::GUESS,
+    guess::{guess_for, is_guess, take_guess},
     hierarchy::{CoarsePart, Hierarchy, Progress, SetUp},
-    plain::{GUESS, guess_for, is_guess, neighbour_index, take_guess},
+    patches::neighbour_index,
 };
 
 /// New rings are worth only so many sweeps while the parent is silent. The processor is better left to others.
@@ -47,7 +49,7 @@ struct Run {
     has_opened: bool,
     has_told_parent: bool,
     has_started: bool,
-    /// Until the first sweep.
+    /// Present until the first sweep.
     interim: Option<Interim>,
     /// The coarse values of the latest sweep, and how many were made on them.
     swept_on: Option<Slab<f64>>,

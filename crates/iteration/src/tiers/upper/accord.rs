@@ -8,10 +8,7 @@
 use freewheel_model::Slab;
 
 use super::UpperUnit;
-use crate::{
-    Update,
-    tiers::circle::{ACCORD, Contact},
-};
+use crate::{Update, channels::ACCORD, tiers::circle::Contact};
 
 #[derive(Default)]
 pub(super) struct Accord {

@@ -42,9 +42,9 @@ struct Source {
 enum Stage {
     Claiming,
     Answering,
-    /// With the ids of the unit's own points that others use.
+    /// Holds the ids of the unit's own points that others use.
     Condensing(BTreeSet<u64>),
-    /// With the unit's own sketch.
+    /// Holds the unit's own sketch.
     Summing(CoarsePart),
     Done,
 }

@@ -25,7 +25,7 @@ use super::{
     Tree,
     circle::{Circle, Contact, Standing},
 };
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, plain::GUESS};
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS};
 
 /// A cycle is urgent once this part of the children have news.
 const URGENT_NEWS: f64 = 0.1;

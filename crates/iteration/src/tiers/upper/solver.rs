@@ -27,7 +27,7 @@ pub(super) struct Solver {
     /// A value for each of the children's points.
     pub u: Vec<f64>,
     dead_band: DeadBand,
-    /// On the children's shares, for a top that is alone. Its free points magnify their rounding too, and two blocks
+    /// A band on the children's shares, for a top that is alone. Its free points magnify their rounding too, and two blocks
     /// that share a lens of gravel seldom hold the same draw.
     inner_band: Option<DeadBand>,
 }

@@ -1,0 +1,22 @@
+//! The numbers of [`Channel::Start`], all in one place: methods wrap each other, so no two may use the same.
+
+use crate::Channel;
+
+/// A block's guess on a neighbour's overlap and ring, or nothing if it has none.
+pub(crate) const GUESS: Channel = Channel::Start(0);
+/// A successor asks for its neighbours' present values, which serve it better than their first guesses.
+pub(crate) const QUESTION: Channel = Channel::Start(1);
+pub(crate) const ANSWER: Channel = Channel::Start(2);
+
+/// In the tiers: `[0]` while a unit waits, or `[-1]` if it is a block at a cold start, and `[1]` once it is under way.
+pub(crate) const STANDING: Channel = Channel::Start(3);
+/// To a successor: the mean square of the last change in its predecessor's values.
+pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
+/// An occasion, and then a top's offer or a parent's coarse values for it.
+pub(crate) const ACCORD: Channel = Channel::Start(5);
+
+/// A stored vector that is being [spread](crate::spread) before the run proper.
+pub(crate) const SPREAD: Channel = Channel::Start(15);
+
+/// This number and all above it belong to [`rounds`](crate::rounds).
+pub(crate) const FIRST_OF_ROUNDS: u8 = 16;
