@@ -41,7 +41,7 @@ pub struct Patch {
     pub neighbours: Vec<Neighbour>,
     /// Present in all of a system's patches, or in none.
     pub remedy: Option<Remedy>,
-    /// For each stored row, if the system is nonlinear.
+    /// The terms of each stored row, if the system is nonlinear.
     pub terms: Option<Terms>,
 }
 

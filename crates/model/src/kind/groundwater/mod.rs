@@ -5,7 +5,11 @@
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
 //! them symmetric.
 
-use super::{Kind, Rounded, Row, index_below};
+mod term;
+
+pub use term::{Beyond, Extent, Term};
+
+use super::{Kind, Rounded, Row};
 
 pub struct Groundwater;
 
@@ -22,112 +26,7 @@ const STEEP: f64 = 0.25;
 /// With 1e-10 they nearly were, from a guess below every boundary, and no method could take the first step.
 const SEEPAGE: f64 = 1e-6;
 
-/// Where a cell lies. A confined cell, which is always wet through, has its bottom at −∞.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Extent {
-    pub bottom: f64,
-    pub thickness: f64,
-}
-
-/// The cell on the other side of a face.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Beyond {
-    /// That of one of the row's entries.
-    Entry(usize),
-    /// One whose head is fixed at this.
-    Fixed(f64),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Term {
-    /// The cell's own extent. It comes first, if the cell has a `Face` or a `Well`.
-    Cell(Extent),
-    /// Gives the cell `conductance · (stage − max(h, floor))`: a river, a drain if the floor is the stage, or a general
-    /// head if the floor is −∞. The label is the author's own, to tell them apart.
-    Boundary { conductance: f64, stage: f64, floor: f64, label: f64 },
-    /// A face between cells side by side, with wet thicknesses `t` and `t'`. Its resistance is
-    /// `near / t + far / t' + 2 wall / (t + t')`.
-    Face { beyond: Beyond, extent: Extent, near: f64, far: f64, wall: f64 },
-    /// A face between cells above each other. Once the lower head is below `top`, the flow is as if it were at `lip`.
-    Fall { beyond: Beyond, conductance: f64, is_upper: bool, top: f64, lip: f64 },
-    /// One implicit time step. The cell stores `elastic · t / thickness · (h − bottom − t / 2) + pores · t` less what
-    /// that came to in the `past`, where `t` is `h − bottom` clipped to the cell. All three are per unit of time.
-    Store { extent: Extent, elastic: f64, pores: f64, past: f64 },
-    /// Takes this much, until the cell is [nearly dry](NEARLY_DRY). A well in `b` would go on, and drag the head far down.
-    Well { rate: f64 },
-}
-
 impl Term {
-    /// How many numbers a term takes: a tag, its fields in order, and zeros. [`Beyond`] is an entry or −1, and a head.
-    pub const WIDTH: usize = 8;
-
-    pub fn write(self, terms: &mut Vec<f64>) {
-        let pair = |beyond| match beyond {
-            Beyond::Entry(entry) => (entry as f64, 0.0),
-            Beyond::Fixed(head) => (-1.0, head),
-        };
-        let end = terms.len() + Self::WIDTH;
-        match self {
-            Self::Cell(Extent { bottom, thickness }) => terms.extend([0.0, bottom, thickness]),
-            Self::Boundary { conductance, stage, floor, label } => {
-                terms.extend([1.0, conductance, stage, floor, label]);
-            }
-            Self::Face { beyond, extent: Extent { bottom, thickness }, near, far, wall } => {
-                terms.extend([2.0, pair(beyond).0, pair(beyond).1, bottom, thickness, near, far, wall]);
-            }
-            Self::Fall { beyond, conductance, is_upper, top, lip } => {
-                terms.extend([3.0, pair(beyond).0, pair(beyond).1, conductance, f64::from(is_upper), top, lip]);
-            }
-            Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } => {
-                terms.extend([4.0, bottom, thickness, elastic, pores, past]);
-            }
-            Self::Well { rate } => terms.extend([5.0, rate]),
-        }
-        terms.resize(end, 0.0);
-    }
-
-    /// A row's terms, up to the first that is malformed.
-    pub fn all(row: Row<'_>) -> impl Iterator<Item = Self> {
-        row.terms.as_chunks().0.iter().map_while(move |&numbers| Self::read(numbers, row))
-    }
-
-    #[inline]
-    fn read([tag, a, b, c, d, e, f, g]: [f64; Self::WIDTH], row: Row) -> Option<Self> {
-        let entry = || index_below(a, row.entries.len()).filter(|&entry| entry != row.own).map(Beyond::Entry);
-        let beyond = || if a == -1.0 { Some(Beyond::Fixed(b)) } else { entry() };
-        let extent = |bottom, thickness| Extent { bottom, thickness };
-        Some(match index_below(tag, 6)? {
-            0 => Self::Cell(extent(a, b)),
-            1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
-            2 => Self::Face { beyond: beyond()?, extent: extent(c, d), near: e, far: f, wall: g },
-            3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f },
-            4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
-            _ => Self::Well { rate: a },
-        })
-    }
-
-    fn is_physical(self) -> bool {
-        let amount = |number: f64| (0.0..f64::INFINITY).contains(&number);
-        let is_solid = |it: Extent| it.bottom < f64::INFINITY && amount(it.thickness) && it.thickness > 0.0;
-        let is_known = |beyond| !matches!(beyond, Beyond::Fixed(head) if head.is_infinite());
-        match self {
-            Self::Cell(extent) => is_solid(extent),
-            Self::Well { rate } => amount(rate),
-            Self::Boundary { conductance, stage, floor, .. } => {
-                amount(conductance) && stage.is_finite() && floor <= stage
-            }
-            Self::Face { beyond, extent, near, far, wall } => {
-                is_known(beyond) && is_solid(extent) && [near, far, wall].into_iter().all(amount) && near + far > 0.0
-            }
-            Self::Fall { beyond, conductance, top, lip, .. } => {
-                is_known(beyond) && amount(conductance) && (top + lip).is_finite()
-            }
-            Self::Store { extent, elastic, pores, past } => {
-                is_solid(extent) && amount(elastic) && amount(pores) && (extent.bottom + past).is_finite()
-            }
-        }
-    }
-
     /// The head at which a store holds what it did in the past, if there is just one.
     fn past_head(self) -> Option<f64> {
         let Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } = self else { return None };
