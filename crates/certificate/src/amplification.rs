@@ -41,11 +41,11 @@ pub struct Amplification {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Proof {
-    /// Of `maxᵢ |rᵢ / aᵢᵢ|`.
+    /// The rows are diagonally dominant. The factor multiplies `maxᵢ |rᵢ / aᵢᵢ|`.
     DominantRows,
-    /// Of `‖r‖₁`.
+    /// The columns are diagonally dominant. The factor multiplies `‖r‖₁`.
     DominantColumns,
-    /// Of `maxᵢ |rᵢ / aᵢᵢ|`.
+    /// A witness was solved for. The factor multiplies `maxᵢ |rᵢ / aᵢᵢ|`.
     Witness,
 }
 

@@ -44,19 +44,18 @@ pub(crate) struct Sums {
 
 impl Default for Sums {
     fn default() -> Self {
-        let (rows, rhs, residual, rounding, imbalance, worst_row, worst_residual, scaled, total) = Default::default();
         Self {
-            rows,
-            rhs,
-            residual,
-            rounding,
-            imbalance,
-            worst_row,
-            worst_residual,
+            rows: 0,
+            rhs: SumOfSquares::default(),
+            residual: SumOfSquares::default(),
+            rounding: SumOfSquares::default(),
+            imbalance: 0.0,
+            worst_row: 0,
+            worst_residual: 0.0,
             largest_rhs: 0.0,
             largest_rounding: 0.0,
-            scaled,
-            total,
+            scaled: Size::default(),
+            total: Size::default(),
             least_value: f64::INFINITY,
             greatest_value: f64::NEG_INFINITY,
         }

@@ -87,7 +87,7 @@ impl Tally {
         })
     }
 
-    /// Of the whole matrix, if every block was [`Weighed`].
+    /// How dominant the whole matrix is, if every block was [`Weighed`].
     pub fn dominance(&self, rows: &[Hash]) -> Result<Dominance, Void> {
         self.check(rows, &vec![Weighed::hash(); rows.len()]).map(|()| self.dominance)
     }

@@ -25,9 +25,9 @@ const SYNC_S: f64 = 0.003;
 pub struct Process {
     worker: Worker,
     site: usize,
-    /// Of a core.
+    /// Its share of a core.
     share: f64,
-    /// Of its machine, at tasks.
+    /// How many times as long its machine takes over a task.
     slowness: f64,
     dice: fastrand::Rng,
     arrivals: BTreeMap<(Duration, u64), Arrival>,
@@ -44,7 +44,7 @@ pub struct Process {
 }
 
 pub enum Arrival {
-    /// And what it costs to receive.
+    /// An input, and what it costs to receive.
     Input(Input, f64),
     Blob(BlobName, Bytes),
 }

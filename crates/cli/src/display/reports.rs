@@ -17,13 +17,13 @@ pub(super) fn coloured(state: JobState, text: impl std::fmt::Display) -> String 
     .to_string()
 }
 
-/// For a job on a cluster, which has a number.
+/// Describes a job on a cluster, by its number.
 pub fn status(job: &Job, wall_s: Option<f64>) -> String {
     let next = job.certified.then(|| hint(format!("Read it with `freewheel fetch {} --out x.npy`.", job.id)));
     describe(job, &format!("Job {} is", job.id), wall_s, None) + &next.filter(|_| wall_s.is_some()).unwrap_or_default()
 }
 
-/// For the only job that there is.
+/// Describes the job of `solve`, whose number would mean nothing to the user.
 pub fn verdict(job: &Job, wall_s: Option<f64>, more: Option<(&str, String)>) -> String {
     describe(job, "The solution is", wall_s, more)
 }

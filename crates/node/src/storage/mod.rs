@@ -49,8 +49,15 @@ enum Place {
 
 impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
-        let (held, writer, lineage, remembering) = Default::default();
-        Self { held, disk: None, writer, lineage, remembering, turns: std::array::from_fn(|_| Turn::new(())), worker }
+        Self {
+            held: Default::default(),
+            disk: None,
+            writer: Default::default(),
+            lineage: Default::default(),
+            remembering: Default::default(),
+            turns: std::array::from_fn(|_| Turn::new(())),
+            worker,
+        }
     }
 
     /// Reads the whole folder, and keeps what is sound.

@@ -7,7 +7,7 @@
 use crate::{Csr, CsrView};
 
 pub struct Flows {
-    /// In units of the largest. If `is_mirrored`, only those to earlier points.
+    /// The flows, in units of the largest. If `is_mirrored`, only those to earlier points.
     weights: Csr<f32>,
     unit: f64,
     leaks: Vec<f64>,

@@ -22,7 +22,7 @@ pub struct Interpolation {
 }
 
 impl Interpolation {
-    /// With every fine row empty.
+    /// An interpolation that only copies the coarse points: every fine row is empty.
     pub(super) fn injection(is_coarse: &[bool]) -> Self {
         let points: Vec<u32> = (0..is_coarse.len() as u32).filter(|&i| is_coarse[i as usize]).collect();
         let column_bits = (points.len() + SPARE_COLUMNS).next_power_of_two().ilog2().max(16);

@@ -30,7 +30,7 @@ impl Transfer {
         Self { interpolation: Interpolation::new(a, strength, is_coarse), restriction }
     }
 
-    /// To a level with no points.
+    /// The transfer to a level with no points.
     pub fn none(height: usize) -> Self {
         Self { interpolation: Interpolation::injection(&vec![false; height]), restriction: None }
     }

@@ -63,7 +63,7 @@ impl Subspace {
         &self.residual
     }
 
-    /// On the own rows.
+    /// The squared norm of the residual on the own rows.
     pub fn residual_squared(&self) -> f64 {
         let own = &self.residual[..self.x.len()];
         dot(own, own)

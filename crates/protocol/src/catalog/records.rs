@@ -33,7 +33,7 @@ pub struct ModelRecord {
     pub blocks: u32,
     pub rows: Dataset,
     pub rhs: Dataset,
-    /// Only so that other right-hand sides can be generated. The solver never sees it.
+    /// Kept only so that other right-hand sides can be generated. The solver never sees it.
     pub gallery: Option<Gallery>,
     /// Proved for the first job that asked for a bound on the error, and kept for all later ones.
     pub amplification: Option<Amplification>,

@@ -69,7 +69,7 @@ impl Diagnosis {
         })
     }
 
-    /// For a job on which every method has failed.
+    /// What to tell the user of a job on which every method has failed.
     pub fn likely_cause(&self, best: Option<Residual>) -> String {
         if let Some(best) =
             best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative() < 1e-2)

@@ -22,7 +22,7 @@ const OBSTACLE_PATIENCE: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub(super) struct Drafts {
     pub loads: BTreeMap<ModelId, Load>,
-    /// By job key.
+    /// The datasets that are reserved for a job's vectors, by the job's key.
     pub uploads: BTreeMap<String, Uploads>,
     pub jobs: BTreeMap<JobId, JobDraft>,
 }
@@ -47,7 +47,7 @@ pub(super) struct Uploads {
 
 pub(super) struct JobDraft {
     pub record: JobRecord,
-    /// Those of its own vectors, as far as they are known.
+    /// The manifests of its own vectors, as far as they are known.
     pub manifests: BTreeMap<DatasetId, Manifest>,
     /// What must be stored before it is acknowledged.
     pub needs: Vec<DatasetId>,

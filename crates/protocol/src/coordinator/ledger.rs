@@ -25,7 +25,7 @@ pub(super) struct Ledger {
     pub term: Term,
     /// Names this reign in the catalog's [`Lineage`](crate::Lineage).
     token: u64,
-    /// That of its latest write.
+    /// The store's revision at its latest write.
     revision: u64,
     pub agreed: Catalog,
     /// What the catalog is to become.

@@ -33,7 +33,7 @@ pub(super) fn has_blown_up(residual: &Residual) -> bool {
 pub(super) struct Newton {
     least_norm: f64,
     pub futile_steps: u32,
-    /// Those of the steps before this one.
+    /// The sweeps of the steps before this one.
     pub sweeps: f64,
     /// The largest live residual of this step.
     peak: f64,

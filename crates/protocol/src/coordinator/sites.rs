@@ -15,7 +15,7 @@ pub(super) struct Sites(pub BTreeMap<String, Site>);
 
 pub(super) struct Site {
     pub lead: WorkerId,
-    /// From its present lead.
+    /// What its present lead has said of it.
     pub state: Option<Arc<SiteState>>,
     pub reachable: bool,
     pub round_trip: Duration,

@@ -85,7 +85,7 @@ pub(super) struct Supervisor {
     roughness: Option<Anchor>,
     /// The round since which every snapshot has shown ruinous growth.
     grown_at: Option<u64>,
-    /// Since the last snapshot that was judged was called.
+    /// Whether there has been an upset since the call of the last snapshot that was judged.
     upset: bool,
     call: Call,
 }

@@ -16,7 +16,7 @@ impl Pace {
         self.latest_s.push_front(seconds);
     }
 
-    /// For one block. The longest is left out: a stall lengthens one sweep, whereas a slow worker is slow at them all.
+    /// The mean time of one block's sweep. The longest is left out: a stall lengthens one, and a slow worker all of them.
     pub fn block_sweep_s(&self) -> Option<f64> {
         let longest = self.latest_s.iter().copied().fold(0.0, f64::max);
         (self.latest_s.len() == STEPS).then(|| (self.latest_s.iter().sum::<f64>() - longest) / (STEPS - 1) as f64)

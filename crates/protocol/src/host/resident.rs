@@ -27,7 +27,7 @@ pub(super) struct Resident {
     pub equations: Option<Equations>,
     /// What its values are judged by instead, while the run seeks a witness or a fence.
     pub aside: Option<Equations>,
-    /// In the run that it has begun.
+    /// Its progress in the run that it has begun.
     pub progress: Progress,
     pub cut: Option<Cut>,
     /// Made by the first task that needs it.
@@ -203,7 +203,7 @@ impl Resident {
         self.progress.run == run && self.progress.sweeps > 0
     }
 
-    /// Of a block that has swept in this run.
+    /// What the live page shows of a block that has swept in this run.
     pub fn view(&self, now: Time, run: RunId) -> Option<BlockView> {
         let block = self.id.block().filter(|_| self.progress.run == run && self.progress.rounds > 0)?;
         let (sweeps, residual) = (self.progress.sweeps as u32, self.progress.residual_squared.sqrt() as f32);

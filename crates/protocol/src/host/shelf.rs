@@ -25,7 +25,7 @@ pub(super) struct Shelf {
     on_disk: Arc<BTreeSet<BlobName>>,
     /// The history of the store that these blobs belong to, as far as this worker has heard it.
     pub lineage: Arc<Lineage>,
-    /// Of the latest list that included it. Any list with a higher one was made later, and so must include it too.
+    /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
     loading: BTreeSet<BlobName>,
@@ -38,17 +38,16 @@ pub(super) struct Shelf {
 
 impl Shelf {
     pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
-        let (saving, loading, in_memory, patches, offered, trouble) = Default::default();
         Self {
             on_disk: Arc::new(holdings.into_iter().collect()),
             lineage: Arc::new(lineage),
             horizon: None,
-            saving,
-            loading,
-            in_memory,
-            patches,
-            offered,
-            trouble,
+            saving: Default::default(),
+            loading: Default::default(),
+            in_memory: Default::default(),
+            patches: Default::default(),
+            offered: Default::default(),
+            trouble: Default::default(),
         }
     }
 

@@ -37,13 +37,13 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(20);
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
     pub worker: WorkerId,
-    /// As it measured itself when idle.
+    /// Its speed as it measured it when idle.
     pub claimed_speed: f64,
-    /// Of its units.
+    /// The summed weight of its units.
     pub weight: f64,
     /// How long it takes to step each of them once.
     pub sweep_s: f64,
-    /// In this run.
+    /// How long it has computed in this run.
     pub busy_s: f64,
     pub residual_squared: f64,
     /// With which its blocks would have done their part of the job.

@@ -74,7 +74,7 @@ impl Members {
         already.into_iter().chain(newly.into_iter().filter(|_| is_alone)).flatten().collect()
     }
 
-    /// Those that may be given work and copies.
+    /// The members that may be given work and copies.
     pub fn usable(&self) -> impl Iterator<Item = (WorkerId, &Profile)> {
         self.alive.iter().map(|(&id, member)| (id, &*member.profile)).filter(|(_, profile)| !profile.draining)
     }

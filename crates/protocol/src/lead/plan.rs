@@ -17,7 +17,7 @@ impl Plan {
         self.briefings.entry(worker).or_default()
     }
 
-    /// Those asked for first go first.
+    /// Asks a holder to copy a blob, unless it has enough to copy already. So the most urgent must be asked for first.
     pub fn copy(&mut self, name: BlobName, mut holders: impl Iterator<Item = WorkerId>, to: WorkerId) {
         let Some(from) = holders.next() else { return };
         let copies = &mut self.of(from).copies;

@@ -63,7 +63,7 @@ struct Peer {
 pub(crate) struct News {
     /// Some notice other than a pulse, which can wait for the next beat.
     pub notices: bool,
-    /// One that a lead plans by.
+    /// Some notice that a lead plans by.
     pub plans: bool,
     /// A peer has restarted, and has lost its letters.
     pub restart: bool,
@@ -71,9 +71,19 @@ pub(crate) struct News {
 
 impl Post {
     pub fn new(me: WorkerId, incarnation: Incarnation, shares_memory: bool) -> Self {
-        let (peers, stirred, next_wake, suspicion, library, office, news) = Default::default();
         let bundles = shares_memory.then(BTreeMap::new);
-        Self { me, incarnation, peers, bundles, stirred, next_wake, suspicion, library, office, news }
+        Self {
+            me,
+            incarnation,
+            peers: Default::default(),
+            bundles,
+            stirred: Default::default(),
+            next_wake: Default::default(),
+            suspicion: Default::default(),
+            library: Default::default(),
+            office: Default::default(),
+            news: Default::default(),
+        }
     }
 
     pub fn me(&self) -> WorkerId {

@@ -88,7 +88,7 @@ pub(crate) enum Sighting {
         node: Node,
         asked_at: Duration,
     },
-    /// It took the store for one that was rolled back.
+    /// A worker stopped, because it took the store for one that was rolled back.
     Stopped(Node),
 }
 
@@ -161,7 +161,7 @@ impl World {
         }
     }
 
-    /// Those that have not retired.
+    /// The nodes that have not retired.
     pub fn nodes(&self) -> impl Iterator<Item = Node> {
         self.all_nodes().filter(|&node| !self[node].retired)
     }

@@ -95,7 +95,7 @@ impl Level {
     }
 }
 
-/// Those of each vertical line. Zero for cells that keep their values: inactive ones, the padding, and the `ring`.
+/// The inverse pivots of each vertical line. Zero for cells that keep their values: inactive ones, padding and the `ring`.
 pub(crate) fn inverse_pivots<T: Number>(a: &Stencil<T>, ring: &RingLines) -> Field<f32> {
     let extent = a.extent();
     let mut inverse_pivots = Field::zeros(extent, 1);

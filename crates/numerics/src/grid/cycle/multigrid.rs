@@ -11,7 +11,7 @@ const AT_THE_BOTTOM: Smoothing = Smoothing { sweeps: 2, omega: 1.0 };
 /// A level, and what a cycle does there.
 pub(crate) struct Stage {
     pub level: Level,
-    /// From the next coarser level.
+    /// The interpolation from the next coarser level.
     pub p: Interpolation,
     pub smoothing: Smoothing,
     /// Whether it asks the next level for a second correction, as in a W-cycle.

@@ -70,7 +70,7 @@ impl Shape {
         Extent { rows: self.rows.all.len(), columns: self.columns.all.len(), layers: self.layers }
     }
 
-    /// That of the coarse values.
+    /// The extent of the coarse values.
     pub fn coarse_extent(&self) -> Extent {
         Extent { rows: self.rows.coarse().len(), columns: self.columns.coarse().len(), layers: self.layers }
     }

@@ -72,7 +72,7 @@ impl Placement {
         }
     }
 
-    /// With their positions in the line.
+    /// The blocks that have no home, with their positions in the line.
     fn homeless_blocks(&self) -> Vec<(usize, UnitId)> {
         self.line.iter().copied().enumerate().filter(|(_, block)| self.units[block].home.is_none()).collect()
     }

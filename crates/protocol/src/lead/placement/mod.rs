@@ -23,7 +23,7 @@ use crate::WorkerId;
 
 pub(super) struct Placement {
     pub method: Method,
-    /// Those of every site, in order of unit.
+    /// The roles of every site's units, in order of unit.
     pub roles: Vec<Role>,
     pub units: BTreeMap<UnitId, Place>,
     /// This site's blocks, in an order in which any run is a compact region.

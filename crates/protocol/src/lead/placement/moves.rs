@@ -14,7 +14,7 @@ use crate::{WorkerId, lead::arrears::SLACK};
 const WORTH_MOVING: f64 = 0.9;
 const NEARLY_EVEN: f64 = 1.2;
 
-/// On the length of a giver's sweep.
+/// Limits on the length of a giver's sweep.
 struct Limits {
     good_enough: f64,
     /// A block whose rows must be copied moves later than the rest, and so upsets a job a second time.

@@ -21,7 +21,7 @@ impl Default for Backlog {
 }
 
 impl Backlog {
-    /// In seconds. `sent_at` is on the sender's clock, and `arrived_at` on the receiver's.
+    /// For how many seconds a frame was queued. `sent_at` is on the sender's clock, and `arrived_at` on the receiver's.
     pub fn measure(&mut self, now: Time, sent_at: Time, arrived_at: Time) -> f64 {
         if now >= self.period_ends {
             (self.least_delay_s, self.period_ends) = ([f64::INFINITY, self.least_delay_s[0]], now + PERIOD);

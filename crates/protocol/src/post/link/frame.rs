@@ -38,7 +38,7 @@ pub(in crate::post) struct Ack {
     pub frame: u64,
     /// False if the frame came but could not be used, so that its messages must be sent again.
     pub accepted: bool,
-    /// On the sender's clock and on the receiver's.
+    /// When the frame left, on its sender's clock, and when it came, on its receiver's.
     pub sent_at: Time,
     pub arrived_at: Time,
 }

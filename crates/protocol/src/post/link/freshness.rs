@@ -9,7 +9,7 @@ const STEPS_PER_DOUBLING: f64 = 8.0;
 /// Totals over the link's updates: the rings, shares and coarse values that a newer one may replace.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Freshness {
-    /// Those that a newer one replaced while they waited.
+    /// How many updates a newer one replaced while they waited.
     pub replaced: u64,
     /// The bytes that the others took on the link.
     pub delivered_bytes: u64,

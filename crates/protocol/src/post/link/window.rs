@@ -58,7 +58,7 @@ pub(super) struct Window {
 
 #[derive(Clone, Copy, Debug)]
 struct Size {
-    /// For each round trip.
+    /// What may be sent in each round trip.
     bytes: f64,
     /// What the link carried in one, behind the latest standing queue.
     limit_bytes: f64,
