@@ -26,6 +26,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [flows.md](flows.md) | Transport, where the tiers lose to plain relaxation |
 | [pagerank.md](pagerank.md) | Graphs with no short cuts, against the power iteration |
+| [pagerank-again.md](pagerank-again.md) | Reading a huge ring once, the sum of the scores, and letters that are not copied |
 | [krylov.md](krylov.md) | A step down for indefinite systems |
 | [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
 

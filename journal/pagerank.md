@@ -3,6 +3,8 @@
 The mark was to be no slower, on one machine, than a threaded power iteration. `bench/rivals/power.c` is a good one: it keeps only
 the pattern, in four bytes a link, and its threads share one vector. We store twelve bytes a link, pass rings, and certify.
 
+This is the first attempt, which missed. [The second](pagerank-again.md) builds on it.
+
 Counts from "the model" are of a small C program that swept 12 blocks of a 600,000-page `web` in step, to 1e-8. They are exact.
 `web` has sites, and some are traps; `local=0` has neither. The power iteration takes 100 and 20 iterations on them.
 
@@ -34,8 +36,7 @@ which no short run sees.
 | By 1.5; by 1.6 | 36; 55 | 39; 43 |
 | By 1.5, with the rescaling | 35 | 36 |
 
-Over-relaxing needs no message, so it stayed. Rescaling needs a live sum over all blocks, and **was not built**. It is the first thing to
-add for graphs without locality, where it should cut the sweeps, and so the link's load, by half or more.
+Over-relaxing needs no message, so it stayed. Rescaling needs a live sum over all blocks, and was left for [later](pagerank-again.md).
 
 The first over-relaxation diverged on a directed cycle, in both directions. With the sweep, each row passes on 1.4 × 0.85 of its step, and a
 wave grows within one sweep; such rows are now never over-relaxed. Against it, the growth is from sweep to sweep, and a ceiling on each
@@ -69,7 +70,7 @@ sweeps nearly doubled: presumably quick blocks repeat themselves on old rings, a
 | 2, 3, 5 | 32 | none | 35, 32, 38 | 10.9, 12.5, 14.6 |
 | **2** | **32** | **growth between the two passes** | 47 | 8.2 |
 
-Side by side there, we take 7.1 s and the power iteration 5.1. **The mark is missed**, and by far more where no link is local: see [the results](../docs/other-systems.md). The last row has not been timed on quiet cores.
+Side by side there, we take 7.1 s and the power iteration 5.1. **The mark was missed**, and by far more where no link is local.
 
 Scratch arrays over 256 MB went to temporary files, whose pages one thread fills. They now stay in memory up to a thirty-second of what is free.
 Huge pages for them took a third of all the processor time on our shared virtual machine, and were dropped.
