@@ -11,8 +11,9 @@ const INTERVAL: Duration = Duration::from_millis(10);
 /// Twice what the kernel takes over small pages.
 const FAIR_S_PER_GIB: f64 = 1.5;
 const MOST_WASTED_S: f64 = 0.1;
-/// While memory grows by less than this, the kernel's time is spent on something else.
-const LEAST_GROWTH_GIB: f64 = 1.0 / 256.0;
+/// While memory grows by less than this, the kernel's time is spent on something else. It is half a huge page, so that even
+/// the slowest are noticed.
+const LEAST_GROWTH_GIB: f64 = 1.0 / 1024.0;
 
 /// Large arrays get huge pages from now on, until those prove slow.
 pub fn try_huge_pages() {
@@ -83,5 +84,6 @@ mod tests {
     fn slow_pages_are_given_up_however_many_quick_ones_came_first() {
         assert!(!gives_up(&[(0.1, 1.0), (5.0, 0.0), (0.1, 1.0)]));
         assert!(gives_up(&[(1.0, 10.0), (0.2, 0.05)]));
+        assert!(gives_up(&[(0.3, 0.0), (0.3, 1.0 / 512.0)]));
     }
 }
