@@ -1,9 +1,9 @@
 # PageRank again: fewer sweeps, and cheaper ones
 
-[The first attempt](pagerank.md) took 7.0 s to the power iteration's 2.5, and 20 to its 1.2 where no link is local.
+[The first attempt](pagerank.md) ended at 4.0 s to the power iteration's 2.1, and 14 to its 1.2 where no link is local.
 
 Unless a table says otherwise, figures are single runs on four cores of a machine at a load of 60 to 350. Times there vary by half,
-so choices were made by counts of sweeps. `web` has four million pages, in 48 blocks. Besides it we used 1.2 million pages with links drawn
+so choices were made by counts of sweeps. `web` has four million pages, and the new code ran on 48 blocks. Besides it we used 1.2 million pages with links drawn
 uniformly (*uniform*), the Graph 500's R-MAT with a million, and pages in 12 classes that each link only to the next (*cyclic*).
 
 ## Where the time went
@@ -13,8 +13,8 @@ Shares of the processor by `perf`, counting only the 32 largest functions.
 | | `web` | `local=0` |
 | --- | --- | --- |
 | Passes over the rows, and exact residuals | 30% | 35% |
-| Gathering rings, copying them through frames, scattering and converting them | 12% | 28% |
-| Building the matrix, cutting, hashing, and checking each patch twice | 16% | 9% |
+| Gathering rings, copying them through frames, scattering and converting them | 12% | 27% |
+| Building the matrix, cutting, hashing, and checking each patch twice | 16% | 8% |
 | Set-up | 7% | 3% |
 | The tally | 2% | 1% |
 
@@ -76,6 +76,7 @@ records the damping and a block works out which of its pages have links. The pri
 
 Some neighbour always has news, so a block never paused. It now waits for half of them. On one machine that changed nothing. In the lab, with a million pages on 12 workers behind
 the slow links, the old code took 10.6 s and 299 sweeps, the new 7.3 s and 265, and with the wait 3.0 s and 97. That last build also had others' changes to pacing.
+With 24 workers, old against new: 32 s and 13.9 for a million pages with no local links, and 49 and 33 for ten million with a kill, though the old run's victim was another, and it lost a lead as well.
 
 ## Pages
 
@@ -91,5 +92,25 @@ Touching 2 GiB with four threads, and then unmapping it with one:
 So unmapping our scratch arrays, on one thread, cost as much as filling them on four. They now come from the allocator, which passes them on to the patches. And `solve` asks for huge pages, as the
 power iteration does, but watches the kernel's time for each GiB gained, and gives them up once they have wasted 0.1 s (6038920). Workers of a cluster still use none.
 
-Each link now carries its source's number of links through the sort, and a run of rows is checked without looking up its ring's numbers. Together with the wait for news, reading and cutting `local=0` went
+Each link now carries its source's number of links through the sort, and a run of rows is checked without looking up its ring's numbers. Reading and cutting `local=0` went
 from 1.28 s to 1.0. For ten million pages, 64, 96 and 128 blocks cost the same within the noise.
+
+## On quiet cores
+
+32 cores, from the list of links to the answer, at 8e049f2 and 3de9e75. Medians of three, and the worst.
+
+| Seconds | Before | After | Of which reading and cutting | The power iteration |
+| --- | --- | --- | --- | --- |
+| `web:pages=10000000` | 3.98 (4.23) | **1.58** (1.70) | 0.61 | 2.15 (2.54) |
+| The same with `local=0` | 14.0 (14.3) | 2.39 (2.53) | 0.81 | **1.07** (1.40) |
+| R-MAT, 4 million pages | 8.24 (8.52) | 1.61 (1.72) | 0.73 | **0.59** (0.66) |
+| `web:pages=2000000`, damping 0.99 | | **1.66** (10.3) | 0.32 | 2.35 (2.92) |
+
+**The mark is met on a crawl, and missed where there are no communities.** For `local=0`, 0.2 s goes on the matrix, 0.6 on cutting and storing, 0.3 on set-up, 0.9 on sweeps and 0.3 on the
+snapshot. So the sweeps alone now take what the power iteration's steps do, and free ones would still not win. We build twelve bytes a link three times over, as a matrix, as patches and as bands, and it builds
+four once. Cutting patches straight from the sorted links is the next thing to try.
+
+With huge pages forbidden, reading and cutting took 0.95 to 1.10 s against 0.74 to 0.83, and the whole process 3.0 to 3.6 s against 2.5 to 3.0.
+
+**One run took 8.6 s to read and cut two million pages, and we do not know why.** 250 starts of 32 workers showed no pause in the protocol. Huge pages were slow on that machine
+just then, and the watch had a hole that would fit: it ignored any interval in which memory grew by under 4 MiB, as it does when pages are slowest. That is now 1 MiB. The pause has not been reproduced.
