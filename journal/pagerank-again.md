@@ -78,6 +78,9 @@ Some neighbour always has news, so a block never paused. It now waits for half o
 the slow links, the old code took 10.6 s and 299 sweeps, the new 7.3 s and 265, and with the wait 3.0 s and 97. That last build also had others' changes to pacing.
 With 24 workers, old against new: 32 s and 13.9 for a million pages with no local links, and 49 and 33 for ten million with a kill, though the old run's victim was another, and it lost a lead as well.
 
+The wait brought a bug, which the simulator found in 2 seeds of 4,000 (302258 and 302539). A successor settles in silence, and then waited for news like anybody else. Several side by side
+waited for each other, on a worker that always had something better to do. Now a block waits only once it has spoken.
+
 ## Pages
 
 Touching 2 GiB with four threads, and then unmapping it with one:

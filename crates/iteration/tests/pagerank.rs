@@ -2,7 +2,9 @@
 
 mod rehearsal;
 
-use freewheel_iteration::Method;
+use std::sync::Arc;
+
+use freewheel_iteration::{Channel, Method, Payload, Readiness, Start, Update};
 use freewheel_model::{Cutting, Parts, SiteShare, Slab, System, Web};
 use rehearsal::{Fleet, Rehearsal, block};
 
@@ -74,4 +76,22 @@ fn a_successor_comes_back_at_the_others_scale_and_spoils_nothing() {
         assert!(rehearsal.values()[5].iter().zip(before[5].iter()).all(|(now, then)| (now / then - 1.0).abs() < 1e-6));
     }
     assert!(rehearsal.residual() <= 1e-8, "{:e}", rehearsal.residual());
+}
+
+#[test]
+fn a_successor_speaks_once_it_has_settled_even_if_it_hears_nothing_more() {
+    let parts = ranking(0, 0.85);
+    let (layout, patch) = (Arc::new(parts.layout.clone()), Arc::new(parts.patches[0].clone()));
+    let mut unit = Method::Plain.unit(layout, block(0), Some(Arc::clone(&patch)));
+    unit.begin(Start { rhs: Some(parts.rhs[0].clone()), guess: None, late: true });
+    let answer = (Channel::Start(2), Payload::Values(vec![].into()));
+    for neighbour in &patch.neighbours {
+        unit.receive(Update { peer: neighbour.block.into(), channel: answer.0, payload: answer.1.clone() });
+    }
+    let mut said = Vec::new();
+    while !said.iter().any(|update: &Update| update.channel == Channel::Ring) {
+        assert_eq!(unit.readiness(), Readiness::Fresh);
+        unit.step(&mut said);
+    }
+    assert_eq!(unit.readiness(), Readiness::Stale);
 }

@@ -65,6 +65,7 @@ struct Run {
     x: Vec<f64>,
     peers: Vec<Peer>,
     has_scaled: bool,
+    has_published: bool,
     sweeps_on_this_ring: u32,
     sweeps_to_settle: u32,
     /// The squared residual that the last of those met.
@@ -139,11 +140,12 @@ impl PlainBlock {
         (start.guess.is_some() || start.late) && peers.iter().any(|peer| !peer.has_guessed)
     }
 
-    /// In a small world some neighbour always has news, and a sweep costs as much for one as for all.
+    /// In a small world some neighbour always has news, and a sweep costs as much for one as for all. They cannot all be
+    /// waiting: whoever published longest ago has heard from all the others since.
     fn awaits_more_news(&self) -> bool {
-        let Run { peers, x, .. } = &self.run;
+        let Run { peers, has_published, .. } = &self.run;
         let news = peers.iter().filter(|peer| peer.ring.is_some() || peer.guess.is_some()).count();
-        self.small_world.is_some() && !x.is_empty() && 2 * news < peers.len() && !peers.iter().any(|it| it.has_asked)
+        self.small_world.is_some() && *has_published && 2 * news < peers.len() && !peers.iter().any(|it| it.has_asked)
     }
 
     /// Returns the squared norm of the residual that it met on the own rows.
@@ -247,9 +249,12 @@ impl Unit for PlainBlock {
         } else if settling && self.sweep == Sweep::FrozenSlopes {
             // Such a job is some tens of long sweeps, so a successor that took turns would all but repeat it.
             Readiness::Urgent
-        } else if self.awaits_more_news() && !settling {
+        } else if !run.has_published && !self.lacks_a_guess() {
+            // A successor is settling, or has just done so, and its neighbours may be waiting for its rings.
+            Readiness::Fresh
+        } else if self.awaits_more_news() {
             Readiness::Stale
-        } else if run.sweeps_on_this_ring < SWEEPS_ON_ONE_RING || run.peers.is_empty() || settling {
+        } else if run.sweeps_on_this_ring < SWEEPS_ON_ONE_RING || run.peers.is_empty() {
             Readiness::Fresh
         } else {
             Readiness::Stale
@@ -273,6 +278,7 @@ impl Unit for PlainBlock {
             return Step::Preparing;
         }
         self.publish(publish);
+        self.run.has_published = true;
         // Rounds wait only for neighbours that have spoken, so these sweeps would count against the method.
         if self.run.peers.iter().all(|peer| peer.has_guessed) {
             Step::Swept { residual_squared }
