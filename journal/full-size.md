@@ -61,6 +61,18 @@ for ever, and starved the one that both awaited. A block may now run three sweep
 On a second, quicker fleet, a lost top was back 0.9 s after its loss was noticed. That run was a re-solve and lost other units, so it is no exact comparison. A lost machine there cost 4 to 5 s:
 about 2 s to notice it, and 3 s more for storing the result, which we take to be waiting behind the new copies of the rows. Putting those copies off would be quicker, and would leave 120 blocks on one machine for longer.
 
+## Again, after a round at an eighth of the size
+
+[Lost packets](transport.md) and [needless sweeps](slow-places.md#weighing-the-news) were found on nine machines. Then came a trial on 54 machines of 8 cores with 1,026 workers,
+seed 121, whose answers were not recomputed: 14.6 s, re-solves of 17.5 and 11.9, and 13.1 for one with a machine destroyed, which was noticed in under a second.
+
+**8. Half a site had not joined.** Its first lead gave way to a quicker one within a second. Workers that had heard of the first and not yet reached it were unknown to
+the second, and each waited up to half a minute for its own turn to claim the seat. The site got 1,400 blocks where the others got 3,400. A former lead now sends such workers on.
+We infer this from the placement and the code; joining is not logged.
+
+**9. Moves between jobs ran on into the next.** The latecomers were rightly given their share after the first job. But the second began two seconds later, and 676 blocks
+moved in 47 batches as their rows arrived: 83 sweeps for 35. A move that a job overtakes is now put off until that job has ended.
+
 ## What is left
 
 - **Machines that are slow only under load.** Their sweeps take 9 to 31 ms, and their idle probes are alike. The last digits now wait for blocks that sweep twice a second.
