@@ -24,7 +24,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
-| [flows.md](flows.md) | Transport, where the tiers lose to plain relaxation |
+| [flows.md](flows.md) | Transport, on a coarse level of aggregates |
 | [pagerank.md](pagerank.md) | Graphs with no short cuts, against the power iteration |
 | [pagerank-again.md](pagerank-again.md) | Reading a huge ring once, the sum of the scores, and letters that are not copied |
 | [krylov.md](krylov.md) | A step down for indefinite systems |

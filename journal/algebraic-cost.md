@@ -36,3 +36,4 @@ still missed: the stored rows alone are about 130.
 In 12 blocks on as many threads, `freyberg` takes 183 sweeps and `keating` 177, against the basin's 34. `freyberg` has 58 rows a block, and is done in 0.08 s. A sweep there is far shorter than
 a message or a snapshot, so I take the count to measure those and not the method: on one worker they take 9 and 38. That table was also made while blocks that
 were nearly done rested too long. With that mended, single runs on a shared machine took 23 and 86 on twelve workers.
+Medians of nine have since been 224 and 74 on twelve workers that shared four cores, and 109 and 49 on four. So the 23 was luck, or the count depends on the load.

@@ -35,6 +35,23 @@ Gauss-Seidel, tried on the first, diverges too.
 | Side | Shift | Negative eigenvalues | Outcome |
 | --- | --- | --- | --- |
 | 200 | 0.02 | 56 | certified in 165 steps, 8.6 s |
-| 1,000 | 0.0002 | 13 | 5e-8 after 950 steps, when my limit of 150 s ended it |
+| 1,000 | 0.0002 | 13 | at first, 5e-8 after 950 steps, when a limit of 150 s ended it |
+| The same | | | now certified in 125 steps, 10.6 s (the median of three; worst 12.0) |
 
-The second keeps only 30 directions and has no coarse level. It has not been run at ten million unknowns.
+## Why a million unknowns did not certify
+
+It keeps only 30 directions there, and a fold kept only the corrections that they had made. So after each fold it had to find the nearly singular vectors again.
+We had blamed the lack of a coarse level. A model in NumPy, at side 200 with the shift and overlap scaled to match and exact solves on the patches, showed otherwise. Steps:
+
+| What a fold keeps | 4 blocks | 16 blocks | 4 blocks, three times the shift |
+| --- | --- | --- | --- |
+| No fold: every direction | 54 | 71 | 113 |
+| Of 30, the last ten corrections | 146 | 209 | 4e-3 after 1,000 |
+| Of 30, the 15 combinations that A shrinks most | 60 | 75 | 960 |
+| **Those and the last correction** | **58** | **75** | **672** |
+| 20 such and the last correction | 59 | 75 | 1,000 |
+| Of 60, the last twenty corrections | 54 | 109 | 600 |
+| Of 60, 40 combinations and the last correction | 54 | 72 | 200 |
+
+The images are orthonormal, so those combinations come from the directions' Gram matrix, for one more sum up the tree at each fold. The last column shows the limit that remains: with many more
+negative eigenvalues than kept directions it is slow again. It has not been run at ten million unknowns.
