@@ -7,6 +7,7 @@ import pytest
 from scipy import sparse
 
 import freewheel
+import random_forms
 import graphs
 import support
 from support import BAD_INPUT
@@ -84,6 +85,11 @@ def test_a_contraction_with_entries_of_both_signs_reaches_its_fixed_point():
     m, c = sparse.csr_matrix((random.uniform(-0.16, 0.16, 120_000), places)), random.standard_normal(20_000)
     x = freewheel.solve(freewheel.FixedPoint(m), c, blocks=4, workers=2).x
     assert np.linalg.norm(m @ x + c - x) <= 1e-8 * np.linalg.norm(c)
+
+
+@pytest.mark.parametrize("form", [random_forms.fixed_point, random_forms.graph])
+def test_no_certificate_is_false_of_a_random_problem_as_it_was_posed(form):
+    assert sum(random_forms.trial(form, seed)[0] for seed in range(30)) >= 10
 
 
 def test_a_row_that_keeps_all_of_its_own_value_is_refused():

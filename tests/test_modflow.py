@@ -54,6 +54,14 @@ def test_the_head_file_matches_modflows_own_heads(shared, tmp_path, name, closur
     assert inflow == pytest.approx(outflow, rel=1e-7)
 
 
+@pytest.mark.parametrize("name", ["nested_disu", "freyberg", "twri_hfb"])
+def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
+    folder = shared / "real/modflow6" / name
+    run = modflow.run(folder, max_error=1e-6)
+    assert run.steps[-1].certificate.error_bound <= 1e-6
+    assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-13).heads)) <= 1e-6
+
+
 def test_a_water_table_under_recharge_is_dupuits_ellipse(build):
     chd, npf = [at(0, 10.0), at(100, 10.0)], {"k": 2.0, "icelltype": 1}
     run = modflow.run(build(dis=strip(101), npf=npf, chd=chd, rcha={"recharge": 1e-3}))

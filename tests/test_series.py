@@ -17,6 +17,7 @@ import pytest
 from scipy import sparse
 
 import freewheel
+import random_forms
 from freewheel import BadInput, NotCertified, series
 from lab import wait_until
 from lab.build import ROOT
@@ -75,6 +76,12 @@ def test_each_time_step_starts_from_the_certified_result_before_it(place):
         rate = capacity / duration
         assert relative_residual(a + sparse.diags(rate), scale * b + rate * before.x, after.x) <= RTOL
     assert outcomes[0].job.json["model"] == outcomes[1].job.json["model"] != outcomes[2].job.json["model"]
+
+
+@pytest.mark.parametrize("where", ["here", "on a cluster"])
+def test_no_certificate_of_a_random_series_is_false_in_exact_arithmetic(request, where):
+    cluster = None if where == "here" else request.getfixturevalue("connected")
+    assert sum(random_forms.trial(random_forms.small_series, seed, cluster=cluster)[0] for seed in range(6)) >= 9
 
 
 def test_a_closed_basin_has_no_steady_state_when_pumped_but_falls_by_its_storage():

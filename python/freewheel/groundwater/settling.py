@@ -43,6 +43,7 @@ class State:
 @dataclass(frozen=True)
 class Solver:
     rtol: float
+    max_error: float | None
     time_limit_s: float | None
     cluster: Cluster | None
     progress: bool | None
@@ -77,12 +78,14 @@ class Solver:
             return max(rtol * scale, float(np.linalg.norm(rounding)), float(np.finfo(np.float64).tiny))
 
         rtol = max(self.rtol, SCOUTING_RTOL) if aquifer.convertible[free].any() else self.rtol
+        max_error = None  # It is asked for last, once no more cells fall dry.
         while True:
             result = (self.cluster.solve if self.cluster else solve)(
                 system,
                 rhs,
                 rtol=0.0,
                 atol=limit(rtol) / 2,
+                max_error=max_error,
                 x0=np.where(free, heads - datum, 0.0),
                 time_limit_s=self.time_limit_s,
                 progress=self.progress,
@@ -94,7 +97,9 @@ class Solver:
                 return wet & ~dry, None
             balance, residual = Balance(setting, wet, heads), certificate.absolute_residual + certificate.rounding_bound
             scale = balance.exchange_norm()
-            if residual <= limit(rtol):
+            if residual <= limit(rtol) and max_error != self.max_error:
+                max_error = self.max_error
+            elif residual <= limit(rtol):
                 shown = np.where(wet, heads, np.nan)
                 return wet, State(shown, balance.budget(), residual, residual / (scale or 1.0), certificate)
 

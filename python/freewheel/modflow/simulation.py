@@ -54,6 +54,7 @@ def run(
     *,
     hds: str | os.PathLike[str] | None = None,
     rtol: float = 1e-8,
+    max_error: float | None = None,
     time_limit_s: float | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
@@ -64,6 +65,7 @@ def run(
         simulation: A folder with `mfsim.nam`, or FloPy's simulation. Nothing is written there.
         hds: Where to write every step's heads, for `flopy.utils.HeadFile`, once all have been found.
         rtol: Each step ends when its `relative_residual` is at most this, or as small as float64 heads allow.
+        max_error: Also prove each step's heads to be this near an exact solution of that step's equations.
         time_limit_s: Give up if one solve takes this long.
         cluster: Where to solve. The default is this machine.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
@@ -72,7 +74,7 @@ def run(
         BadInput: The model is wrong, or has packages or options that are not supported. The message names them.
         NotCertified: Some step's heads were not certified.
     """
-    solver = Solver(rtol, time_limit_s, cluster, progress)
+    solver = Solver(rtol, max_error, time_limit_s, cluster, progress)
     if hds is not None and not Path(hds).parent.is_dir():
         raise BadInput(f"cannot write {hds}: there is no such folder")
     loaded: Any = _load(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
