@@ -35,6 +35,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
 | [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
+| [fences.md](fences.md) | Bounding the error of drains, rivers and a water table |
 | [giving-up.md](giving-up.md) | Ending soon, and saying why |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |

@@ -94,6 +94,25 @@ def test_an_error_is_bounded_after_a_kill_in_the_search_for_its_witness(tmp_path
     assert abs(np.load(tmp_path / "x.npy") - spsolve(a.tocsc(), b)).max() <= job["error_bound"] <= 1e-3
 
 
+@pytest.mark.parametrize(("model", "proof"), [("basin:side=40", "witness"), ("wetland:side=24", "fence")])
+def test_an_answer_outlives_its_coordinator_while_its_error_is_being_bounded(tmp_path, model, proof):
+    with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client, coordinator = cluster.client, cluster.coordinator()
+        client("load", model, "--name", "model", "--blocks", 9)
+        job = client("submit", "model", "--max-error", 1e-3)
+        updates = client.stream("watch", job["id"])
+        assert next(update for update in updates if proof in str(update["events"]))["state"] == "running"
+        coordinator.kill()
+        job = list(updates)[-1]
+        client("fetch", job["id"], "--out", tmp_path / "x.npy")
+        assert client("verify", job["id"])["error_bound"] == pytest.approx(job["enclosure"]["radius"])
+    assert "became coordinator" in str(job["events"])
+    freewheel("solve", model, "--out", tmp_path / "alone.npy", "--json").json()
+    assert abs(np.load(tmp_path / "x.npy") - np.load(tmp_path / "alone.npy")).max() <= job["error_bound"] + 1e-5
+    assert job["error_bound"] <= 1e-3
+
+
 def test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
     # Each third of the pages links to the next, so every step of a surfer crosses a slow link, and the job lasts.
     random, third = np.random.default_rng(6), 10_000

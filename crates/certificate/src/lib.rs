@@ -13,7 +13,8 @@
 //! held a block, or what was lost on the way.
 //!
 //! A bound on the error needs an [`Amplification`] too, which is proved once for a matrix by a snapshot of the same kind.
-//! A nonlinear system that has none may have an [`Enclosure`], which is proved for one vector by two more.
+//! An [`Enclosure`] bounds the error of one vector only: by two fences where the system is nonlinear, and by a witness that
+//! is tailored to it where it is not.
 
 mod amplification;
 mod checksum;

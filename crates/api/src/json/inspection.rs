@@ -93,7 +93,7 @@ fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (bo
         (Some(_), _) => (
             false,
             "Newton's method is tried, under supervision",
-            "a fence is sought on each side of the answer: about one more solve, for every job",
+            "a fence is sought on each side of the answer: some more of Newton's steps, for every job",
         ),
         (_, Some(Proof::Witness)) => {
             (true, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")
