@@ -99,7 +99,7 @@ impl Fence {
 
     /// A vector that meets this and is no fence shows that more water, say, does not mean higher heads.
     pub fn demand(self, trial: &Residual) -> Demand {
-        Demand { on: Quantity::Witness, size: trial.scaled, limit: 0.75 * self.shift }
+        Demand { on: Quantity::Witness, size: trial.scaled, limit: 0.5 * (self.shift + trial.scaled.rounding) }
     }
 
     /// Stands in for the hash of a block's shifted right-hand side.
