@@ -19,11 +19,12 @@ blocks, bounds computed outside the solver:
 
 I had expected `w = 1`, the textbook `‖A⁻¹‖∞`, to do. It cannot certify 200 m. The diagonal is best of the fixed choices, does not
 change when rows are scaled, and makes dominant rows the special case `v = 1`. A solve for each job's own residual is 800 to
-2,000 times tighter, but costs a second solve every night, where the fixed witness costs a few more sweeps. It was not built.
+2,000 times tighter, but costs a second solve every night, where the fixed witness costs a few more sweeps. A model's first job now
+[gets both at once](#tailoring).
 
 ## Cost and tightness
 
-`bench/error-bound`, to a millimetre, in 32 blocks on 8 workers; one run each. "Usual" is the same model to a relative 1e-8.
+This section is from before tailoring. `bench/error-bound`, to a millimetre, in 32 blocks on 8 workers; one run each. "Usual" is the same model to a relative 1e-8.
 
 | Model | Usual sweeps | Witness | Then the solution | Bound | True error |
 | --- | --- | --- | --- | --- | --- |
@@ -43,6 +44,43 @@ too, with witnesses of 6 to 28 sweeps.
 
 In the lab (`bench/nightly --side 400 --workers 9 --blocks 27 --seed 7 --max-error 0.001`, one run) the witness took 1.0 s of the first
 night's 4.5, and the second night took 2.1 s. What the extra maxima add to every job's tally was not measured by itself.
+
+## Tailoring
+
+The aim was "at most one more solve", and the table above flattered us: it counts only a run's own sweeps, and not those of a run that was turned
+aside or started again. We counted every block's every sweep from the timeline instead. Each cell below is the ratio to the same model at a
+relative 1e-8: basins of side 500, arid and wet, to a millimetre, in 24 blocks on 2 cores. The load was 30 to 300, so trust the sweeps.
+
+| Five seeds, both climates | Sweeps: median, worst | Over 2 | Seconds: median, worst |
+| --- | --- | --- | --- |
+| As it was | 2.16, 2.44 | 8 of 10 | 2.16, 2.81 |
+| A quicker weighing, and no copy of an M-matrix (c137960) | 2.14, 2.68 | 9 | 2.12, 2.67 |
+| And a witness accepted at `ρ = 0.5` | 2.26, 2.87 | 7 | 2.08, 3.07 |
+| And a dead band that lets small entries' changes through | 2.19, 2.60 | 7 | 1.95, 2.57 |
+| And the solution aimed by the shape of the witness's residual | 2.19, 2.74 | 9 | 2.12, 2.99 |
+| And no block resting | 2.21, 3.44 | 7 | 1.81, 2.94 |
+
+None of it mattered, and only the first was kept. (Its commit says that weighing takes half the time. It went from about 195 ns a row to 155.) Weights of
+`diag^0.75` were twice as tight, but depend on the rows' units. The reason is arithmetic. A witness must be right to one part in its own size, a million, which is
+6.5 digits. A millimetre over that million is 11 digits of the solution, and the usual job gains under 9. Worse, those 11 digits are at the tiers' floor, where one seed in
+five crawled or started again.
+
+The waste is in the residual's shape: the largest `|rᵢ| / dᵢ` is 350 to 430 times the mean. So the job now solves first, to the usual 1e-8, and
+seeks its witness for `d + |r| / θ`. The first term keeps it good for every later job. The second bounds this job's error by `θ · max v`, where
+`θ` is about twice the *mean*. The tally computes `r` itself from the stored answer, so there is still no dataset of weights.
+
+| Five new seeds, both climates | Sweeps: median, worst | Over 2 | Seconds: median, worst |
+| --- | --- | --- | --- |
+| As it was, against the newer program's usual job | 2.26, 2.75 | 10 of 10 | 2.35, 3.00 |
+| **Tailored** | **1.86, 2.30** | **1** | **1.90, 2.76** |
+| Tailored, and aimed by the shape of the answer's residual, to save a snapshot | 2.01, 2.42 | 6 | 2.00, 2.67 |
+| Tailored, on six other seeds | 1.7, 1.85 | 0 of 12 | 2.0, 2.55 |
+
+The bound was 1e-5 to 7e-5 where we looked, and the factor that later jobs inherit 3 to 15% larger. **The aim is met in sweeps on 21 of 22 such basins, and in seconds only
+about half the time.** A sweep is now so cheap that the weighing and three more snapshots cost as much as eight. And it is missed by far on seed 45, whose
+tiers have a slow mode: the usual job takes 28 to 37 sweeps, the witness 20 to 42, the tailored bound is not enough, and the whole is 2.7 to 4.2 times.
+
+Tailoring is done only on the tiers, and only while all goes well. A slow method should not pay for digits that a loose bound does not need.
 
 ## Rough rows
 
@@ -96,6 +134,14 @@ My first mix certified only 42% where the test asks for half, so I made hopeless
 | The witness's being positive | 117 |
 | The comparison matrix's signs | 2 |
 | The neighbours' parts of a column's sum | 86 |
+
+After tailoring, seeds 10,000 to 13,000 gave no false claim among 7,063 certificates and 12,358 bounds, 270 of them tailored. [Nonlinear systems](fences.md#in-exact-arithmetic)
+have a test of their own.
+
+That test hands the workers `I − M` ready made, and has no series. `tests/random_forms.py` goes in by the front door instead, and judges a fixed point or a graph
+as it was posed. **Three of its first hundred graphs exceeded their tolerance or their bound.** A page that links to itself had `1 − α · share` on the diagonal, and with `α`
+near 1 that cancels. The guarantees had excused such rounding, but there was no need: the diagonal is now a sum of positive terms. Seeds 0 to 1,000 then gave no false claim among
+635 fixed points, 645 graphs and 2,384 scenarios and time steps.
 
 Seed 502 lies beyond CI's slice. These runs, and the costs on this page, were made when a witness could have `ρ` up to 0.5. It is now 0.1, which asks for
 under a digit more of the witness ([why](bugs-found-by-the-simulator.md)).
