@@ -74,12 +74,13 @@ seeks its witness for `d + |r| / θ`. The first term keeps it good for every lat
 | As it was, against the newer program's usual job | 2.26, 2.75 | 10 of 10 | 2.35, 3.00 |
 | **Tailored** | **1.86, 2.30** | **1** | **1.90, 2.76** |
 | Tailored, and aimed by the shape of the answer's residual, to save a snapshot | 2.01, 2.42 | 6 | 2.00, 2.67 |
-| Tailored, on six other seeds | 1.7, 1.85 | 0 of 12 | 2.0, 2.55 |
+| Tailored, on six other seeds | 1.7, 1.8 | 0 of 12 | 2.0, 2.6 |
 
-The bound was 1e-5 to 7e-5 where we looked, and the factor that later jobs inherit 3 to 15% larger. **The aim is met in sweeps on 21 of 22 such basins, and in seconds only
-about half the time.** A sweep is now so cheap that the weighing and three more snapshots cost as much as eight. And it is missed by far on seed 45, whose
+The bound was 1e-5 to 7e-5 where we looked, and the factor that later jobs inherit 3 to 15% larger. **The aim is met in sweeps on 21 of 22 such basins, and in seconds on only
+14.** A sweep is now so cheap that the weighing and three more snapshots cost as much as eight. And it is missed by far on seed 45, whose
 tiers have a slow mode: the usual job takes 28 to 37 sweeps, the witness 20 to 42, the tailored bound is not enough, and the whole is 2.7 to 4.2 times.
 
+Nor was it enough for `contrast:side=300` or `ragged:side=400`, which still go to the floor: 5.6 and 2.1 times the usual seconds, in one run each.
 Tailoring is done only on the tiers, and only while all goes well. A slow method should not pay for digits that a loose bound does not need.
 
 ## Rough rows

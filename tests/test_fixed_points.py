@@ -7,8 +7,8 @@ import pytest
 from scipy import sparse
 
 import freewheel
-import random_forms
 import graphs
+import random_forms
 import support
 from support import BAD_INPUT
 
