@@ -139,8 +139,8 @@ and every result was fetched again.
 | Seeds | Cause | Cure |
 | --- | --- | --- |
 | 6005, 6104, 6135 | A new lead started a successor without the origin of its Newton step. | See [the-origin-of-a-step.md](the-origin-of-a-step.md). |
-| 2004 | A worker came back with corrupt copies, and 1.3 s later the holder of the others was stalled. The site had been 33 copies short all that time, because repair waits 1.5 s for a silent worker, and did so though nobody was silent. (The job said that it was paused after 2.9 s. The 8 s above was a misreading.) | A lost copy is made again at once if no worker is away. The window is shorter and not closed: two machines out at once are beyond the promise, and the check would still count it. |
-| 6075 | Counts were few for two reasons. Each `workers` took 1.8 s, since it waited for the site that it knew to be silent. And a site that had itself been stalled then took 6 s or more to suspect another: each late answer from its own pause tripled the timeout again. | A survey waits 0.3 s for such a site. One pause lengthens the timeout between sites once. |
+| 2004 | A worker came back with corrupt copies, and 1.3 s later the holder of the others was stalled. The site had been over 30 copies short all that time, because repair waits 1.5 s for a silent worker, and did so though nobody was silent. (The job said that it was paused after 2.9 s. The 8 s above was a misreading.) | A lost copy is made again at once if no worker is away. The window is shorter and not closed: two machines out at once are beyond the promise, and the check would still count it. |
+| 6075 | Counts were few for two reasons. Each `workers` took 1.8 s, since it waited for the site that it knew to be silent. And a site that had itself been stalled then took 6 to 8 s to suspect another: each late answer from its own pause tripled the timeout again. | A survey waits 0.3 s for such a site. One pause lengthens the timeout between sites once. |
 
 The first row and the repair were reproduced in the simulator. The rest was read from the records and the code, and the timeout has a test of its own.
 Each of the four seeds then ran once and was clean, which by itself shows little.

@@ -60,7 +60,7 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 | --- | --- | --- |
 | 207073 | **A breach of promise 2.** A draining worker was released with one of the two copies of a result. The coordinator had just gone, and a former lead came back to office with the orders of its last term, which were older than that result. Nothing that they named was short of copies. | A worker is released only if the orders account for every blob on its disk. |
 | 4520, 49910, 52300 | A model's second job asked for an error bound at float64's floor, and was handed to Gauss-Seidel for its last digits. Whether it needed that was a matter of timing. | See below. |
-| 232300 | Newton's steps "did not settle". The centre for the fences had to have a residual under its own rounding, which at the floor is luck: the retrials took from 3 steps to 17 and more, and this run was not lucky in 36. | A quarter more is allowed for each step that gains nothing. In 4,000 varied seeds, methods that failed in peace too fell from 8 to 4. |
+| 232300 | Newton's steps "did not settle". The centre for the fences had to have a residual under its own rounding, which at the floor is luck: the retrials took from 3 steps to 40, and this run gave up after 37. | A quarter more is allowed for each step that gains nothing. In 4,000 varied seeds, methods that failed in peace too fell from 8 to 4. |
 
 **Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:
 had a fault then taken a block of the vector, the slowest method would have had the whole system to solve. So polishing is now a run within the job's own method.

@@ -8,6 +8,7 @@ minute and cannot be repeated exactly. We wanted a hundred thousand runs, each o
 ```sh
 cargo run --profile simulation -p freewheel-simulator -- --seeds 0..1000     # search
 cargo run --profile simulation -p freewheel-simulator -- --varied            # only every tenth seed
+cargo run --profile simulation -p freewheel-simulator -- --series            # time steps
 cargo run --profile simulation -p freewheel-simulator -- --replay 41         # --level trace shows every notice
 bench/sabotage                                                               # the checks can fail
 make simulate                                                                # the long form of everything

@@ -1,6 +1,6 @@
 # The origin of a step
 
-**The problem.** In two of 408 fault runs a wetland's job said that the tiers "do not suit", and stepped down (6104, 6135). In an earlier one
+**The problem.** In two of 408 varied fault runs a wetland's job said that the tiers "do not suit", and stepped down (6104, 6135). In an earlier one
 its residual went to 1e151 (6005). The simulator had never shown either, in hundreds of thousands of seeds.
 
 **How we knew.** In both logs it was a site's *lead* that was lost, 0.2 s into a step, and the verdict came within 60 ms of its successor's first plan.
