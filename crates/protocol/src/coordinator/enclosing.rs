@@ -7,7 +7,8 @@
 use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity, Residual, Side};
 
 use super::{
-    Coordinator, newton, premises::SEEKING_WITNESS, run::Run, sites::Sites, supervisor::Verdict, timing::Purpose,
+    Coordinator, hopeless, newton, premises::SEEKING_WITNESS, run::Run, sites::Sites, supervisor::Verdict,
+    timing::Purpose,
 };
 use crate::{Checkpoint, Enclosing, Time, notice::Aim};
 
@@ -15,6 +16,8 @@ use crate::{Checkpoint, Enclosing, Time, notice::Aim};
 pub(super) const TAILORED_AT: f64 = 1e-8;
 /// How much less is asked of a centre for each of Newton's steps that has gained nothing.
 const LENIENCE: f64 = 0.25;
+/// After so many of them, a fence is sought twice as far out.
+const UNLUCKY_STEPS: u32 = 10;
 
 impl Run {
     /// Only a quick method can afford digits that a loose bound would not need, and only on the witness's own set-up.
@@ -103,6 +106,9 @@ impl Coordinator {
         let (trial, clearance) = snapshot.tallied.as_ref().map(|tallied| (tallied.residual, tallied.clearance))?;
         let is_last_of_step = run.is_linearised() && snapshot.purpose == Purpose::Finish;
         let ends_step = is_last_of_step && !newton::has_blown_up(&trial);
+        // The centre's residual was a lucky draw, and the floor is too high for a fence so near.
+        let is_unlucky =
+            ends_step && run.job.newton.futile_steps >= UNLUCKY_STEPS && hopeless::has_met_the_floor(&trial);
         // The fence above is where the search for the other begins.
         if clearance.map_or(ends_step, |clearance| clearance.side == Side::Above) {
             let origin = Checkpoint { vector: self.store_snapshot(sites)?, residual_norm: trial.norm };
@@ -116,6 +122,10 @@ impl Coordinator {
             Some(clearance) => self.handle_clearance(now, clearance)?,
             None if trial.meets(demand) => {
                 self.give_up(now, "a larger right-hand side does not raise every unknown".into());
+            }
+            None if is_unlucky => {
+                self.edit_running_job(now).enclosing.as_mut()?.shift = 2.0 * fence.shift;
+                self.follow_the_record(now);
             }
             None => self.follow_step(now, verdict, is_last_of_step, &trial),
         }
