@@ -61,6 +61,7 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 | 207073 | **A breach of promise 2.** A draining worker was released with one of the two copies of a result. The coordinator had just gone, and a former lead came back to office with the orders of its last term, which were older than that result. Nothing that they named was short of copies. | A worker is released only if the orders account for every blob on its disk. |
 | 4520, 49910, 52300 | A model's second job asked for an error bound at float64's floor, and was handed to Gauss-Seidel for its last digits. Whether it needed that was a matter of timing. | See below. |
 | 232300 | Newton's steps "did not settle". The centre for the fences had to have a residual under its own rounding, which at the floor is luck: the retrials took from 3 steps to 40, and this run gave up after 37. | A quarter more is allowed for each step that gains nothing. In 4,000 varied seeds, methods that failed in peace too fell from 8 to 4. |
+| 127680 | The same at a fence. Its distance follows from the centre's residual, and a lucky centre put it below the floor. | After ten steps that gain nothing at the floor, it is sought twice as far out. |
 
 **Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:
 had a fault then taken a block of the vector, the slowest method would have had the whole system to solve. So polishing is now a run within the job's own method.
@@ -70,7 +71,7 @@ The checks are unchanged, but they no longer see a polishing, as the job's metho
 
 Staging that showed something that we did not mend. On a wet basin of side 8, the grid's tiers are at times too slow at finding a witness, and the job steps down in peace.
 
-**Time steps** (`simulate --series`) found nothing: models that are cut alike, each job from the last one's result, which may be deleted meanwhile.
+**Time steps** (`simulate --series`) found nothing in 6,000 seeds: models that are cut alike, each job from the last one's result, which may be deleted meanwhile.
 
 ## In the methods
 

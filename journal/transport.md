@@ -75,3 +75,15 @@ A later pass of 1 to 5 minutes on each of the 14 targets, on a shared machine, f
 
 After those all ran clean, from 983 inputs for `frames`, and 9,000 to 70,000 for `layout`, `nonlinear`, `zarr` and
 `connection`, to 0.2 to 2.6 million for the rest. The first five are shallow runs.
+
+A third pass gave each target four minutes of one shared core. `gallery_name` found that the gallery could hand out a cut that no worker
+would accept, with a block too large once its overlap was added; it is now refused at once. After that, at `0bbb891`, all ran clean:
+
+| Inputs | Targets |
+| --- | --- |
+| 5,592 | `frames` |
+| 18,000 to 40,000 | `zarr`, `nonlinear`, `layout`, `matrix_market` |
+| 0.5 to 9 million | `links`, `petsc`, `gallery_name`, `connection`, `vector`, `npz`, `packed`, `patch`, `etcd_answer` |
+
+The first two rows are still shallow. `frames`, `layout` and `connection` each first reported a timeout, at idle priority under a load of over 100.
+Those inputs take 0.1 to 0.4 s, and the figures are of a second run at the usual priority.
