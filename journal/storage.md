@@ -49,7 +49,7 @@ So what counts is syncing together, and a log adds little to that. We took the l
 between models work as before, and there is nothing to compact. Blobs of up to 512 kB that come while one is being synced form the next *parcel*. Nothing waits for company.
 Larger ones, such as the main job's heads, are still written side by side.
 
-At 1,000 workers, storing after the tally fell from 4.6 to 5.4 s to between 1.0 and 1.25 s with parcels. Writing in place as well gave 0.8 and 1.9 s, so its gain is not shown there.
+At 1,000 workers, storing after the tally fell from 4.6 to 5.4 s to between 1.0 and 1.25 s with parcels. Writing in place as well gave 0 to 1.9 s in eight jobs, with a median of 0.9, so its gain is hardly shown there.
 A damaged index now costs one machine's copies of up to 64 blobs and not of one, and a parcel's space is free only when its last name goes.
 
 ## Receipts

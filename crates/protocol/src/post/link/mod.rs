@@ -44,6 +44,8 @@ const CONTROL_RESERVE_BYTES: usize = 32 << 10;
 /// What a frame and a piece cost beyond their payload, generously.
 const OVERHEAD_BYTES: usize = 32;
 const BACKED_UP: Duration = Duration::from_millis(400);
+/// Longer than a queue takes to drain once it is given nothing more.
+const SLOW_FOR_GOOD: Duration = Duration::from_secs(4);
 const MOST_ACKS: usize = 256;
 const REORDERING: Duration = Duration::from_millis(20);
 const PROBE_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Duration::from_millis(500);
@@ -61,6 +63,8 @@ pub(super) struct Link {
     bytes_sent: u64,
     in_flight: BTreeMap<u64, Flight>,
     bytes_in_flight: usize,
+    /// Some frame or other has been overdue ever since.
+    overdue_since: Option<Time>,
     acks: Vec<Ack>,
     bytes_unacknowledged: usize,
     ping: bool,
@@ -125,10 +129,11 @@ impl Link {
         }
         let far_room = (self.window.bytes() / FAR_FRAMES_IN_WINDOW).clamp(FAR_FRAME_BYTES.start, FAR_FRAME_BYTES.end);
         let room = if self.far { far_room } else { NEAR_FRAME_BYTES };
+        let is_backed_up = self.is_backed_up(now);
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
             _ if self.broken => &[][..],
             None if !self.far && self.bytes_in_flight >= NEAR_UPDATE_BYTES => &Class::IRREPLACEABLE,
-            None if !self.is_backed_up(now) => &Class::ALL,
+            None if !is_backed_up => &Class::ALL,
             None | Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
             Some(_) => &[],
         };
@@ -164,10 +169,14 @@ impl Link {
     /// Whatever the window says, an update that set out now would be old when it arrived.
     ///
     /// Control messages never stop, so on a path that has become slow for good they would keep all else out for ever.
-    fn is_backed_up(&self, now: Time) -> bool {
-        let overdue = |flight: &Flight| now > flight.sent_at + self.least_round_trip() + BACKED_UP;
-        let is_bulky = |flight: &&Flight| flight.stubs.iter().any(|stub| stub.slot.class() != Class::Control);
-        self.far && self.in_flight.values().find(is_bulky).is_some_and(overdue)
+    /// After a while they no longer count.
+    fn is_backed_up(&mut self, now: Time) -> bool {
+        let allowed = self.least_round_trip() + BACKED_UP;
+        let mut overdue =
+            self.in_flight.values().take_while(|flight| self.far && now > flight.sent_at + allowed).peekable();
+        self.overdue_since = overdue.peek().map(|_| self.overdue_since.unwrap_or(now));
+        self.overdue_since.is_some_and(|since| now < since + SLOW_FOR_GOOD)
+            || overdue.any(|flight| flight.stubs.iter().any(|stub| stub.slot.class() != Class::Control))
     }
 
     /// When the next frame may go, if there is one that only its pace holds back.
