@@ -70,8 +70,13 @@ probably faced each other across the link.
 **Chance, among hundreds.** With 37 workers to a core, a sweep's length is mostly queueing, and some worker is always 2.5 times the rest. The same job of 222
 workers took 16 s with no move and 41 s with six rounds of them. At a site of 16 or more, the slack now grows with the scatter of the quicker half.
 
+**A late move spoiled the last snapshot.** When both slowed workers were at one site, a block's rows had to be copied, and it moved 0.1 s into the snapshot that would
+have ended the job: 4.0 s, against 1.7 undisturbed. A move that is already decided now also waits for such a snapshot.
+
 ## What it does not do
 
+- It cannot bring two slowed workers under 1.4 times of a job of 1.7 s. Noticing takes 0.4 s and settling 0.3 to 0.7. A slow worker that is left its blocks instead takes 0.5 s longer
+  to sweep, freeze and tally them for the last snapshot.
 - A worker is judged by its sweeps, so one that answers and yet crawls through its set-up is waited for. By accident we once gave two workers a hundredth of a core:
   the job took 66 s, and they were relieved after 46.
 - A worker that is less than 2.5 times too slow is never relieved. A newcomer gets its share between jobs, and during one only if

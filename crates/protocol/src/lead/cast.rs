@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use freewheel_iteration::UnitId;
 
-use super::{Lead, plan::Plan};
+use super::{Lead, placing::may_move, plan::Plan};
 use crate::{
     BlobName, DatasetId, RunId, SetupId, WorkerId,
     notice::{Duty, Guessing, Library, Orders, Routes, RunOrder, Tenure},
@@ -106,9 +106,12 @@ impl Lead {
             // Rows with no copy left will never get there. Between jobs they must not keep a worker from draining.
             let is_hopeless = |rows: &BlobName| !orders.work.running && self.census.holders(*rows).next().is_none();
             let home_is_ready = !rows.iter().any(|rows| lacks(home, rows) && !is_hopeless(rows));
+            // A move whose rows arrive late must not spoil the snapshot that would have made it needless.
+            let can_stay = |host| self.members.usable_profile(host).is_some() && !rows.iter().any(|it| lacks(host, it));
+            let must_leave = |host| host != home && home_is_ready && (may_move(orders) || !can_stay(host));
 
             let part = self.cast.parts.get(&unit).copied();
-            if part.and_then(|part| part.host).is_none_or(|host| host != home && home_is_ready) {
+            if part.and_then(|part| part.host).is_none_or(must_leave) {
                 let late = part.is_some_and(|part| part.hosted_in == run.run) || joined_underway;
                 self.cast.assign(self.term, unit, home, run.run, late);
                 moved += usize::from(late);

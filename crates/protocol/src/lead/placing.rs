@@ -133,7 +133,7 @@ fn yardstick(placement: &Placement, candidates: &[Candidate], sightings: &[Sight
 }
 
 /// Not while a snapshot is being stored, which is likely to be the job's last.
-fn may_move(orders: &Orders) -> bool {
+pub(super) fn may_move(orders: &Orders) -> bool {
     orders.work.snapshot.is_none_or(|snapshot| !snapshot.keep)
 }
 
