@@ -14,7 +14,7 @@ A profile of the basin at 1.3 million unknowns, in six blocks:
 | Packing the smoothers | 6% |
 | All the sweeps | about 27% |
 
-Set-up is over half. Sharing the second level between `P` and the cycle would save about a tenth, by my estimate, and cost sweeps
+Set-up is over half. Sharing the second level between `P` and the cycle would save about a tenth, by our estimate, and cost sweeps
 [when it was tried](algebraic-hierarchy.md). **The time was not cut.** The larger gain was to send fewer systems here: a grid that is numbered layer by layer now takes
 0.93 s where the algebraic tiers take 1.65.
 
@@ -28,12 +28,12 @@ Peak bytes an unknown, for the whole process with one worker and six blocks:
 | The second level's matrix kept as flows, in single precision and one triangle | 543 | about 595 |
 | And its inner part held once during set-up, not twice | 528 | 533 |
 
-I had expected the first to save a tenth. But the peak comes in set-up, when all of a worker's blocks wait for the same exchange with their products in hand. The aim of 400 is
+We had expected the first to save a tenth. But the peak comes in set-up, when all of a worker's blocks wait for the same exchange with their products in hand. The aim of 400 is
 still missed: the stored rows alone are about 130.
 
 ## Sweeps on small real systems
 
 In 12 blocks on as many threads, `freyberg` takes 183 sweeps and `keating` 177, against the basin's 34. `freyberg` has 58 rows a block, and is done in 0.08 s. A sweep there is far shorter than
-a message or a snapshot, so I take the count to measure those and not the method: on one worker they take 9 and 38. That table was also made while blocks that
+a message or a snapshot, so we take the count to measure those and not the method: on one worker they take 9 and 38. That table was also made while blocks that
 were nearly done rested too long. With that mended, single runs on a shared machine took 23 and 86 on twelve workers.
 Medians of nine have since been 224 and 74 on twelve workers that shared four cores, and 109 and 49 on four. So the 23 was luck, or the count depends on the load.

@@ -25,9 +25,9 @@ The price is that continuity is only as good as the overlap is wide. With 73 row
 12 and 12 sweeps at overlaps 0, 1, 2 and 4. `contrast` with 650 rows to a point took 18 at overlap 8, and had reached only 4e-6 after 60
 at overlap 4. Hence the cap of 400 on the ratio.
 
-## The first version took 44 to 100 sweeps, and I blamed the wrong thing
+## The first version took 44 to 100 sweeps, and we blamed the wrong thing
 
-I expected jumps in `P` at the borders. But an overlap of 32 still took 41 (bc83d71). Giving each patch a multigrid of its own beside
+We expected jumps in `P` at the borders. But an overlap of 32 still took 41 (bc83d71). Giving each patch a multigrid of its own beside
 the shared one (02e0d5c) separated two real causes.
 
 **Deferring at borders.** To keep two blocks from both choosing a coarse point at one spot, a point was made fine if it
@@ -52,7 +52,7 @@ But a faded row no longer follows a change of `u`, and `contrast` then needed ov
 (0af46c9) gave 25 with one shared level, and **diverged** with three, presumably because the block's `P` and the owner's
 differ most at the ring. What stayed is simpler: a faded row moves with the ring, by the weight that it lost.
 
-Sharing two levels would save, by my estimate, a sixth of set-up and a fifth of each sweep. It took 18 sweeps against 13 on the
+Sharing two levels would save, by our estimate, a sixth of set-up and a fifth of each sweep. It took 18 sweeps against 13 on the
 basin of side 512 and 23 against 14 on `wet`, and the same on a cube and a mesh. That is a draw on a first solve and a
 loss on every later one, so the second level is built twice.
 

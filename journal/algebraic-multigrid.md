@@ -16,7 +16,7 @@ precision, which is why a contrast of a million and penalties of 1e50 do no harm
 
 ## What limits the rate
 
-I expected smoothing to. It is interpolation. Each row changes one thing from the first (extended+i, four entries,
+We expected smoothing to. It is interpolation. Each row changes one thing from the first (extended+i, four entries,
 strength 0.25, two sweeps on each level).
 
 | | basin | wet | cube | mesh | contrast | norne | rotated |
@@ -63,7 +63,7 @@ the cures, on 90,000 unknowns: upwind flow, the same with no dispersion, a recir
 | Restriction from `Aᵀ` | 7 | 7 | 14 | 10 | 60 |
 | **Restriction and coarse points from `Aᵀ`** | 8 | | 14 | 10 | **10** |
 
-I had expected the added diffusion to matter, and it does nothing. The real cycle first took 26, 39, 54 and 24, because its
+We had expected the added diffusion to matter, and it does nothing. The real cycle first took 26, 39, 54 and 24, because its
 colours ignored which points were coarse. With fine rows relaxed first it takes 8, 7, 13, 11 and, on `keating`, 13.
 
 Still out of reach are matrices whose smooth errors are far from constant. A diffusion matrix with its rows, or its rows and
@@ -78,7 +78,7 @@ was given no overlap starts with plain relaxation: in one run each, that took 1.
 
 ## Set-up waits for memory
 
-My estimate from counting operations was 350 ns an unknown on the basin. The first version took 815 to 1,100. The profile showed
+Our estimate from counting operations was 350 ns an unknown on the basin. The first version took 815 to 1,100. The profile showed
 loads, not arithmetic or branches. The front of the Ruge-Stüben pass runs diagonally across the whole vector: kept to a window of
 4,096 points it took 50 ns instead of 186 on the basin and 63 instead of 219 on the cube, for one or two more cycles. A window of 16
 cost 5 and 9 more, and 8,192 stayed. The Galerkin product visits rows too irregularly for the processor's prefetcher, and now

@@ -14,8 +14,8 @@ the true diagonal is constant.
 Blocks must agree on the scales exactly, so they are found once, when the system is cut, and stored beside each patch's untouched
 rows as its *remedy*. A sample of 1,024 rows decides whether to look at all. If some scaling of the rows makes the matrix
 symmetric, a spanning tree gives it exactly. What is left is searched for: any `v` with `A v > 0` makes the rows dominant, so
-twelve sweeps of relaxation and then one rough solve find one. I allowed six rounds of building a hierarchy and improving the
-scales. All seven systems that I watched needed one, so three are left.
+twelve sweeps of relaxation and then one rough solve find one. We allowed six rounds of building a hierarchy and improving the
+scales. All seven systems that we watched needed one, so three are left.
 
 | Factors up to | Before | After |
 | --- | --- | --- |
@@ -54,7 +54,7 @@ take 43 sweeps (plain: none), and 89 with a dense column too (plain: 1,351).
 ## A floor two thousand times too high
 
 On 400 x 400 x 6 cells with lenses a million times more conductive, the tiers certified 1e-6 in 33 sweeps once, and otherwise
-hovered at 2e-5 to 1e-4, with a rounding bound of 5e-8. One job took 25 s, down the whole ladder. I blamed the dead band for being too wide, and was
+hovered at 2e-5 to 1e-4, with a rounding bound of 5e-8. One job took 25 s, down the whole ladder. We blamed the dead band for being too wide, and was
 wrong: without it the floor rose to between 7e-5 and 1e-3. The band held only what a top passes *up*. Its own free points still magnified
 their rounding, and two blocks that share a lens held different draws. A top that is alone now holds its children's sum too.
 

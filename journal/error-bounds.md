@@ -17,7 +17,7 @@ blocks, bounds computed outside the solver:
 | 1.3e-11 | 7e-10 | 9e1 | 9e-5 | **2e-5** | 1e-8 |
 | Rounding alone | | 2e2 | 1e-5 | **2e-7** | |
 
-I had expected `w = 1`, the textbook `‖A⁻¹‖∞`, to do. It cannot certify 200 m. The diagonal is best of the fixed choices, does not
+We had expected `w = 1`, the textbook `‖A⁻¹‖∞`, to do. It cannot certify 200 m. The diagonal is best of the fixed choices, does not
 change when rows are scaled, and makes dominant rows the special case `v = 1`. A solve for each job's own residual is 800 to
 2,000 times tighter, but costs a second solve every night, where the fixed witness costs a few more sweeps. A model's first job now
 [gets both at once](#tailoring).
@@ -122,7 +122,7 @@ every kind go down to 1e-18. Residuals and errors are then computed in rational 
 | Refused for rounding; for want of a bound; otherwise ended | 3,930; 2,255; 1,821 |
 | Still going after 90 simulated seconds, and cancelled | 173 |
 
-My first mix certified only 42% where the test asks for half, so I made hopeless tolerances rarer. CI runs the first 300 systems.
+Our first mix certified only 42% where the test asks for half, so we made hopeless tolerances rarer. CI runs the first 300 systems.
 `bench/sabotage` takes one term out of the certificate at a time:
 
 | Taken out | Caught by seed |

@@ -30,7 +30,7 @@ pass, and the job ends at its next snapshot.
 
 ## Patience
 
-I blamed plain relaxation's 200 rounds of patience, and added a rule for a residual that stands still with its worst row in one place. That alone
+We blamed plain relaxation's 200 rounds of patience, and added a rule for a residual that stands still with its worst row in one place. That alone
 hardly helped: indefinite systems took 3.2 to 8.1 s, where they had taken 4.8 to 8.0. The histories showed why. Snapshots came rarely, to keep within
 their share of compute; and each move of a block to even out the load voided the stretch being judged, up to 26 times in 1.2 s. A job that has
 failed once now gives snapshots 6% of its time, and moves back off. Plain relaxation was then judged in 0.7 to 0.9 s, or up to 3 under more load.
@@ -50,7 +50,7 @@ worse than zero, as with some islands.
 ## Still slow
 
 Gauss-Seidel keeps its 1,000 rounds unless the matrix is known to be singular, since it is the one method with a proof. In the exact test, 173 of 20,000 jobs were still
-going after 90 simulated seconds; I did not find out how many would have been certified.
+going after 90 simulated seconds; we did not find out how many would have been certified.
 
 ## A mirage
 

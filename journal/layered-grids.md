@@ -98,7 +98,7 @@ The surprise was that **under delay a better sweep buys nothing** (side 864, thr
 | Two, two on the others, but one visit to the first coarse level | 33.2, 43.4, 43.6 |
 
 Whereas the first, charged 20 ns instead of 30, finished in 1.01, 1.13 and 1.07 s against 1.30, 1.56 and 1.41.
-I had expected near-exact patch solves to pay. They do not; cheap ones do.
+We had expected near-exact patch solves to pay. They do not; cheap ones do.
 
 A structured solver for the top was built (removed in 0ec32be): 13 ms at best to set up 96,000 unknowns, and 3 to 5 ms a step.
 It would have sent every coarse value across the slow link. An exact top saved only 2 of 31 rehearsed sweeps, so the
@@ -121,7 +121,7 @@ bound by the processor; and the seam between sites costs two more digits than th
 
 **Page faults.** On a virtual machine that hands free memory back to its host, the same job took 6.7 to 7.6 s, and its
 re-solve 2.4 to 3.6: a block's set-up took 200 to 935 ms, not 25. Twenty threads get such memory at under 2 GB/s. The guest
-hands back only whole huge pages, so asking for them, as I first did, asks for the cold ones. Without, the first
+hands back only whole huge pages, so asking for them, as we first did, asks for the cold ones. Without, the first
 sweep came at 0.65 and 0.87 s against 1.4 and 2.1 s, on a machine with 8 GB free in small pieces. On the quiet machine,
 which keeps its memory, small pages took 3.26 and 2.77 s and huge ones 4.47 and 3.59, though the difference there is
 mostly blocks that moved. A machine with no small pieces to spare will still be slow. Touching the memory before the job

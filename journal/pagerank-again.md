@@ -35,7 +35,7 @@ does, and would serve no cluster.
 
 ## A community in two blocks
 
-With cheap passes `web` took 16 sweeps or 51, by the number of blocks. I suspected the schedule, and then the rough copy's rounding. But a few pairs of adjacent
+With cheap passes `web` took 16 sweeps or 51, by the number of blocks. We suspected the schedule, and then the rough copy's rounding. But a few pairs of adjacent
 blocks had made three times the others' sweeps: each pair shared a large trap. Each solved its half exactly, swept again before the other had answered,
 met nothing, and reported that. The estimate was once 200 million times too small.
 
@@ -50,7 +50,7 @@ We kept both, since a community may be larger than a block, but the first is now
 
 ## The sum of the scores
 
-On a well-mixed graph the power iteration needs about 20 steps and relaxation 80. The difference is one error, in the sum of the scores. I first tried to over-relax it
+On a well-mixed graph the power iteration needs about 20 steps and relaxation 80. The difference is one error, in the sum of the scores. We first tried to over-relax it
 away, with one pass a sweep. That halved the sweeps, and **diverged on the cyclic graph**. Leaving quiet windows over-relaxed and correcting the others was safe there, and gained nothing on the uniform graph.
 
 What works is what the power iteration does: relax `A y = s b`, with `s` the sum of `A y` over that of `b`. Each block tells every other its part of both sums. Nobody waits

@@ -22,7 +22,7 @@ treated as if it had no sites. Label propagation might find them, and was not tr
 
 ## A wrong guess: lingering in the cache
 
-I expected to gain by repeating each short run of rows while it was in the cache. The slow errors are whole traps and the total score,
+We expected to gain by repeating each short run of rows while it was in the cache. The slow errors are whole traps and the total score,
 which no short run sees.
 
 | In the model | `web`: sweeps (passes over the rows) | `local=0` |
@@ -59,7 +59,7 @@ Ten million pages on 32 quiet cores, from the list of links to the answer. The f
 | Sixteen abreast, 32 blocks (98cb7cb) | 7.0 | 1.1 | 124 |
 | The power iteration | 2.5 | 0.1 | 100 |
 
-I had tuned the kernel on one thread. On 32, a sweep took 48 ms against 53. By my count it moves some 500 bytes a row, mostly for the rings, so memory is the limit. And the
+We had tuned the kernel on one thread. On 32, a sweep took 48 ms against 53. By our count it moves some 500 bytes a row, mostly for the rings, so memory is the limit. And the
 sweeps nearly doubled: presumably quick blocks repeat themselves on old rings, and late news trips the ceiling. So, with 2.5 million pages on 8 workers of a shared machine, single runs:
 
 | Passes a sweep | Blocks | Guard | Sweeps | Processor seconds |

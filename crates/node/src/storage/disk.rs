@@ -1,6 +1,6 @@
 //! Blobs as files, each named for its dataset, its block and its hash. Everything here blocks.
 //!
-//! Blobs that were written together are one [parcel](super::parcel), which has all their names as hard links.
+//! Blobs that were written together are one [parcel], which has all their names as hard links.
 
 use std::{
     fs::{self, File},
