@@ -63,9 +63,9 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 | 232300 | Newton's steps "did not settle". The centre for the fences had to have a residual under its own rounding, which at the floor is luck: the retrials took from 3 steps to 40, and this run gave up after 37. | A quarter more is allowed for each step that gains nothing. In 4,000 varied seeds, methods that failed in peace too fell from 8 to 4. |
 | 127680 | The same at a fence. Its distance follows from the centre's residual, and a lucky centre put it below the floor. | After ten steps that gain nothing at the floor, it is sought twice as far out. |
 
-**Still failing: 420450**, the one failure of 25,000 fresh seeds at `b67998f`. Both machines were drained, and all the blocks ended on a newcomer that is five times slow.
-Krylov's steps went on gaining, but the user gave up after a minute, which counts as a stall. The retrial has the first machines, and takes 11 s.
-We did not find out whether a better placement was to be had, and have not changed the check.
+**420450**, the one failure of 25,000 fresh seeds at `b67998f`. Both machines were drained, and all the blocks ended on a newcomer that is five times slow.
+Krylov's steps went on gaining, but the user gave up after a minute. We were ready to call that bad luck, until the trace showed a worker ten times as quick standing idle
+throughout. Workers are judged by their sweeps, and Krylov's steps do not count as sweeps. But a move costs nothing when a job starts a new run, so idle workers are now employed then too.
 
 **Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:
 had a fault then taken a block of the vector, the slowest method would have had the whole system to solve. So polishing is now a run within the job's own method.

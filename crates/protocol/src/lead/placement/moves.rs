@@ -45,6 +45,7 @@ impl Placement {
     pub fn employ(
         &mut self,
         is_newcomer: impl Fn(WorkerId) -> bool,
+        may_copy_rows: bool,
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
@@ -52,8 +53,8 @@ impl Placement {
         let even = self.even_sweep(candidates);
         let wants_work = |load: &Load| load.is_brisk && load.sweep_with(0.0) < even / 2.0 && is_newcomer(load.id);
         let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| wants_work(&loads[at]));
-        !takers.is_empty()
-            && self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
+        let limits = Limits { good_enough: even, worth_copying: if may_copy_rows { even } else { f64::INFINITY } };
+        !takers.is_empty() && self.shift(&mut loads, givers, &takers, limits, holders)
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.
