@@ -83,7 +83,7 @@ waiting, and carried 1 to 3 kB a second. There were two faults.
 - A link holds back all but control messages while a frame is 400 ms overdue. Control messages never stop, so on a path that stays slow one always was. A real route
   that got longer would have done the same, and no job would have ended. So we counted only the other frames. With the starved lead the job certified after 45 s, where
   before it had not by 47 s, and the link's own test shows the difference plainly. But floods on a shared machine then kept the link 69 to 84% busy with updates (median 79%, six runs),
-  against 77 to 83% (median 81%, five runs). So the old rule stands for the first 4 s of any delay. The runs of 1,000 were made before that last change.
+  against 77 to 83% (median 81%, five runs). So the old rule stands for the first 4 s of any delay, with which the floods gave 79, 83, 83%. The runs of 1,000 were made before that last change.
 
 ## What is left
 

@@ -50,6 +50,7 @@ between models work as before, and there is nothing to compact. Blobs of up to 5
 Larger ones, such as the main job's heads, are still written side by side.
 
 At 1,000 workers, storing after the tally fell from 4.6 to 5.4 s to between 1.0 and 1.25 s with parcels. Writing in place as well gave 0 to 1.9 s in eight jobs, with a median of 0.9, so its gain is hardly shown there.
+The main job is no slower: a median of 3.2 s against 3.5 s, in four alternating runs each on a noisy day (2.9 to 3.4, and 2.6 to 4.3).
 A damaged index now costs one machine's copies of up to 64 blobs and not of one, and a parcel's space is free only when its last name goes.
 
 ## Receipts
