@@ -13,6 +13,8 @@ from residuals import Saved
 
 ROUNDINGS = 64
 """How many units in the last place of a row's terms two honest evaluations of that row may differ by."""
+_SLOPES = {}
+"""The factors that last served each wetland."""
 
 
 @dataclass(frozen=True)
@@ -33,10 +35,14 @@ def residual(folder, model, request, x):
 
 def least_error_bound(folder, model, request, x):
     """No sound bound is lower. For an M-matrix it is that of `A⁻¹ |r|`, the error if no residuals were to cancel."""
+    if model.get("nonlinear", "").startswith("wetland"):
+        return _distance_to_heads(folder / model["input"], x)
     if "nonlinear" in model:
         values = _values_of_states(folder / model["input"])
         return float(abs(x - values).max() - 1e-12 * abs(values).max())
     rows, _, slack = _rows(folder, model, request, x)
+    if "damping" in model:
+        return float(_spread_by_links(_matrix(folder, model), (abs(rows) - slack).clip(0)).max())
     changes = [edit for edit in request.get("edits", []) if not edit.keys() & {"add", "scale", "set"}]
     return float(_factors(folder, json.dumps(model), json.dumps(changes)).solve((abs(rows) - slack).clip(0)).max())
 
@@ -55,6 +61,9 @@ def _rows(folder, model, request, x):
         # Neighbours have opposite colours on a chessboard, so its signs turn A into |A|.
         signs = 1 - 2 * (np.indices((basin.side, basin.side, LAYERS)).sum(axis=0).ravel() % 2)
         terms = abs(basin.inflow(signs * abs(x)).ravel())
+    elif "damping" in model:
+        a, b = _matrix(folder, model), np.load(folder / request["rhs"]) if "rhs" in request else np.ones(x.size)
+        rows, terms = b - a @ x, abs(a) @ abs(x)
     else:
         a = _matrix(folder, model, edits)
         b = _edited_rhs(np.load(folder / request.get("rhs", model["input"] + "/b.npy")), edits)
@@ -77,6 +86,8 @@ def _added_diagonal(unknowns, edits):
 
 
 def _matrix(folder, model, edits=()):
+    if "damping" in model:
+        return _matrix_of_links(folder / model["input"], model["unknowns"], model["damping"])
     a = (
         _probe(Basin(**model["basin"], night=0))
         if "basin" in model
@@ -102,7 +113,10 @@ def _probe(basin):
 
 @lru_cache(maxsize=4)
 def _factors(folder, model, edits):
-    a = _matrix(folder, json.loads(model), json.loads(edits))
+    return _factorise(_matrix(folder, json.loads(model), json.loads(edits)))
+
+
+def _factorise(a):
     return splu(a.tocsc(), permc_spec="MMD_AT_PLUS_A", diag_pivot_thresh=0, options={"SymmetricMode": True})
 
 
@@ -114,6 +128,47 @@ def _values_of_states(folder):
     while abs(step := system.residual(values)).max() > 1e-14 * abs(values).max():
         values += step
     return values
+
+
+@lru_cache(maxsize=2)
+def _matrix_of_links(file, pages, damping):
+    sources, targets = np.load(file).T
+    shares = sparse.csr_matrix((damping / np.bincount(sources)[sources], (targets, sources)), shape=(pages, pages))
+    return sparse.identity(pages, format="csr") - shares
+
+
+def _spread_by_links(a, rows):
+    """`A⁻¹ rows` from below, by its series: a graph's factors would be dense."""
+    total = term = rows
+    while term.max() > 1e-6 * total.max():
+        term = term - a @ term
+        total = total + term
+    return total
+
+
+def _distance_to_heads(folder, x):
+    """To the solution that Newton's method finds from `x`, in long doubles. Infinite if it finds none."""
+    system, heads = Saved(folder), x.astype(np.longdouble)
+    for _ in range(4):
+        # An earlier vector's slopes will do unless a switch has turned.
+        factors = _SLOPES.pop(folder, None) or _factorise(_slopes(system, heads))
+        for _ in range(6):
+            heads += (step := factors.solve(system.residual(heads).astype(float)))
+            if abs(step).max() <= 1e-11:
+                _SLOPES[folder] = factors
+                return float(abs(heads - x).max() - 1e-10)
+    return np.inf
+
+
+def _slopes(system, heads):
+    """By differences, nudging at once the cells of a colour, of which no row has two."""
+    pattern = sparse.csr_matrix((np.ones(system.data.size), system.indices, system.indptr))
+    near, colours = (pattern.T @ pattern).tolil().rows, np.full(heads.size, -1)
+    for cell, others in enumerate(near):
+        colours[cell] = min(set(range(len(others))) - set(colours[others].tolist()))
+    here = system.residual(heads)
+    rises = np.array([here - system.residual(heads + 1e-8 * (colours == it)) for it in range(colours.max() + 1)], float)
+    return sparse.csr_matrix((rises[colours[system.indices], system.rows] / 1e-8, system.indices, system.indptr))
 
 
 def save_pipe_network(folder, junctions, seed):

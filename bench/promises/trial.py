@@ -14,7 +14,7 @@ WORKERS = 9
 CALM_SECONDS = 120
 
 
-def run(folder, seed, seconds, largest_side, varied):
+def run(folder, seed, seconds, largest_side, workload):
     """Leaves the record and the machines' logs in `folder`. The seed fixes the choices, but not the timing."""
     record, chance = Record(folder), random.Random(seed)
     episode = EPISODES[seed % len(EPISODES)]
@@ -24,7 +24,7 @@ def run(folder, seed, seconds, largest_side, varied):
         stage, urls = Stage(cluster, record), [api_url(worker) for worker in cluster.workers]
         seats = [Seat(c.machine.name, record, urls, cluster.credentials, c.machine.spawn) for c in cluster.clients]
         try:
-            with Crowd(seats, seed, largest_side, varied) as crowd:
+            with Crowd(seats, seed, largest_side, workload) as crowd:
                 storm(stage, f"{seed}-before", seconds / 2)
                 episode(stage, crowd, chance)
                 storm(stage, f"{seed}-after", seconds / 2)

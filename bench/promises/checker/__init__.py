@@ -12,7 +12,7 @@ CHECKS = {
     "promise 4": reports.CHECKS,
     "requests": requests.CHECKS,
 }
-VARIETIES = ("edits", "max_error", "norm", "reduction", "nonlinear", "krylov")
+VARIETIES = ("edits", "max_error", "norm", "reduction", "nonlinear", "krylov", "damping", "flow")
 
 
 @dataclass(frozen=True)
@@ -46,6 +46,8 @@ def coverage(history):
     for job in (job for job in history.sights if history.latest(job)["certified"]):
         asked = history.request(job) | history.models[history.request(job)["model"]]
         counts.update(f"converged with {what}" for what in VARIETIES if what in asked or what == asked.get("method"))
+        if history.latest(job).get("enclosure"):
+            counts["converged with fences" if "nonlinear" in asked else "converged with a tailored witness"] += 1
     counts["seen paused"] = sum(any(s.job["state"] == "paused" for s in sights) for sights in history.sights.values())
     counts["sweep counts compared"] = len(list(live.sweeps_during_stalls(history)))
     counts["faults"] = len(history.notes["fault"])

@@ -5,32 +5,32 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from .exacting import ExactingUser
 from .user import User
-from .varied import NONLINEAR, VariedUser
+from .varied import VariedUser
 
+WORKLOADS = {"plain": User, "varied": VariedUser, "exacting": ExactingUser}
 USERS = 5
 QUEUED = 3
 LOAD_SECONDS = 120
 
 
 class Crowd:
-    """At work inside a `with`, having loaded a basin and a system from files, and if `varied` two nonlinear ones."""
+    """At work inside a `with`, having loaded a basin and a system from files, and any rarer kinds."""
 
-    def __init__(self, seats, seed, largest_side, varied=False):
-        self.seats, self._leaving, self._varied = seats, threading.Event(), varied
+    def __init__(self, seats, seed, largest_side, workload):
+        self.seats, self._leaving, self._kind = seats, threading.Event(), WORKLOADS[workload]
         self._seed, self._largest_side = seed, largest_side
         self._threads, self._tasks = ThreadPoolExecutor(64), []
 
     def user(self, number, leaving):
-        kind = VariedUser if self._varied else User
-        return kind(self.seats[number % len(self.seats)], f"{self._seed}-{number}", leaving, self._largest_side)
+        return self._kind(self.seats[number % len(self.seats)], f"{self._seed}-{number}", leaving, self._largest_side)
 
     def __enter__(self):
         deadline = time.monotonic() + LOAD_SECONDS
-        loaders = [self.user(-number, lambda: time.monotonic() > deadline) for number in (1, 2)]
+        loaders = [self.user(-number, lambda: time.monotonic() > deadline) for number in (1, 2, 3)]
         self.models = list(self._threads.map(User.new_model, loaders, (False, True)))
-        if self._varied:
-            self.models += self._threads.map(VariedUser.new_nonlinear_model, loaders, NONLINEAR)
+        self.models += self._threads.map(lambda user, kind: user.new_rarer_model(kind), loaders, self._kind.RARER_KINDS)
         if not all(self.models):
             raise RuntimeError(f"the first models could not be loaded; see {self.seats[0].record.folder}")
         for number in range(USERS):

@@ -15,6 +15,7 @@ ENDED = ("converged", "not-certified", "cancelled")
 
 def load(seat, model, give_up):
     arguments = [model["input"], "--name", model["name"], "--blocks", model["blocks"]]
+    arguments += ["--pagerank", "--damping", model["damping"]] if "damping" in model else []
     return seat.insist(give_up, "load", *arguments, model=model["name"])
 
 
@@ -28,6 +29,9 @@ def submit(seat, request, give_up, wait=False, **about):
 
 
 class User:
+    RARER_KINDS = ()
+    """Those that `new_rarer_model` takes."""
+
     def __init__(self, seat, seed, leaving, largest_side=120):
         """`leaving()` says when to stop insisting."""
         self.seat, self._record, self._leaving = seat, seat.record, leaving
@@ -131,10 +135,10 @@ class User:
             if self._see_through(self.request(model), delete=self._chance(0.4)):
                 self.seat.insist(self._leaving, "delete", "--model", model["name"], model=model["name"])
 
-    def _random_vector(self, model):
+    def _random_vector(self, model, is_positive=False):
         file = f"sent/{uuid.uuid4().hex[:8]}.npy"
         values = np.random.default_rng(self._random.getrandbits(32)).normal(size=model["unknowns"])
-        np.save(self._record.folder / file, values)
+        np.save(self._record.folder / file, abs(values) if is_positive else values)
         return file
 
     def _chance(self, probability):

@@ -14,13 +14,18 @@ NONLINEAR = {"wetland": "wetland:side={half},seed={seed}", "fishery": "fishery:s
 
 
 class VariedUser(User):
-    def new_nonlinear_model(self, kind):
-        """From files, so that the checker has the very numbers that were sent. None if it was never acknowledged."""
-        name, side = f"model-{uuid.uuid4().hex[:8]}", self._random.randint(self._largest_side // 2, self._largest_side)
+    RARER_KINDS = tuple(NONLINEAR)
+
+    def new_rarer_model(self, kind):
+        side = self._random.randint(self._largest_side // 2, self._largest_side)
         gallery = NONLINEAR[kind].format(side=side, half=side // 2, seed=self._random.randrange(1, 10**6))
-        folder = self._record.folder / "sent" / name
+        return self._save_and_load("nonlinear", gallery)
+
+    def _save_and_load(self, label, gallery):
+        """From files, so that the checker has the very numbers that were sent. None if it was never acknowledged."""
+        folder = self._record.folder / "sent" / (name := f"model-{uuid.uuid4().hex[:8]}")
         subprocess.run([program("freewheel"), "gallery", gallery, "--out", folder], check=True, capture_output=True)
-        model = {"name": name, "nonlinear": gallery, "input": f"sent/{name}", "blocks": self._random.randint(9, 18)}
+        model = {"name": name, label: gallery, "input": f"sent/{name}", "blocks": self._random.randint(9, 18)}
         self._record.note("model", model=(model := model | {"unknowns": np.load(folder / "b.npy").size}))
         return model if load(self.seat, model, self._leaving).succeeded else None
 
@@ -28,7 +33,8 @@ class VariedUser(User):
         request = super()._invent_request(model)
         if "nonlinear" in model:
             request = {name: request[name] for name in request if name not in ("rhs", "x0", "method", "atol")}
-            request["rtol"] = max(request["rtol"], 1e-7)  # On a wetland, rounding alone may exceed 1e-9.
+            if model["nonlinear"].startswith("wetland"):
+                request["rtol"] = max(request["rtol"], 1e-8)  # Its rounding alone may exceed 1e-9.
         elif self._chance(0.5):
             request = {name: request[name] for name in request if name not in ("rhs", "x0")}
             request["edits"] = [self._edit(model) for _ in range(self._random.randint(1, 3))]
@@ -38,7 +44,8 @@ class VariedUser(User):
         request |= {"norm": "max", "rtol": max(request["rtol"], 1e-7)} if self._chance(0.25) else {}
         if self._chance(0.35) and not model.get("nonlinear", "").startswith("wetland"):
             # Under an edited basin's heads, rounding alone can make the bound a tenth.
-            request["max_error"] = self._random.choice([100, 3] if "basin" in model else [1e-3, 1e-6])
+            of_a_basin = [100, 3] if "edits" in request else [1e-1, 1e-2]
+            request["max_error"] = self._random.choice(of_a_basin if "basin" in model else [1e-3, 1e-6])
             request |= {"rtol": 0} if self._chance(0.7) else {}
         elif self._chance(0.25) and "from_job" not in request:
             request |= {"reduction": 1e-6, "rtol": 0}
