@@ -2,6 +2,7 @@
 
 import json
 import os
+import struct
 import subprocess
 from dataclasses import dataclass
 
@@ -57,3 +58,20 @@ def save_system(folder, a, b):
 
 def relative_residual(a, b, x):
     return np.linalg.norm(b - a @ x) / np.linalg.norm(b)
+
+
+def blobs_in(content):
+    """The hash, place and plain length of each blob in a worker's file. None of them if its index is unreadable."""
+    index_bytes, start = 40 * int.from_bytes(content[-4:], "little"), 0
+    if 0 < index_bytes < len(content):
+        for name, length, plain_length in struct.iter_unpack("<32sII", content[-4 - index_bytes : -4]):
+            yield name.hex(), slice(start, start := start + length), plain_length
+
+
+def with_rotten_values(content):
+    """A bit is flipped in each blob of a worker's file, and none in its index. Only a hash can tell."""
+    spoilt = bytearray(content)
+    for _, place, _ in blobs_in(content):
+        spoilt[(place.start + place.stop) // 2] ^= 1
+    assert spoilt != content
+    return bytes(spoilt)

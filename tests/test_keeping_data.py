@@ -1,14 +1,13 @@
 """Two slow ways to lose data, on real processes: copies that rot unread, and an etcd that has forgotten what it confirmed."""
 
 import shutil
-import struct
 
 import numpy as np
 import pytest
 
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
-from support import aquifer, relative_residual, save_system
+from support import aquifer, blobs_in, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
 
@@ -43,13 +42,9 @@ def blobs(workers):
     """The same without the other blobs that chance has put in each file. None for a file that lacks its own."""
 
     def own(path, content):
-        index_bytes, start = 40 * int.from_bytes(content[-4:], "little"), 0
-        if not 0 < index_bytes < len(content):
-            return None
-        for name, length, plain_length in struct.iter_unpack("<32sII", content[-4 - index_bytes : -4]):
-            if path.name.endswith(name.hex()):
-                return content[start : start + length], plain_length
-            start += length
+        for name, place, plain_length in blobs_in(content):
+            if path.name.endswith(name):
+                return content[place], plain_length
 
     return {path: own(path, content) for path, content in files(workers).items()}
 
@@ -59,14 +54,19 @@ def settled_blobs(cluster):
     return wait_until(lambda: len(found := blobs(cluster.workers)) == 3 * 6 * 2 and found, "garbage to be collected")
 
 
-def test_copies_that_rot_unread_are_replaced_before_the_others_rot_too(lab, tmp_path):
+def with_a_rotten_index(content):
+    return content[:-1] + bytes([content[-1] ^ 1])
+
+
+@pytest.mark.parametrize("spoil", [with_rotten_values, with_a_rotten_index])
+def test_copies_that_rot_unread_are_replaced_before_the_others_rot_too(lab, tmp_path, spoil):
     cluster = Cluster(lab, ["--scrub-interval", 1])
     job = solve_from_files(cluster, tmp_path)
     sound = settled_blobs(cluster)
     assert all(sound.values())
     for one_at_each_site in (cluster.workers[::2], cluster.workers[1::2]):
         for path, content in files(one_at_each_site).items():
-            path.write_bytes(content[:-1] + bytes([content[-1] ^ 1]))
+            path.write_bytes(spoil(content))
         wait_until(lambda: blobs(cluster.workers) == sound, "the rotten copies to be replaced")
     assert_fetches(cluster, job, tmp_path)
     cluster.check_for_crashes()

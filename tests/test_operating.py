@@ -17,7 +17,7 @@ from basin import Basin
 from lab import wait_until
 from lab.build import ROOT, program, tool
 from local_cluster import LocalCluster
-from support import aquifer, freewheel, relative_residual, save_system
+from support import aquifer, freewheel, relative_residual, save_system, with_rotten_values
 
 SIDE = 40
 
@@ -76,7 +76,7 @@ def test_a_copy_that_has_rotted_on_disk_is_never_returned(cluster):
         copy = sorted(cluster.folder.glob(f"worker*/data/**/*{name}*"))[block % 2]
         content = copy.read_bytes()
         copy.unlink()  # Other blocks may share the file, and each is to keep one sound copy.
-        copy.write_bytes(content[:-8] + bytes(8))
+        copy.write_bytes(with_rotten_values(content))
     assert_fetches(cluster, job)
 
 
