@@ -12,7 +12,8 @@ from scipy.sparse.linalg import spsolve
 from lab.build import ROOT
 from promises import checker
 from promises.history import History
-from promises.systems import residual, save_pipe_network
+from promises.systems import least_error_bound, residual, save_pipe_network
+from support import freewheel
 
 JUNCTIONS = 200
 
@@ -71,7 +72,7 @@ class Story:
 
     def job(self, id, version, state):
         job = {"id": id, "key": f"job-{id}", "version": version, "state": state, "certified": state == "converged"}
-        return job | dict(method="tiers", message=None, missing_blocks=[], history=[], events=[], audited=[])
+        return job | dict(model=1, method="tiers", message=None, missing_blocks=[], history=[], events=[], audited=[])
 
     def report(self, snapshot, x):
         true = residual(self.folder, self.model, {}, x)
@@ -118,6 +119,11 @@ def overtaken(story):
     story.call("status", job, job=3)
 
 
+def after_a_bound(story, **changes):
+    story.ask(max_error=1)
+    story.another_job(**changes)
+
+
 def idle_during_the_stall(story):
     for line in story.lines:
         if line["kind"] == "answer" and "workers" in line["value"]:
@@ -145,6 +151,8 @@ FORGERIES = [
     ("results_meet_the_tolerance_asked_for", lambda s: s.ask(reduction=0.9e-9, rtol=0, max_error=1)),
     ("error_bounds_hold", lambda s: s.converged.update(error_bound=0.99e-9 * abs(s.exact).max())),
     ("error_bounds_hold", lambda s: s.halfway.update(error_bound=0.99e-3 * abs(s.exact).max())),
+    ("an_amplification_is_proved_once", lambda s: after_a_bound(s, events=[{"text": "began to solve for a witness"}])),
+    ("an_amplification_is_proved_once", lambda s: after_a_bound(s, snapshot=9, relative_residual=0.5)),
     ("converged_means_certified", lambda s: s.ask(max_error=0.9 * s.converged["error_bound"])),
     ("converged_means_certified", lambda s: (s.ask(max_error=1), s.converged.update(error_bound=None))),
     ("converged_means_certified", lambda s: s.converged.update(absolute_residual=1.0)),
@@ -202,6 +210,14 @@ def test_a_model_that_was_deleted_may_be_called_missing(tmp_path):
 def test_a_forged_breach_is_found(tmp_path, check, forge):
     forge(story := Story(tmp_path))
     assert check in story.breaches()
+
+
+def test_the_checker_measures_how_far_one_head_of_a_wetland_was_moved(tmp_path):
+    freewheel("gallery", "wetland:side=12", "--out", tmp_path / "wetland", "--json").json()
+    freewheel("solve", tmp_path / "wetland", "--max-error", 1e-5, "--out", tmp_path / "x.npy", "--json").json()
+    heads, model = np.load(tmp_path / "x.npy"), {"nonlinear": "wetland", "input": "wetland"}
+    heads[500] += 1e-3
+    assert least_error_bound(tmp_path, model, {}, heads) == pytest.approx(1e-3, abs=1e-5)
 
 
 def test_every_check_has_a_forgery_and_is_listed_with_its_promise():

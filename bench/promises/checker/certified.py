@@ -68,6 +68,23 @@ def error_bounds_hold(history):
             yield f"job {job} reported the error bound {bound}, but the vector of {call} allows none under {least}"
 
 
+def an_amplification_is_proved_once(history):
+    """Jobs run in order, so one that was sent after another was acknowledged is later. A wetland has no amplification."""
+    proved = {}
+    for job in history.sights:
+        request, state = history.request(job), history.latest(job)
+        is_wetland = history.models[request["model"]].get("nonlinear", "").startswith("wetland")
+        if state["certified"] and "max_error" in request and not is_wetland:
+            proved[state["model"]] = min(history.acknowledged(job), proved.get(state["model"], math.inf))
+    for job, sights in history.sights.items():
+        state = history.latest(job)
+        if proved.get(state["model"], math.inf) < history.first_sent("submit", key=state["key"]):
+            if any("solve for a witness" in event["text"] for event in state["events"]):
+                yield f"job {job} solved for a witness, after an earlier job had bounded an error on its model"
+            elif any("snapshot" in sight.job and sight.job.get("error_bound") is None for sight in sights):
+                yield f"job {job} has a report with no error bound, after an earlier job had one on its model"
+
+
 def only_converged_jobs_have_results(history):
     for call, job, _ in fetched(history):
         if call.about["snapshot"] is None:
@@ -102,6 +119,7 @@ CHECKS = [
     results_meet_the_tolerance_asked_for,
     converged_means_certified,
     error_bounds_hold,
+    an_amplification_is_proved_once,
     only_converged_jobs_have_results,
     a_result_never_changes,
     a_job_ends_once,
