@@ -9,15 +9,19 @@ use freewheel_model::{Cutting, Parts, SiteShare, Slab, System, Web};
 use rehearsal::{Fleet, Rehearsal, block};
 
 fn ranking(local: u32, damping: f64) -> Parts {
+    ranking_at(&["north"], local, damping)
+}
+
+fn ranking_at(sites: &[&str], local: u32, damping: f64) -> Parts {
     let links = format!("web:pages=40000,local={local}").parse::<Web>().unwrap().links(2).unwrap();
-    let cutting = Cutting { sites: SiteShare::equal(["north", "south"]), blocks: Some(8), ..Cutting::default() };
+    let cutting = Cutting { sites: SiteShare::equal(sites.iter().copied()), blocks: Some(8), ..Cutting::default() };
     let parts = System::pagerank(&links, damping, None, 2).unwrap().cut(&cutting).unwrap().parts().unwrap();
     assert_eq!(parts.layout.damping, Some(damping));
     parts
 }
 
 fn even_fleet() -> Fleet {
-    Fleet { workers_a_site: 1, delay_s: 0.0, mbit_s: 1e6, row_s: Some(1e-6), ..Fleet::default() }
+    Fleet { workers_a_site: 2, delay_s: 0.0, mbit_s: 1e6, row_s: Some(1e-6), ..Fleet::default() }
 }
 
 #[test]
@@ -30,11 +34,33 @@ fn the_sum_of_the_scores_holds_nobody_up() {
 }
 
 #[test]
-fn the_scale_converges_to_the_last_digits_whatever_the_delays() {
-    for (local, delay_s) in [(0, 0.0), (80, 0.0), (0, 0.3), (80, 0.3)] {
-        let fleet = Fleet { delay_s, row_s: Some(1e-5), ..Fleet::default() };
-        let outcome = Rehearsal::new(&ranking(local, 0.85), Method::Plain, fleet).solve(1e-12, 100.0);
-        assert!(outcome.residual <= 1e-12, "{outcome:?} with local={local} and a delay of {delay_s} s");
+fn ranks_converge_to_the_last_digits_whatever_the_delays() {
+    let sites = ["north", "south"];
+    for (sites, delay_s, stall_s) in
+        [(&sites[..1], 0.0, 0.0), (&sites[..1], 0.0, 0.3), (&sites, 0.0, 0.0), (&sites, 0.3, 0.0)]
+    {
+        for local in [0, 80] {
+            let fleet = Fleet { delay_s, stall_s, row_s: Some(1e-5), ..Fleet::default() };
+            let outcome = Rehearsal::new(&ranking_at(sites, local, 0.85), Method::Plain, fleet).solve(1e-12, 100.0);
+            assert!(outcome.residual <= 1e-12, "{outcome:?} with local={local} at {sites:?} on {fleet:?}");
+        }
+    }
+}
+
+/// A residual that stood still or rose would be taken for a stall.
+#[test]
+fn the_residual_keeps_falling_when_a_link_holds_many_sweeps_and_after_a_loss() {
+    for local in [0, 80] {
+        let parts = ranking_at(&["north", "south", "east"], local, 0.85);
+        let mut rehearsal = Rehearsal::new(&parts, Method::Plain, Fleet { workers_a_site: 3, ..Fleet::default() });
+        rehearsal.run_for(0.2);
+        rehearsal.lose(&[block(2)], 0.1);
+        let mut former = rehearsal.worst_residual_over(0.4);
+        while former > 1e-8 {
+            let worst = rehearsal.worst_residual_over(0.4);
+            assert!(worst < 0.3 * former, "{worst:e} after {former:e} with local={local}");
+            former = worst;
+        }
     }
 }
 

@@ -4,6 +4,9 @@
 //! gives back at once whatever leaks away. So do we: blocks relax `A y = s b`, where the *scale* `s` is the sum of `A y`
 //! over that of `b`, and the answer is `y / s`. Any multiple of it is then a fixed point, and the iteration is that of a
 //! Markov chain, which converges whatever the delays (Lubachevsky and Mitra, 1986).
+//!
+//! But not at any useful rate, if a link holds many sweeps at once. Those are then as many iterations, which seldom meet,
+//! and each settles on a multiple of its own. So there is a scale only within one site.
 
 use freewheel_model::{BlockId, Layout, Patch, Slab};
 
@@ -35,7 +38,7 @@ struct Share {
 
 impl Scale {
     pub fn new(layout: &Layout, block: BlockId) -> Option<Self> {
-        let damping = layout.damping.filter(|_| layout.blocks.len() <= MOST_BLOCKS)?;
+        let damping = layout.damping.filter(|_| layout.sites.len() == 1 && layout.blocks.len() <= MOST_BLOCKS)?;
         let shares = vec![None; layout.blocks.len()];
         Some(Self { block, damping, has_links: Vec::new(), shares, supply: None, value: 1.0 })
     }
