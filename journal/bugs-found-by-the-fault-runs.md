@@ -158,3 +158,29 @@ Each of the four seeds then ran once and was clean, which by itself shows little
 | "Not found" for a deleted model; the false convergence's matrix; the valley as a grid; MODFLOW's one certificate; tiles by layers; transport's exemption from symmetry | As strict. |
 | MODFLOW's heads that do not settle; the speedometer's windows | They went with `max_iterations` and with the windows. What replaced those has tests. |
 | Sweeps compared in a stall, open rests, the basin's guess, the evenness of tiles, links limited both ways | Stricter. |
+## PageRank stepped down after a kill
+
+In one full run of the tests, a PageRank job lost a worker, and then stepped down from `plain` to `krylov`. Its answer was right. We suspected the successor,
+or that the upset had been forgotten too soon. But the verdict came five seconds after the kill, when the residual had fallen to 1.4e-4 and then risen to 4.0e-4.
+An independent review had just seen the same in 3 of 54 runs, and then with no fault at all.
+
+**The cause was [the scale](pagerank-again.md#the-sum-of-the-scores).** It makes every multiple of the answer a fixed point. A link that holds forty sweeps at once carries, in effect,
+forty iterations, and each settles on a multiple of its own. A snapshot mixes them. Only uneven timing evens them out, which is why a busy machine hid it: with four copies
+of the test on six cores, the old code passed 4 times of 4. The rehearsal's test of delays had sweeps so long that a link held only a few.
+
+In the rehearsal, with no fault: 40,000 pages with no local links, 18 blocks, three sites, and a damping of 0.85.
+
+| Delay | A row costs | With the scale | Without |
+| --- | --- | --- | --- |
+| 40 ms | 0.2 µs | **still at 3e-3 after 4 s** | 1e-8 in 2.0 s |
+| 40 ms | 10 µs | 1.6 s | 4.8 s |
+| 2 ms | 0.2 µs | 0.09 s | 0.20 s |
+| 0.3 ms | 0.2 µs | 0.04 s | 0.12 s |
+
+**There is now a scale only where all blocks are at one site.** Without it the iteration contracts by the damping at every crossing, whatever the timing. The second row is the price: a large
+graph with no communities takes three times as long across sites, and 5.5 times at a damping of 0.99. A crawl took 1.2 times as long. In the lab, on a busy machine, the test's own graph went from 7 s to 10.
+
+We did not build the two cures that might keep the gain: taking the scale only from shares of one numbered round, or dropping it once a link is seen to hold many sweeps.
+So one "site" whose machines are in truth far apart can still ripple, and would then step down.
+
+`the_residual_keeps_falling_when_a_link_holds_many_sweeps_and_after_a_loss` failed before. The scale's other tests had two sites with no delay, and now have one, or they would no longer reach it.

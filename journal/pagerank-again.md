@@ -72,6 +72,8 @@ With a damping of 0.99, R-MAT went from 928 sweeps to 30, and two million pages 
 The sums need each column's sum, which a block cannot see. Exchanging those would cost a ring in full precision. But in PageRank there are only two values, so the layout
 records the damping and a block works out which of its pages have links. The price: a fixed point given as a matrix gets no scale.
 
+Across slow links the scale proved unsafe, and [is now kept to one site](bugs-found-by-the-fault-runs.md#pagerank-stepped-down-after-a-kill). The lab's figures below had it.
+
 ## Waiting for news
 
 Some neighbour always has news, so a block never paused. It now waits for half of them. On one machine that changed nothing. In the lab, with a million pages on 12 workers behind
