@@ -184,3 +184,14 @@ We did not build the two cures that might keep the gain: taking the scale only f
 So one "site" whose machines are in truth far apart can still ripple, and would then step down.
 
 `the_residual_keeps_falling_when_a_link_holds_many_sweeps_and_after_a_loss` failed before. The scale's other tests had two sites with no delay, and now have one, or they would no longer reach it.
+
+The review's three graphs, four times each in the lab, with no fault and the cores to themselves:
+
+| Seed | Before | After |
+| --- | --- | --- |
+| 20040 | 6.8 to 7.9 s, and **all four stepped down** | 1.2 to 1.3 s |
+| 20048 | 5.8 to 8.6 s | 1.2 to 1.3 s |
+| 20025 | 2.9 to 3.8 s | 1.2 to 1.3 s |
+
+None stepped down afterwards. The test that had failed is unchanged, and passed 40 times of 40, two or three at once on six cores, and at least 20 of them beside the simulator.
+Since load hides the ripple, the table says more. 5,000 seeds of the simulator were clean, but its stories still have no PageRank.
