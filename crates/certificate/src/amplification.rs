@@ -29,6 +29,8 @@ use crate::{Demand, Dominance, Equations, Quantity, Residual, Size};
 /// The largest `ρ` that we accept of a witness. Its bound is then within a quarter of the best of its kind, so that what
 /// a model can be asked for hardly depends on the moment at which its witness was caught.
 const ROUGHNESS: f64 = 0.1;
+/// Where no better is to be had. The proof holds for any `ρ` under 1.
+const MOST_ROUGHNESS: f64 = 0.75;
 
 /// For the matrix with this hash, `‖e‖∞` is at most `factor` times the norm of the residual that the proof names.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,8 +68,13 @@ impl Amplification {
 
     /// `trial` is the residual of `v` in the comparison equations.
     pub fn by_witness(trial: &Residual) -> Option<Self> {
+        Self::by_rough_witness(trial).filter(|_| trial.at_most(trial.scaled) <= ROUGHNESS)
+    }
+
+    /// As sound, and up to seven times as loose.
+    pub fn by_rough_witness(trial: &Residual) -> Option<Self> {
         let roughness = trial.at_most(trial.scaled);
-        let is_witness = trial.is_finite() && roughness <= ROUGHNESS && trial.least_value > 0.0;
+        let is_witness = trial.is_finite() && roughness <= MOST_ROUGHNESS && trial.least_value > 0.0;
         Self::rounded_up(Proof::Witness, trial.greatest_value / (1.0 - roughness), trial.matrix_hash)
             .filter(|_| is_witness)
     }

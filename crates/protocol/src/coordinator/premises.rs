@@ -101,7 +101,10 @@ impl Coordinator {
     pub(super) fn conclude_witness(&mut self, now: Time, sites: &Sites) -> Option<()> {
         let run = self.run.as_mut()?;
         let (trial, enclosure) = run.snapshot.as_ref()?.tallied.as_ref().map(|it| (it.residual, it.enclosure))?;
-        if let Some(amplification) = Amplification::by_witness(&trial) {
+        // The tiers leave their rounding on the weakest rows, and there it may stay.
+        let prove =
+            if run.timing.has_missed_often() { Amplification::by_rough_witness } else { Amplification::by_witness };
+        if let Some(amplification) = prove(&trial) {
             let witness = self.store_snapshot(sites)?;
             let run = self.run.as_mut()?;
             run.note(now, format!("found a witness in {:.0} sweeps", run.sweeps() - run.job.newton.sweeps));

@@ -27,7 +27,8 @@ const MARGIN: f64 = 2.5;
 const AMPLE: f64 = 1.5;
 /// Trimming may add this much of the residual that is expected. Norms add in squares, so that costs a tenth at most.
 const NOISE: f64 = 0.45;
-const MOST_TRIMMED_FAILURES: u32 = 3;
+/// So many misses are not chance.
+const OFTEN: u32 = 3;
 /// How far the estimate may be corrected by what snapshots showed. A frozen vector joins values of different ages, and
 /// has a larger residual than any block sees.
 const BIAS: std::ops::Range<f64> = 0.05..300.0;
@@ -174,12 +175,17 @@ impl Timing {
     /// What trimming may add to the norm of the snapshot just called. It is given up if it may be what made others fail.
     pub fn noise(&self, limit: f64) -> f64 {
         let expected = (self.predicted * self.bias).min(limit / MARGIN);
-        if self.failed_finishes < MOST_TRIMMED_FAILURES { NOISE * expected } else { 0.0 }
+        if self.has_missed_often() { 0.0 } else { NOISE * expected }
     }
 
     /// Whether a snapshot that is expected to pass deserves more of the processor than the iteration does.
     pub fn is_confident(&self) -> bool {
         self.failed_finishes == 0
+    }
+
+    /// Whether the true residual has stopped following the estimate.
+    pub fn has_missed_often(&self) -> bool {
+        self.failed_finishes >= OFTEN
     }
 
     /// What the next run on this set-up should expect. One snapshot may be off tenfold by chance, so it is only half believed.
