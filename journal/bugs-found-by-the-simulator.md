@@ -65,13 +65,13 @@ Found in seeds 0 to 130,000, partly by an independent review. All are breaches o
 
 **420450**, the one failure of 25,000 fresh seeds at `b67998f`. Both machines were drained, and all the blocks ended on a newcomer that is five times slow.
 Krylov's steps went on gaining, but the user gave up after a minute. We were ready to call that bad luck, until the trace showed a worker ten times as quick standing idle
-throughout. Workers are judged by their sweeps, and Krylov's steps do not count as sweeps. But a move costs nothing when a job starts a new run, so idle workers are now employed then too.
+throughout. Workers are judged by their sweeps, and Krylov's steps do not count as sweeps. But a move costs nothing when a job starts a new run, so sluggish workers are now unburdened then. Our first mend employed any idle worker, and moved blocks to and fro at each of Newton's steps (1209140, 1263800).
 
 **1056770 and 1183820**, from an independent review: a job gave up, or stepped down, for want of a witness. The review blamed tailoring the witness to a residual that was mere
 rounding, and so did we, until a four times larger unit changed nothing. The search stood at a roughness of 0.234 for five seconds, where 0.1 was asked: the tiers leave their rounding on
 the weakest rows. But 0.1 is only a wish, and the proof holds for any roughness under 1. After three misses, up to 0.75 is now accepted.
 
-**1125400** was 232300 again: the first mend relaxed its demand sixfold in twenty steps, and this wetland's floor was higher still. It now relaxes by 1.3 times a step.
+**1125400** was 232300 again: the first mend relaxed its demand sixfold in twenty steps, and this wetland's floor was higher still. It now relaxes by 1.3 times a step, and a lucky step no longer starts the count again (1238300, which took forty).
 
 **Polishing.** We could have made the retrial truer, which reproduced two of the three in peace, but the check had a point. The hand-over was for good:
 had a fault then taken a block of the vector, the slowest method would have had the whole system to solve. So polishing is now a run within the job's own method.

@@ -14,7 +14,7 @@ use crate::{Checkpoint, Enclosing, Time, notice::Aim};
 
 /// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
 pub(super) const TAILORED_AT: f64 = 1e-8;
-/// A centre may be worse by this factor for each of Newton's steps that has gained nothing.
+/// A centre may be worse by this factor for each of Newton's steps that has gained little.
 const LENIENCE: f64 = 1.3;
 /// After so many of them, a fence is sought twice as far out.
 const UNLUCKY_STEPS: u32 = 10;
@@ -55,7 +55,7 @@ impl Coordinator {
         let on_centre = if self.needs_fences() {
             // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
             let demand = Fence::demand_on_centre(residual);
-            Demand { limit: demand.limit * LENIENCE.powf(run.job.newton.futile_steps.into()), ..demand }
+            Demand { limit: demand.limit * LENIENCE.powf(run.job.newton.steps_since_stride.into()), ..demand }
         } else {
             criterion.tolerance.max_error.filter(|_| criterion.amplification.is_none() && run.can_tailor())?;
             let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);

@@ -19,6 +19,8 @@ const LEAST_ROUNDS: u64 = 3;
 const PROGRESS: f64 = 0.9;
 /// ...of its least within so many.
 const PATIENCE: u32 = 20;
+/// At the floor a lucky step may count as progress, but none falls to this part.
+const STRIDE: f64 = 0.25;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
 /// the linear method that has broken down.
 const BLOW_UP: f64 = 1e13;
@@ -33,6 +35,9 @@ pub(super) fn has_blown_up(residual: &Residual) -> bool {
 pub(super) struct Newton {
     least_norm: f64,
     pub futile_steps: u32,
+    /// The norm after the latest stride, and the steps since.
+    stride_norm: f64,
+    pub steps_since_stride: u32,
     /// The sweeps of the steps before this one.
     pub sweeps: f64,
     /// The largest live residual of this step.
@@ -54,6 +59,8 @@ impl Newton {
         Self {
             least_norm: f64::INFINITY,
             futile_steps: 0,
+            stride_norm: f64::INFINITY,
+            steps_since_stride: 0,
             sweeps,
             peak: 0.0,
             has_stalled: false,
@@ -112,6 +119,10 @@ impl Newton {
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
             (self.least_norm, self.futile_steps) = (norm, 0);
+        }
+        self.steps_since_stride += 1;
+        if norm < STRIDE * self.stride_norm {
+            (self.stride_norm, self.steps_since_stride) = (norm, 0);
         }
         self.futile_steps < PATIENCE
     }

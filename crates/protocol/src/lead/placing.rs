@@ -64,10 +64,13 @@ impl Lead {
         let former = self.planned.as_ref().and_then(|orders| orders.work.run);
         let starts_again =
             former.zip(orders.work.run).is_some_and(|(old, new)| old.job == new.job && old.run != new.run);
-        let has_moved = if !orders.work.running || starts_again {
-            // Between runs a move costs no sweeps. Those that have had none lately, such as newcomers, get their share.
+        let has_moved = if !orders.work.running {
+            // Between jobs a move costs no sweeps. Those that have had none lately, such as newcomers, get their share.
             let (claimed, seen) = (self::candidates(&self.members, &Arrears::default(), me), &self.arrears);
-            placement.employ(|worker| seen.speed(worker).is_none(), !orders.work.running, &claimed, holders)
+            placement.employ(|worker| seen.speed(worker).is_none(), &claimed, holders)
+        } else if starts_again {
+            // Nor does one between a job's runs, which may be too short for anyone to be seen falling behind.
+            placement.unburden_the_sluggish(&candidates, holders)
         } else if may_move(orders) && self.arrears.is_move_due() {
             self.arrears.settle(|laggards| {
                 tracing::info!("these workers have fallen behind: {laggards:?}");

@@ -45,7 +45,6 @@ impl Placement {
     pub fn employ(
         &mut self,
         is_newcomer: impl Fn(WorkerId) -> bool,
-        may_copy_rows: bool,
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
@@ -53,8 +52,20 @@ impl Placement {
         let even = self.even_sweep(candidates);
         let wants_work = |load: &Load| load.is_brisk && load.sweep_with(0.0) < even / 2.0 && is_newcomer(load.id);
         let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| wants_work(&loads[at]));
-        let limits = Limits { good_enough: even, worth_copying: if may_copy_rows { even } else { f64::INFINITY } };
-        !takers.is_empty() && self.shift(&mut loads, givers, &takers, limits, holders)
+        !takers.is_empty()
+            && self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
+    }
+
+    /// Gives sluggish workers' excess to brisk ones that have the rows. Returns whether any has moved.
+    pub fn unburden_the_sluggish(
+        &mut self,
+        candidates: &[Candidate],
+        holders: impl Fn(UnitId) -> Vec<WorkerId>,
+    ) -> bool {
+        let mut loads = Loads::new(candidates).bearing(self.units.iter());
+        let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| loads[at].is_brisk);
+        let limits = Limits { good_enough: SLACK * self.even_sweep(candidates), worth_copying: f64::INFINITY };
+        self.shift(&mut loads, givers, &takers, limits, holders)
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.

@@ -140,6 +140,6 @@ fn a_newcomer_is_given_its_share() {
     let holders = site.holders();
     site.machines.push("new".into());
     site.speeds.push(1.0);
-    site.placement.employ(|_| true, true, &candidates(&site.machines, &site.speeds), holders);
+    site.placement.employ(|_| true, &candidates(&site.machines, &site.speeds), holders);
     assert!((4..=5).contains(&site.units_of(8).len()));
 }
