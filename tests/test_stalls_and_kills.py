@@ -16,14 +16,17 @@ from residuals import Saved
 from support import aquifer, freewheel, save_system
 
 
+def hosts_of_all(client, blocks):
+    hosts = [worker for worker in client("workers")["workers"] if worker["blocks"]]
+    return [host["machine"] for host in hosts] if sum(len(host["blocks"]) for host in hosts) == blocks else None
+
+
 def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resumes(tmp_path):
     basin = Basin(side=90)
     with Lab(Fleet(workers=6, slow_quarter=False), keep=tmp_path / "logs") as lab:
         cluster = Cluster(lab)
         client = cluster.client
         client("load", f"basin:side={basin.side}", "--name", "basin", "--blocks", 12)
-        stopped = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
-        others = [worker.name for worker in lab.workers if worker is not stopped]
 
         def sweeps():
             return {worker["machine"]: worker["sweeps"] for worker in client("workers")["workers"]}
@@ -39,7 +42,12 @@ def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resum
 
         # Without a coarse level the job takes hundreds of crossings, so it is still running when we look.
         job = client("submit", "basin", "--method", "plain")
-        wait_for_more_sweeps([*others, stopped.name])
+        # Blocks go by measured speed, and on crowded cores a worker may get none. Every one that has any is watched.
+        hosts = wait_until(lambda: hosts_of_all(client, blocks=12), "every block to have a host", seconds=20)
+        assert len(hosts) >= 4
+        stopped = next(it for it in lab.workers[2:] if it is not cluster.coordinator() and it.name in hosts)
+        others = [name for name in hosts if name != stopped.name]
+        wait_for_more_sweeps(hosts)
         stopped.pause()
         for _ in range(3):
             wait_for_more_sweeps(others)
