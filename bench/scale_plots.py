@@ -81,7 +81,7 @@ def draw_growth(jobs, axes, figure, label):
                 color=style["color"],
                 fillstyle="full" if kind == "measured" else "none",
             )
-    axes.set(xscale="log", xlabel="unknowns, 4 million to a core", ylabel=label)
+    axes.set(xscale="log", xlabel="unknowns, 4 to 5 million to a core", ylabel=label)
     axes.set_ylim(0, 1.1 * max(job[figure] for job in jobs))
 
 

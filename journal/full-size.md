@@ -46,7 +46,7 @@ machines that differed harmlessly, threw one place after another back by four di
 **7. The upper tiers flooded their own site: 16.5 s**, re-solve 11.8. Freed from waiting, middle blocks answered all their children 80 times a second.
 Single workers heard nothing from their parent for 2 s, the last snapshot's letters queued at every tier, and its first try failed, since resting
 blocks were frozen on coarse values that they had not swept. We first blamed the pacing of near links, which are not paced. Parents now say less,
-updates get a small part of a near link's window, and a resting block sweeps before it freezes. That gave the [final runs](../docs/scale.md): **12.9 to 14.6 s**.
+updates get a small part of a near link's window, and a resting block sweeps before it freezes. At 2db9c78 three seeds then took **14.6, 13.3 and 12.9 s**, in 38 to 41 sweeps, and their re-solves 10.0 to 11.6 s.
 
 ## A machine destroyed: 23.9 s
 
@@ -58,7 +58,7 @@ The median successor answered in 0.1 s, and a different one was late each round.
 7.54 s either way), since its delays are all alike, and we nearly dropped it. Its first form failed 21 of 2,661 simulated seeds: two waiting units kept each other urgent
 for ever, and starved the one that both awaited. A block may now run three sweeps ahead of its slowest partner.
 
-On a second, quicker fleet, a lost top was back 0.9 s after its loss was noticed. That run was a re-solve and lost other units, so it is no exact comparison. A lost machine there cost 4 to 5 s:
+On a second, quicker fleet, a lost top was back 0.9 s after its loss was noticed. That run was a re-solve and lost other units, so it is no exact comparison. A lost machine there cost 4 to 5 s (15.8 against 10.9 on another seed; 12.3 against 8.0 for a re-solve):
 about 2 s to notice it, and 3 s more for storing the result, which we take to be waiting behind the new copies of the rows. Putting those copies off would be quicker, and would leave 120 blocks on one machine for longer.
 
 ## Again, after a round at an eighth of the size
@@ -73,10 +73,14 @@ We infer this from the placement and the code; joining is not logged.
 **9. Moves between jobs ran on into the next.** The latecomers were rightly given their share after the first job. But the second began two seconds later, and 676 blocks
 moved in 47 batches as their rows arrived: 83 sweeps for 35. A move that a job overtakes is now put off until that job has ended.
 
+With both mended, thirteen jobs on 54 machines took 12.5 to 16.0 s, or 8.9 to 11.6 for a re-solve, and only the one with a destroyed machine had an event: [the final runs](../docs/scale.md).
+That is about what 63 machines did before, so the gain is a seventh of the cores and the steadiness. We had hoped for 25 sweeps, and got 34 to 40.
+
 ## What is left
 
-- **Machines that are slow only under load.** Their sweeps take 9 to 31 ms, and their idle probes are alike. The last digits now wait for blocks that sweep twice a second.
-- **Set-up** takes 3 to 6 s, much of it the first touch of memory that the host has taken back.
-- **The last snapshot** takes 2 s, of which the disks alone need one.
+- **The slow places.** In the trial, sweeping had all but stopped after 4 s, and the job then waited 5 s for some twenty blocks, of which one made 1,256 sweeps. They were the same blocks on
+  another night, so it is geology. [Four cures have failed](slow-places.md). A coarse unknown for each channel or fault that crosses a border is the next to try.
+- **Set-up** takes 4.5 s, much of it the first touch of memory that the host has taken back.
+- **The last snapshot** takes 2 s. Twice in thirteen jobs, storing took 2 to 3 s more, and we do not know why.
 - **A re-solve saves only the set-up.** Starting from last night's heads was measured to gain nothing.
 - **A lead has a connection to every worker of its site.** Each had about 690 sockets, and the busiest process on a typical machine 65.
