@@ -42,6 +42,18 @@ Now that the link carries three times as much, a shared machine's blocks often w
 **The relay stays, and now wins.** Without it each pair of workers paces itself by its own acknowledgements. Together they overfill the router, and in one run of two an
 edge starved for 32 s. First in first out was stopped at 25 s, with a residual of 0.77.
 
+## On new seeds
+
+Those runs flattered us. At the default of 2.5 Mbit/s, on seeds never run before, both marks are in doubt. We suspected a later change to the link, but the commit before it does no better.
+
+| Four labs at once on a shared machine; seeds 21, 22, 121, 122 | Fresh values | 99th percentile of age, over its mark |
+| --- | --- | --- |
+| 8e049f2 | 80, 80, 78, 70% | 1.09, 1.09, 1.09, 1.30 |
+| 234ea1e | 78, 79, 82, 81% | 1.29, 1.59, 0.40, 0.84 |
+| 052c589, one run on a quiet machine | 79% | 1.18 |
+
+Queues and memory stayed flat, and no block went without news for more than 1.7 s.
+
 ## From 28% busy to 85%
 
 **Our guess was wrong.** We had blamed a lead swamped by its own site. Its thread was 45 to 65% busy. A trace of every
