@@ -112,6 +112,14 @@ def unfetchable(story):
     story.refuse("fetch", "unavailable", status=1, job=1, snapshot=None, rows=None, file="none", due=True)
 
 
+def unfetchable_after_a_loss(story):
+    """Job 1 was seen to be running after every copy of a site's blocks had gone, so its result is younger."""
+    story.lines.insert(
+        0, {"at": next(it["at"] for it in story.lines if it.get("verb") == "jobs") - 1, "kind": "destroyed"}
+    )
+    unfetchable(story)
+
+
 def overtaken(story):
     job = story.another_job("queued")
     story.note("request", request={"key": "job-4", "model": "pipes", "rtol": 1e-8, "audit": False})
@@ -165,6 +173,7 @@ FORGERIES = [
     ("acknowledged_jobs_stay", lambda s: s.refuse("status", "not-found", job=1)),
     ("loaded_models_stay", lambda s: s.call("models", [])),
     ("stored_vectors_can_be_fetched", unfetchable),
+    ("stored_vectors_can_be_fetched", unfetchable_after_a_loss),
     ("paused_jobs_name_their_blocks", lambda s: s.another_job("paused", message="something is missing")),
     ("a_job_without_a_block_pauses", Story.lose_every_copy),
     ("lost_copies_are_made_again", lambda s: s.note("unrepaired", seconds=60, cluster=[])),

@@ -110,8 +110,9 @@ class History:
         reports = (report for sight in self.sights[job] for report in [*sight.job["history"], sight.job])
         return {report["snapshot"]: report["relative_residual"] for report in reports if "snapshot" in report}
 
-    def forfeited(self, job):
-        """Whether nothing is owed for its vectors: we asked to delete it, or destroyed every copy while it existed."""
-        asked = self.first_sent("submit", key=self.request(job)["key"])
+    def forfeited(self, job, of_result):
+        """Whether its result, or else its snapshots, are not owed: we asked to delete it, or later destroyed every copy."""
+        not_before = [self.first_sent("submit", key=self.request(job)["key"])]
+        not_before += [s.call.sent for s in self.sights[job] if of_result and s.linearizable and not s.ended]
         doomed = self.first_sent("delete", job=job) < math.inf
-        return doomed or any(asked < note["at"] for note in self.notes["destroyed"])
+        return doomed or any(max(not_before) < note["at"] for note in self.notes["destroyed"])

@@ -32,7 +32,7 @@ def stored_vectors_can_be_fetched(history):
         known = [sight.job for sight in history.sights[job] if sight.at < call.sent]
         stored = any(state["certified"] if snapshot is None else snapshot in state["audited"] for state in known)
         denied = stored and call.refusal in ("not-found", "conflict") and not history.notes["taken"]
-        if not call.succeeded and (call.about.get("due") or denied) and not history.forfeited(job):
+        if not call.succeeded and (call.about.get("due") or denied) and not history.forfeited(job, snapshot is None):
             yield f"{call} of job {job}, snapshot {snapshot}: {call.value}"
 
 

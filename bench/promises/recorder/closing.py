@@ -30,9 +30,9 @@ def fetch_everything(seats, jobs, seconds, snapshots=SNAPSHOTS_SAMPLED):
     """Every result, and some of each audited job's reports. These fetches are `due`: they may not fail."""
     history, deadline = History.of(seats[0].record.folder), time.monotonic() + seconds
     wanted = []
-    for job in (job for job in jobs if not history.forfeited(job["id"])):
+    for job in (job for job in jobs if not history.forfeited(job["id"], of_result=True)):
         wanted += [(job["id"], None)] if job["state"] == "converged" else []
-        if history.requests[job["key"]]["audit"]:
+        if history.requests[job["key"]]["audit"] and not history.forfeited(job["id"], of_result=False):
             earlier = sorted(history.reported(job["id"]))[-256 : -1 if job["certified"] else None]
             wanted += [(job["id"], number) for number in random.sample(earlier, min(snapshots, len(earlier)))]
 

@@ -5,7 +5,7 @@ import uuid
 import numpy as np
 
 from .user import load
-from .varied import VariedUser
+from .varied import VariedUser, least_to_ask
 
 
 class ExactingUser(VariedUser):
@@ -17,6 +17,9 @@ class ExactingUser(VariedUser):
             flow, seed = self._random.choice(["meanders", "torrent", "gyre"]), self._random.randrange(10**6)
             return self._save_and_load("flow", f"transport:side={side},flow={flow},seed={seed}")
         return self._new_graph() if kind == "graph" else super().new_rarer_model(kind)
+
+    def _floors(self, wetland):
+        return super()._floors(wetland) | {"least_max_error": least_to_ask(wetland, "--max-error", loosest=1e-3)}
 
     def _new_graph(self):
         """Half of the links go to a page nearby and half to a hub. Some pages have none, and some link to themselves."""
@@ -33,7 +36,7 @@ class ExactingUser(VariedUser):
 
     def _invent_request(self, model):
         request = {"key": f"job-{uuid.uuid4().hex[:8]}", "model": model["name"], "audit": self._chance(0.75)}
-        request["rtol"] = self._random.choice([1e-6, 1e-8])
+        request["rtol"] = max(self._random.choice([1e-6, 1e-8]), model.get("least_rtol", 0))
         if "basin" in model:
             request["night"] = self._random.randrange(100)
         elif "nonlinear" not in model and self._chance(0.6):
@@ -42,6 +45,7 @@ class ExactingUser(VariedUser):
         if self._chance(0.3) and model["name"] in self._latest_result:
             request["from_job"] = self._latest_result[model["name"]]
         if self._chance(0.7):
-            request["max_error"] = self._random.choice([1e-1, 1e-2] if "basin" in model else [1e-3, 1e-5])
+            max_error = self._random.choice([1e-1, 1e-2] if "basin" in model else [1e-3, 1e-5])
+            request["max_error"] = max(max_error, model.get("least_max_error", 0))
             request |= {"rtol": 0} if self._chance(0.7) else {}
         return request

@@ -1,6 +1,7 @@
 """A user who also edits models, solves nonlinear ones, and asks for every kind of tolerance and for `krylov`."""
 
 import json
+import re
 import subprocess
 import uuid
 
@@ -11,6 +12,15 @@ from lab.build import program
 from .user import User, load
 
 NONLINEAR = {"wetland": "wetland:side={half},seed={seed}", "fishery": "fishery:side={side},horizon=30,seed={seed}"}
+FLOOR_MARGIN = 4
+
+
+def least_to_ask(folder, option, loosest):
+    """A few wetlands have float64's floor far above the rest. A solve with no faults, asked for too much, names it."""
+    command = [program("freewheel"), "solve", folder, option, "1e-14", "--workers", "2"]
+    said = subprocess.run(command, capture_output=True, text=True)
+    floor = re.search(r"(?:tolerance|an error) of (\de-\d+)", said.stdout + said.stderr)
+    return min(FLOOR_MARGIN * float(floor[1]), loosest) if floor else 0
 
 
 class VariedUser(User):
@@ -26,15 +36,18 @@ class VariedUser(User):
         folder = self._record.folder / "sent" / (name := f"model-{uuid.uuid4().hex[:8]}")
         subprocess.run([program("freewheel"), "gallery", gallery, "--out", folder], check=True, capture_output=True)
         model = {"name": name, label: gallery, "input": f"sent/{name}", "blocks": self._random.randint(9, 18)}
+        model |= self._floors(folder) if gallery.startswith("wetland") else {}
         self._record.note("model", model=(model := model | {"unknowns": np.load(folder / "b.npy").size}))
         return model if load(self.seat, model, self._leaving).succeeded else None
+
+    def _floors(self, wetland):
+        return {"least_rtol": max(least_to_ask(wetland, "--rtol", loosest=1e-7), 1e-8)}
 
     def _invent_request(self, model):
         request = super()._invent_request(model)
         if "nonlinear" in model:
             request = {name: request[name] for name in request if name not in ("rhs", "x0", "method", "atol")}
-            if model["nonlinear"].startswith("wetland"):
-                request["rtol"] = max(request["rtol"], 1e-8)  # Its rounding alone may exceed 1e-9.
+            request["rtol"] = max(request["rtol"], model.get("least_rtol", 0))
         elif self._chance(0.5):
             request = {name: request[name] for name in request if name not in ("rhs", "x0")}
             request["edits"] = [self._edit(model) for _ in range(self._random.randint(1, 3))]
