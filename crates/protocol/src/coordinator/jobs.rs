@@ -63,6 +63,11 @@ impl Coordinator {
             }
             // It is about to pause.
             JobState::Running if !missing.is_empty() && sites.unreachable(layout).is_none() => None,
+            // Or it has, and that is yet to be committed.
+            JobState::Paused => {
+                let missing = job.missing_blocks.clone();
+                self.agreed_job(id, |agreed| agreed.missing_blocks == missing)
+            }
             _ => self.agreed_job(id, |_| true),
         }
     }
