@@ -56,17 +56,18 @@ when it reached a limit of 330 s.
 
 ## Where we stand
 
-Medians of three new seeds on a quiet machine, taking turns with the rivals. [The results](../docs/results.md) have every run of the second row.
+Medians of three new seeds on a quiet machine, taking turns with the rivals. [The results](../docs/results.md) have every run of the last row.
 
 | Commit | Seeds | Seconds (worst) | Re-solve | Sweeps | `two-level` | `amg-wan` | `amg-tuned`, ideal fleet |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `c5dee2f` | 51 to 53 | 5.83 (8.11) | 5.80 | 100 | 21.2 | 34.3 | 7.2 |
 | `afccb6e` | 71 to 73 | **2.12** (2.44) | 1.91 | 22 | 21.4 | 35.6 | 6.8 |
+| `052c589` | 141 to 143 | 2.23 (2.34) | 1.86 | 21 | 20.8 | 35.0 | 6.8 |
 
 The aim is met: riverbend takes us a third of what the ideal fleet takes PETSc. Slow links and slow machines still cost
 something, since our own time on the ideal fleet is 1.74 s.
 
-**The two rows overstate the gain between them**, because the first drew two slow basins and the second none. Seed 53, run at
+**The first two rows overstate the gain between them**, because the first drew two slow basins and the second none. Seed 53, run at
 both commits, went only from 5.83 to 5.27 s. Seeds 51 and 52 went from 8.11 and 3.07 s to [2.83 and 2.74](placement.md), at a commit in between.
 
 One mark is missed: two workers that turn slow halfway cost 1.64 times, against 1.4. The first row met it, at 0.93, but only
@@ -74,3 +75,4 @@ because its undisturbed runs were so uneven. The loss is 1.3 to 1.6 s, and a job
 
 After the last fixes, `737bdbd` took **2.44 s** (worst 2.47) in turns with `afccb6e`, which took 2.23 (2.24). With the order reversed the later code
 was 0.1 s the quicker, at 2.51 s, so whichever runs second seems to lose. Slowed workers then cost 1.74, 1.15 and 1.09 times.
+At `052c589` they cost 1.63, 1.70 and 1.39 times.
