@@ -195,3 +195,55 @@ The review's three graphs, four times each in the lab, with no fault and the cor
 
 None stepped down afterwards. The test that had failed is unchanged, and passed 40 times of 40, two or three at once on six cores, and at least 20 of them beside the simulator.
 Since load hides the ripple, the table says more. 5,000 seeds of the simulator were clean, but its stories still have no PageRank.
+
+## A third independent review
+
+Its author had written none of the code. It added `--exacting`, which puts fences, tailored witnesses, PageRank and `flow-tiers` under faults, and a check
+that an amplification is proved once. A rehearsal on other seeds found [PageRank's ripple](#pagerank-stepped-down-after-a-kill); its other 105 runs were clean.
+Then came three passes, on 40 virtual machines that each ran two labs at a time. No vector, bound or report was wrong in any, and nothing confirmed was lost.
+
+| Clean, of | Seeds | `170fa82` | `234ea1e` | `a283ef3` |
+| --- | --- | --- | --- | --- |
+| 205 plain runs | 30000 to 30203, 2004 | 205 | 204 | 204 |
+| 105 varied | 31000 to 31101, 6075, 6104, 6135 | 103 | 104 | 105 |
+| 105 exacting | 32000 to 32101, 20025, 20040, 20048 | 102 | 105 | 105 |
+| 12 with a flow of 524,288 unknowns in place of the rarer kinds, by a script that was not kept | 33000 to 33011 | 12 | 12 | 12 |
+| 100,000 in the simulator | from 1,000,000 | 99,999 * | 100,000 | 100,000 |
+| 10,000 varied | from 1,100,000 | 9,998 * | 10,000 | 10,000 |
+| 10,000 varied | from 2,000,000 | | 9,999 | 9,999 |
+| 5,000 series | from 1,200,000 | 5,000 * | | 5,000 |
+
+\* At `052c589`, as were the twenty planted bugs, all caught. The model check passed there and at `a283ef3`.
+
+The last pass's clean runs of the first three rows had 3,787 faults and 8,707 converged jobs: 122 with fences, 520 with a tailored witness, 212 of PageRank and 198 by `flow-tiers`.
+They recomputed 9,656 results, 2,551 reports and 1,726 bounds.
+
+| Pass | Seeds | What happened | Outcome |
+| --- | --- | --- | --- |
+| 1 | Simulator: 1056770, 1183820, 1125400 | A job gave up or stepped down for want of a witness, or of a centre for its fences. | **Fixed**; see [the simulator's bugs](bugs-found-by-the-simulator.md). |
+| 1 | 32018, 32027 | A wetland asked for 1e-8 took 38 steps at its floor, stepped down and certified. Another, asked for an error of 1e-5, said that 7e-5 could be proved. | The review's requests were wrong: with no faults those two name floors of 2e-8 and of 5e-5 to 7e-5. |
+| 1 | 31001, 31025, 32027, 32093 | No result was fetched. A site had been destroyed, and the recorder waived every job older than that, even one certified afterwards. | The test was too weak, and now asks for those results. |
+| 2 | 31031 | **A breach of promise 2.** A job with an edited matrix was submitted again just as it paused. The answer was its last committed record, which named no missing block, so the client did not make the model again. The job stayed paused. | **Fixed** in `a283ef3`. The cause was read from the record and the code. The race is rare, so that seed's passing shows little. |
+| 2 | 30106 | `--method tiers` diverged on `basin:side=114,seed=760391` in 18 blocks, four times of four. | **Open.** No fault is needed: in the rehearsal it diverges when the sites have 8, 5 and 5 blocks, and converges on five other cuts. The cut follows measured speeds, so the seed passed twice. `grid-tiers`, which is the default there, solved it. |
+| 2, 3 | Simulator: 2056370 | After a drain, a job that named `plain` had found no witness in a minute, and its user cancelled it. | **Open.** |
+| 3 | 30016 | A worker got SIGTERM 0.2 s after its launch, before it had logged anything, and died of it. | **Open**, and like 1183 above. It had not joined, so this is a crash like any other. The test is unchanged. |
+
+Not a breach, but near the limit of 120 s: across sites, `flow-tiers` took 8 to 57 s to bound the error of a gyre of 5,000 or 6,000 unknowns, the longest under faults.
+
+**On separate machines**, at all three commits: fifteen with two workers each, in three sites 80 ms apart, with no breach. Disks were held to 200 operations a second, so that writes would be under way.
+In 100 s of load all lost power at once, six or seven times. Then came 90 s of exacting load under seven faults: power lost on single machines, on a site and on all; a pause; partitions.
+Then all lost power within 1.5 s of an acknowledgement, and again of "converged". Last, a machine with an etcd member was destroyed just after an acknowledgement, and every result was fetched again.
+We looked for torn files after fourteen of the cuts and found one, so a tear is seldom tried in this way. The lab's cut and corrupted files try it far more often.
+
+### The tests that had been changed since `8e049f2`
+
+| Test | Verdict |
+| --- | --- |
+| The two tests of rot, on real processes | **Weaker.** They spoilt a file's last bytes, which had become its index, so they no longer reached the check of a hash. **Restored**: they flip a bit in each blob. |
+| `--varied`'s errors of 3 or 100 on a basin, in place of 0.01 or 0.1 | **Looser than its reason**, which holds only for edited basins. **Restored** for the others, with no failure. |
+| `--varied`'s 1e-7 for nonlinear models | Needless for the fishery, and **restored**. For wetlands the review first thought so too, and 32018 showed it wrong. Each is now asked for 1e-8 or four times its own floor, and never for more than 1e-7. |
+| A worker's rest after a pause is excused if it has given its blocks away | Sound. Rests in the pause are judged as before, and none of 374 watched workers used the excuse. |
+| Polishing no longer counts as a step down | A narrower promise, which the guarantees state. |
+| The witness's general formula; the wetland's refusal, now a bound; the filters for drafts; the planted bugs' anchors; the scale's tests at one site; the stopped worker that must have blocks | As strict. |
+
+The review's own two changes, to the wetlands' requests and to the waived results, were checked by someone else and found sound.
