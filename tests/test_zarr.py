@@ -54,6 +54,16 @@ def write(model, path, **options):
     return path
 
 
+def with_a_folder_for_each_site(lab, folder):
+    """A cluster whose workers find their own site's files under /proc/self/cwd."""
+    cluster = Cluster(lab)
+    for worker in cluster.workers:
+        worker.kill()
+        worker.start(["env", "-C", folder / f"site{worker.site}", *worker.command])
+    cluster.wait_for_workers()
+    return cluster
+
+
 def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_path, monkeypatch):
     """Every process is told of a store in its own working folder, and the client's folder is empty."""
     model, store = plain(120), "/proc/self/cwd/plain.zarr"
@@ -62,11 +72,7 @@ def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_p
     (tmp_path / "client").mkdir()
     monkeypatch.chdir(tmp_path / "client")
     with Lab(Fleet.ideal(6)) as lab:
-        cluster = Cluster(lab)
-        for worker in cluster.workers:
-            worker.kill()
-            worker.start(["env", "-C", tmp_path / f"site{worker.site}", *worker.command])
-        cluster.wait_for_workers()
+        cluster = with_a_folder_for_each_site(lab, tmp_path)
         loaded = cluster.client("load", store, "--blocks", 12, "--overlap", 4)
 
         # Now each site loses the chunks that lie away from its blocks, and the same model is made again.
@@ -94,7 +100,7 @@ def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_p
         with pytest.raises(CommandFailed, match="No such file"):
             cluster.client("simulate", store, "--send")
         shutil.rmtree(tmp_path / "site1/plain.zarr/k/c")
-        with pytest.raises(CommandFailed, match="positive conductivity"):
+        with pytest.raises(CommandFailed, match="at site1 differs in k "):
             cluster.client("load", store)
 
 

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 
 use freewheel_fuzz::{edited, evaluate};
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{Origin, Patch, Result, SiteShare};
+use freewheel_model::{Patch, Result, SiteShare};
 
 /// Each one's name, the dimension that it varies along, and its values.
 const VARIABLES: [(&str, &str, &[f64]); 15] = [
@@ -62,8 +62,9 @@ fn write(folder: &Path, dimension: &str, [length, chunk]: [u64; 2], values: &[f6
 }
 
 fn assemble(store: &str) -> Result<()> {
-    let (aquifer, origin) = (Aquifer::open(store)?, Origin { store: store.into(), step: None, after: None });
-    let layout = aquifer.summary()?.layout(origin, &SiteShare::equal(["a"]), 2)?;
+    let aquifer = Aquifer::open(store)?;
+    let summary = aquifer.summary()?;
+    let layout = summary.layout(summary.origin(store.into()), &SiteShare::equal(["a"]), 2)?;
     for block in layout.block_ids() {
         let (patch, rhs) = Window::read(&aquifer, &layout, block, None)?.assemble()?;
         assert_eq!(rhs.len(), patch.stored_rows());

@@ -76,6 +76,15 @@ def solve(
         return xr.concat(results, dataset["time"], join="outer", fill_value={"inflow": 0.0, "outflow": 0.0})
 
 
+def seal(store: str | os.PathLike[str], *, check: bool = False) -> None:
+    """Records the hash of every file of a Zarr store, so that a chunk that is later lost or changed is refused.
+
+    Call it as soon as the store is written, and before it is copied. With `check`, raises `BadInput` unless every file
+    is still as it was sealed.
+    """
+    command.run("seal", os.fspath(store), check=check)
+
+
 def at_wells(
     result: xr.Dataset, *, x: ArrayLike, y: ArrayLike, layer: ArrayLike, names: Sequence[str] | None = None
 ) -> xr.DataArray:
@@ -157,6 +166,8 @@ def _simulate(
     lines: list[Any] = []
     with Count(progress, "steps", steps) as count:
         run("simulate", store, hear=count.collector(lines), **options)
+    if lines[-1]["warning"]:
+        warnings.warn(lines[-1]["warning"], RuntimeWarning, stacklevel=3)
     Job.from_json(lines[-1]).certified()
     return lines
 
@@ -177,6 +188,7 @@ def _opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterat
         if not is_zarr:
             labels = set(dataset.coords) - {*AXES, "dx", "dy", "time"}
             dataset.drop_vars(labels).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
+            seal(scratch / "model.zarr")
         yield dataset, str(model if is_zarr else scratch / "model.zarr")
 
 

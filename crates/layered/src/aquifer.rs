@@ -1,9 +1,12 @@
 //! What is known of a model without reading its arrays: its grid, its times, and which variables it has.
 
-use std::ops::Range;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use freewheel_model::{
-    Grid, Layout, Origin, Result, SiteShare, Tile,
+    Error, Grid, Hash, Layout, Origin, Result, SiteShare, Tile,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
 use serde::{Deserialize, Serialize};
@@ -12,7 +15,7 @@ use crate::{
     Axis,
     axis::{between, coordinate},
     invalid,
-    store::{Field, Store},
+    store::{Chunk, Field, Store, wide},
 };
 
 const OF_COLUMNS: &[&str] = &["y", "x"];
@@ -59,6 +62,10 @@ pub struct Summary {
     pub times: Vec<f64>,
     /// Whether it has a water table, drains or rivers.
     pub nonlinear: bool,
+    /// The hash of each variable, if the store is sealed.
+    pub seals: BTreeMap<String, Hash>,
+    /// If it is not: the variables that lack some chunks, which are taken to hold only the fill value.
+    pub gaps: Vec<String>,
 }
 
 impl Aquifer {
@@ -99,7 +106,26 @@ impl Aquifer {
             by_cell => by_cell.is_some(),
         };
         let switches = ["river_stage", "drain_elevation"].into_iter().any(|name| self.has(name));
-        Ok(Summary { grid: self.grid(), times: self.times.clone(), nonlinear: has_water_table || switches })
+        let mut gaps = Vec::new();
+        for name in self.store.data() {
+            gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));
+        }
+        let (grid, times, seals) = (self.grid(), self.times.clone(), self.seals());
+        Ok(Summary { grid, times, nonlinear: has_water_table || switches, seals, gaps })
+    }
+
+    /// Refuses a store that is not the sealed one from which a model's layout was made.
+    pub fn check_origin(&self, Origin { seals: wanted, .. }: &Origin) -> Result<()> {
+        let found = self.seals();
+        let names = BTreeSet::from_iter(wanted.keys().chain(found.keys()));
+        match names.into_iter().find(|&name| !wanted.is_empty() && wanted.get(name) != found.get(name)) {
+            Some(name) => Err(invalid!("the store's {name} is not the model's: this copy is stale, or it has changed")),
+            None => Ok(()),
+        }
+    }
+
+    fn seals(&self) -> BTreeMap<String, Hash> {
+        self.store.folder.seals.iter().map(|(name, seal)| (name.clone(), seal.hash)).collect()
     }
 
     /// The row, column and layer of the cell that holds a well.
@@ -140,10 +166,27 @@ impl Aquifer {
 
     /// Indexed from the tile's corner by row, column and layer, and then by 0.
     pub(crate) fn field(&self, name: &str, tile: &Tile, step: u32) -> Result<Option<Field<4>>> {
-        let wide = |range: &Range<u32>| u64::from(range.start)..u64::from(range.end);
         let (layers, time) = (0..self.layers.len() as u64, wide(&(step..step + 1)));
         let axes = [("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("layer", layers), ("time", time)];
         self.store.get(name).map(|variable| variable.read(axes)).transpose()
+    }
+
+    /// Refuses a gap in the recharge of an unsealed store, if it lies over a column that takes part.
+    ///
+    /// Recharge is a smooth field, so a chunk of nothing but fill is far likelier to have been lost than left out.
+    /// Gaps in masks and boundaries are the rule, and can only be warned of. One in a conductivity reads as NaN,
+    /// which is refused.
+    pub(crate) fn check_recharge(&self, tile: &Tile, step: u32, takes_part: impl Fn(u32, u32) -> bool) -> Result<()> {
+        let Some(recharge) = self.store.get("recharge") else { return Ok(()) };
+        for gap in
+            recharge.gaps(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns)), ("time", wide(&(step..step + 1)))])?
+        {
+            let [rows, columns] = ["y", "x"].map(|axis| recharge.extent(&gap, axis));
+            if tile.places().any(|(y, x)| rows.contains(&y.into()) && columns.contains(&x.into()) && takes_part(y, x)) {
+                return Err(perhaps_lost("recharge", &gap));
+            }
+        }
+        Ok(())
     }
 
     /// Each well's cell and rate.
@@ -151,6 +194,9 @@ impl Aquifer {
         let variables: Vec<_> = WELLS.iter().filter_map(|name| self.store.get(name)).collect();
         let Some(count) = variables.iter().map(|variable| variable.length("well")).max() else { return Ok(Vec::new()) };
         let axes = [("well", 0..count.unwrap_or(1)), ("time", u64::from(step)..u64::from(step) + 1)];
+        if let Some(gap) = self.store.require("well_rate")?.gaps(&axes)?.next() {
+            return Err(perhaps_lost("well_rate", &gap));
+        }
         let fields = variables.iter().map(|variable| variable.read(axes.clone())).collect::<Result<Vec<_>>>()?;
         let well = |well| {
             let [y, x, layer, rate] = std::array::from_fn(|variable| fields[variable].at([well, 0]));
@@ -161,10 +207,33 @@ impl Aquifer {
 }
 
 impl Summary {
+    /// What a user should know before trusting a result.
+    pub fn warning(&self) -> Option<String> {
+        (!self.gaps.is_empty()).then(|| {
+            format!(
+                "the store is not sealed, and lacks chunks of {}. They are taken to be empty, as when a writer leaves \
+                 them out, so a lost one would go unnoticed. Run `freewheel seal` on a store as soon as it is written",
+                self.gaps.join(", ")
+            )
+        })
+    }
+
+    pub fn origin(&self, store: String) -> Origin {
+        Origin { store, seals: self.seals.clone(), step: None, after: None }
+    }
+
     pub fn layout(&self, origin: Origin, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         Ok(Layout { nonlinear, origin: Some(origin), ..Layout::of_grid(self.grid, sites, blocks)? })
     }
+}
+
+fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {
+    invalid!(
+        "{variable} lacks its chunk {}, which may have been lost; copy the store again or, if its writer left the \
+         chunk out because it is empty, run `freewheel seal` on the store",
+        gap.file
+    )
 }
 
 /// Nothing may be ignored, not even a misspelt name.

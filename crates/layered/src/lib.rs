@@ -3,17 +3,24 @@
 //!
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
 //! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
+//!
+//! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
 
 mod aquifer;
 mod axis;
 mod balance;
 mod budget;
+mod folder;
+mod inventory;
+mod seal;
 mod store;
 mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
 pub use budget::{Budget, Exchange, Flow};
+pub use inventory::Inventory;
+pub use seal::{Sealed, check_seal, seal};
 pub use window::Window;
 
 macro_rules! invalid {

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
     ops::Range,
     path::Path,
     sync::Arc,
@@ -13,25 +12,34 @@ use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
     array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, CodecOptions, data_type},
-    filesystem::FilesystemStore,
     group::Group,
 };
 
-use crate::invalid;
+use crate::{folder::Folder, invalid, seal};
 
 /// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
 
+/// The limit for the chunks of one variable that are listed at once.
+const MOST_CHUNKS: u64 = 1 << 26;
+
 pub(crate) struct Store {
+    pub folder: Arc<Folder>,
     variables: BTreeMap<String, Variable>,
     /// Variables that only label the others, such as a map's projection.
     labels: BTreeSet<String>,
 }
 
 pub(crate) struct Variable {
-    name: String,
+    pub name: String,
     pub dimensions: Vec<String>,
-    array: Array<FilesystemStore>,
+    array: Array<Folder>,
+}
+
+pub(crate) struct Chunk {
+    /// Its path within the variable's folder.
+    pub file: String,
+    indices: Vec<u64>,
 }
 
 /// Some of a variable's values. It is constant along any axis that it does not have.
@@ -49,15 +57,12 @@ impl Store {
                 &"it is a file; give NetCDF to `freewheel.layered.solve`, or save it with `to_zarr`",
             ));
         }
-        let entries =
-            fs::read_dir(path).and_then(Iterator::collect::<io::Result<Vec<_>>>).map_err(|why| unreadable(&why))?;
-        let files = Arc::new(FilesystemStore::new(path).map_err(|why| unreadable(&why))?);
-        let group = Group::open(files.clone(), "/").map_err(|why| unreadable(&why))?;
+        let folder = Arc::new(Folder::open(path).map_err(|why| unreadable(&why))?);
+        let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
-        for entry in entries.iter().filter(|entry| entry.path().is_dir()) {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            let array = match Array::open(files.clone(), &format!("/{name}")) {
+        for name in seal::variables(&folder.path)? {
+            let array = match Array::open(folder.clone(), &format!("/{name}")) {
                 Ok(array) => array,
                 Err(why) => {
                     unopened.push((name, why));
@@ -76,7 +81,7 @@ impl Store {
         // Wells' names, say, may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || ["dx", "dy", "time"].contains(&&**name)) {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
-            None => Ok(Self { variables, labels }),
+            None => Ok(Self { folder, variables, labels }),
         }
     }
 
@@ -88,10 +93,18 @@ impl Store {
         self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
     }
 
+    pub fn variables(&self) -> impl Iterator<Item = &Variable> {
+        self.variables.values()
+    }
+
     /// The names of the variables that are not coordinates.
     pub fn data(&self) -> impl Iterator<Item = &str> {
         self.variables.keys().filter(|name| !self.labels.contains(*name)).map(String::as_str)
     }
+}
+
+pub(crate) fn wide(range: &Range<u32>) -> Range<u64> {
+    range.start.into()..range.end.into()
 }
 
 fn listed_labels(attributes: &Map<String, Value>) -> impl Iterator<Item = String> {
@@ -143,6 +156,38 @@ impl Variable {
     pub fn list(&self, dimension: &str, length: u64) -> Result<Vec<f64>> {
         let field = self.read([(dimension, 0..length)])?;
         Ok((0..length as usize).map(|at| field.at([at])).collect())
+    }
+
+    /// The chunks that these ranges meet, all along any other axis.
+    pub fn chunks(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
+        let within = |(dimension, &length): (&String, &u64)| match axes.iter().find(|(name, _)| name == dimension) {
+            Some((_, range)) => range.start.min(length)..range.end.min(length),
+            None => 0..length,
+        };
+        let ranges = Vec::from_iter(self.dimensions.iter().zip(self.array.shape()).map(within));
+        let chunks = self.array.chunks_in_array_subset(&ArraySubset::new_with_ranges(&ranges)).ok().flatten();
+        let are_few =
+            |chunks: &ArraySubset| chunks.shape().iter().fold(1, |n, &side| side.saturating_mul(n)) <= MOST_CHUNKS;
+        let chunks =
+            chunks.filter(are_few).ok_or_else(|| invalid!("{} has too many chunks; use larger ones", self.name))?;
+        Ok(chunks.indices().into_iter().map(|indices| {
+            let file = self.array.chunk_key(&indices).as_str()[self.name.len() + 1..].to_owned();
+            Chunk { file, indices: indices.to_vec() }
+        }))
+    }
+
+    /// Those of them that are absent, with no seal to say whether their writer left them out or they were lost.
+    pub fn gaps(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
+        let folder = self.array.storage();
+        let chunks = folder.seals.is_empty().then(|| self.chunks(axes)).transpose()?;
+        Ok(chunks.into_iter().flatten().filter(move |chunk| !folder.path.join(&self.name).join(&chunk.file).exists()))
+    }
+
+    /// The places that a chunk holds along an axis: all of them, if the variable is constant along it.
+    pub fn extent(&self, chunk: &Chunk, axis: &str) -> Range<u64> {
+        let axis = self.dimensions.iter().position(|name| name == axis);
+        axis.zip(self.array.chunk_subset(&chunk.indices).ok())
+            .map_or(0..u64::MAX, |(axis, all)| all.to_ranges()[axis].clone())
     }
 
     fn chunk_values(&self) -> usize {

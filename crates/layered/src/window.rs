@@ -71,6 +71,8 @@ impl<'a> Window<'a> {
             wells.entry(cell).or_default().push(rate);
         }
         let window = Self { aquifer, grid, layout, block, tile, fields, wells, duration, past };
+        let takes_part = |row, column| (0..grid.layers).any(|layer| window.is_active([row, column, layer]));
+        aquifer.check_recharge(&window.tile, step, takes_part)?;
         window.check()?;
         Ok(window)
     }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Grid, Result, Tile,
+    Grid, Hash, Result, Tile,
     error::{ensure, invalid},
     kind::Nonlinear,
 };
@@ -71,6 +71,8 @@ pub struct BlockInfo {
 pub struct Origin {
     /// The path of the Zarr folder.
     pub store: String,
+    /// The hash of each of its variables, if it is sealed.
+    pub seals: BTreeMap<String, Hash>,
     /// Which of its time steps this is, and the job that found the heads before it, unless it is the first.
     pub step: Option<u32>,
     pub after: Option<u64>,

@@ -18,8 +18,9 @@ pub(crate) struct Assembly {
 
 impl Assembly {
     pub async fn open(client: &Client, layout: Arc<Layout>) -> Result<Arc<Self>> {
-        let Origin { store, after, .. } = origin(&layout)?;
+        let origin @ Origin { store, after, .. } = origin(&layout)?;
         let (aquifer, past) = tokio::try_join!(open(store), client.result_to_follow(*after, &layout))?;
+        aquifer.check_origin(origin)?;
         Ok(Arc::new(Self { aquifer, layout, past }))
     }
 

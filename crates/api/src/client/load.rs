@@ -91,7 +91,11 @@ impl Client {
                 if origin.step.is_none() && !summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }
-                self.store_layered(name, layered_layout(&summary, origin, &cutting)?, read_by, progress).await
+                let layout = layered_layout(&summary, origin, &cutting)?;
+                if read_by == ReadBy::Workers {
+                    self.compare_copies(&layout).await?;
+                }
+                self.store_layered(name, layout, read_by, progress).await
             }
         }
     }

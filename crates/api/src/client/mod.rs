@@ -4,6 +4,7 @@ mod access;
 mod assembly;
 mod call;
 mod commission;
+mod copies;
 mod cutting;
 mod edited;
 mod failover;

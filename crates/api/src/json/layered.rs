@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freewheel_layered::Aquifer;
-use freewheel_model::BlockId;
+use freewheel_model::{BlockId, Tile};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -14,6 +14,15 @@ use crate::{Error, Result};
 pub struct Store {
     /// The path of a Zarr folder, as the worker sees it.
     pub path: String,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct TakeInventory {
+    pub path: String,
+    /// Those that the worker's site will read.
+    pub tiles: Vec<Tile>,
+    /// Which part of the files, and of how many.
+    pub part: [u32; 2],
 }
 
 /// A window, in the model's coordinates with both ends included, or else some wells.

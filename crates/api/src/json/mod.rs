@@ -16,7 +16,7 @@ pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use freewheel_layered::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobState, Milestone, News};
-pub(crate) use layered::{BlockBudget, Store};
+pub(crate) use layered::{BlockBudget, Store, TakeInventory};
 pub use layered::{Heads, Selection, Well};
 pub use map::Map;
 pub use model::{Amplification, Enclosure, GalleryLoad, Model};

@@ -4,26 +4,46 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use freewheel_layered::{Budget, Summary};
+use freewheel_layered::{Aquifer, Budget, Inventory, Summary};
 use utoipa_axum::routes;
 
-use super::{Routes, Worker};
+use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Progress, ReadBy, Result, blocking,
     client::Assembly,
-    json::{BlockBudget, Heads, Selection, Store, Which},
+    json::{BlockBudget, Heads, Selection, Store, TakeInventory, Which},
 };
 
 pub(super) fn routes() -> Routes {
-    Routes::new().routes(routes!(store)).routes(routes!(heads)).routes(routes!(budget)).routes(routes!(block_budget))
+    Routes::new()
+        .routes(routes!(store))
+        .routes(routes!(inventory))
+        .routes(routes!(heads))
+        .routes(routes!(budget))
+        .routes(routes!(block_budget))
 }
 
 /// The grid and the times of a layered model in Zarr. Nothing is stored.
 #[utoipa::path(post, path = "/v1/stores", tag = "models", responses((status = 200, body = Object)))]
 async fn store(State(gateway): Worker, Json(Store { path }): Json<Store>) -> Result<Json<Summary>> {
-    let summary = blocking(move || Ok(freewheel_layered::Aquifer::open(&path)?.summary()?)).await;
-    let machine = &gateway.handle.config().machine;
-    summary.map(Json).map_err(|error| Error::new(error.kind, format!("on machine {machine}: {error}")))
+    let summary = blocking(move || Ok(Aquifer::open(&path)?.summary()?)).await;
+    summary.map(Json).map_err(|error| gateway.locate(error))
+}
+
+/// The hashes of some files of this worker's copy of a Zarr store, to be compared with other sites'.
+#[utoipa::path(post, path = "/v1/inventories", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
+async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> Result<Json<Inventory>> {
+    let inventory = blocking(move || Ok(Inventory::take(&take.path, &take.tiles, take.part)?)).await;
+    inventory.map(Json).map_err(|error| gateway.locate(error))
+}
+
+impl Gateway {
+    /// Says whose copy of a store is at fault.
+    pub(super) fn locate(&self, error: Error) -> Error {
+        let (site, machine) = (&self.handle.config().site, &self.handle.config().machine);
+        Error::new(error.kind, format!("at {site}, on machine {machine}: {error}"))
+    }
 }
 
 /// A layered model's heads with their coordinates, in a window or at some wells.

@@ -44,8 +44,11 @@ async fn make(
         }
         Recipe::Layered(layout) => {
             layout.validate()?;
-            let assembly = Assembly::open(&client, layout.clone()).await?;
-            batch.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
+            let make = async {
+                let assembly = Assembly::open(&client, layout.clone()).await?;
+                batch.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
+            };
+            make.await.map_err(|error| if layout.sites.len() > 1 { gateway.locate(error) } else { error })
         }
     }
 }

@@ -10,6 +10,7 @@ mod layered;
 mod models;
 mod options;
 mod results;
+mod seal;
 mod series;
 mod simulate;
 mod solve;
@@ -42,6 +43,7 @@ pub enum Command {
     Fetch(results::Fetch),
     Heads(layered::Heads),
     Budget(layered::Budget),
+    Seal(seal::Seal),
     Verify(results::Verify),
     Gallery(models::Export),
     /// Start or stop a whole cluster on this machine
@@ -77,6 +79,7 @@ impl Command {
             Self::Simulate(command) => command.run(output).await,
             Self::Heads(command) => command.run(output).await,
             Self::Budget(command) => command.run(output).await,
+            Self::Seal(command) => command.run(output).await,
             Self::Status(command) => command.run(output).await,
             Self::Watch(command) => command.run(output).await,
             Self::Jobs(command) => command.run(output).await,

@@ -44,6 +44,8 @@ struct Loaded {
     #[serde(flatten)]
     model: Model,
     load_s: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    warning: Option<String>,
 }
 
 impl Load {
@@ -59,9 +61,10 @@ impl Load {
             _ => usual_name(path),
         };
         let name = self.name.unwrap_or(usual);
+        let warning = if let Source::Layered(model) = &source { model.summary.warning() } else { None };
         let model = client.load(&name, source, self.input.cut(), &steps.begin("storing")).await?;
         drop(steps);
-        let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64() };
+        let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64(), warning };
         output.result(&loaded, || {
             let (Model { unknowns, blocks, .. }, took) = (&loaded.model, seconds(loaded.load_s));
             display::done(format!(

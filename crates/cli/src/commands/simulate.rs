@@ -9,7 +9,7 @@ use freewheel_api::{
 use serde::Serialize;
 
 use super::{
-    options::{JobOptions, Keeping, open_layered, store_path, usual_name},
+    options::{JobOptions, Keeping, open_layered, usual_name},
     solve::embedded,
 };
 use crate::{
@@ -56,6 +56,7 @@ struct State<'a> {
     job: &'a Job,
     budget: Option<json::Budget>,
     out: Option<PathBuf>,
+    warning: Option<&'a str>,
 }
 
 impl Simulate {
@@ -67,7 +68,7 @@ impl Simulate {
         let usual = self.job.submission(&self.name.clone().unwrap_or_else(|| usual_name(&self.store)))?;
         let cluster = (!self.here).then(|| self.connection.client()).transpose()?;
         let model = match self.send {
-            true => Layered::here(store_path(&self.store)?, ReadBy::Client).await?,
+            true => Layered { read_by: ReadBy::Client, ..open_layered(&self.store, None).await? },
             false => open_layered(&self.store, cluster.as_ref()).await?,
         };
         let client = match cluster {
@@ -76,8 +77,9 @@ impl Simulate {
         };
 
         let (mut exit, mut step, read_by, steps) = (Exit::Done, 0, model.read_by, Steps::new("solving"));
+        let warning = model.summary.warning();
         let hear = async |time: Option<f64>, job: &Job| {
-            let mut state = State { time, job, budget: None, out: None };
+            let mut state = State { time, job, budget: None, out: None, warning: warning.as_deref() };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
                 state.budget = Some(reader.budget(&client, read_by, &Progress::default()).await?);

@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 
 use crate::{
     commands::{blocking, cores},
+    display,
     exit::{Failure, Result},
 };
 
@@ -90,14 +91,16 @@ pub async fn open_source(input: &Path, rhs: Option<PathBuf>, cluster: Option<&Cl
 }
 
 pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Layered> {
-    Ok(match cluster {
+    let model = match cluster {
         Some(cluster) => cluster.layered(store_path(store)?).await?,
         None => Layered::here(store_path(store)?, ReadBy::Workers).await?,
-    })
+    };
+    model.summary.warning().into_iter().for_each(display::warn);
+    Ok(model)
 }
 
 /// The absolute path that the workers will be told. The folder need not exist on this machine.
-pub fn store_path(store: &Path) -> Result<String> {
+fn store_path(store: &Path) -> Result<String> {
     let path = std::path::absolute(store).ok().and_then(|path| path.into_os_string().into_string().ok());
     path.ok_or_else(|| Failure::bad_input(format!("the workers cannot be told the path {}", store.display())))
 }

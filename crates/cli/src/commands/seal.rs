@@ -1,0 +1,40 @@
+//! Sealing a Zarr store, and checking a copy of one.
+
+use std::path::PathBuf;
+
+use freewheel_layered::{check_seal, seal};
+
+use super::blocking;
+use crate::{
+    display::{self, Output, many},
+    exit::{Exit, Result},
+};
+
+/// Record the hash of every file of a Zarr store, so that a lost or stale chunk is refused
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel seal valley.zarr            As soon as it is written, and before it is copied
+  freewheel seal valley.zarr --check    Is this copy still whole?
+
+A seal vouches for the store as it is now. Seal it again after any change that you mean.")]
+pub struct Seal {
+    /// The Zarr folder
+    store: PathBuf,
+    /// Write nothing, but check every file against the seal
+    #[arg(long)]
+    check: bool,
+}
+
+impl Seal {
+    pub async fn run(self, output: Output) -> Result {
+        let (store, check) = (self.store.clone(), self.check);
+        let sealed = blocking(move || Ok(if check { check_seal(&store) } else { seal(&store) }?)).await?;
+        output.result(&sealed, || {
+            let (files, variables) = (many(sealed.files as u64, "file"), many(sealed.variables as u64, "variable"));
+            let (store, state) = (self.store.display(), if check { "is as it was sealed" } else { "is sealed" });
+            display::done(format!("{store} {state}: {files} of {variables}, with the hash {:.16}.", sealed.hash))
+        });
+        Ok(Exit::Done)
+    }
+}

@@ -1,0 +1,90 @@
+//! Comparing the sites' copies of a store before they are made into one model.
+//!
+//! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
+//! hashing of its copy. A site need not have the chunks that lie away from its blocks.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::{Hash, Result, Tile};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    invalid,
+    seal::{SEAL_FILE, files_under, hash_of_file},
+    store::{Store, wide},
+};
+
+/// By variable and by file: the hash of each file that a copy has, and `None` for each that it needs and lacks.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
+
+impl Inventory {
+    /// One of some parts of the inventory of a copy, from which these tiles will be read.
+    pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2]) -> Result<Self> {
+        let (store, mut inventory) = (Store::open(path)?, Self::default());
+        for variable in store.variables() {
+            let (name, folder) = (&variable.name, store.folder.path.join(&variable.name));
+            let seal = store.folder.seals.get(name).map(|seal| seal.hash);
+            let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal)]);
+            if seal.is_none() {
+                let mut files = files_under(&folder)?;
+                for tile in tiles {
+                    files.extend(
+                        variable.chunks(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns))])?.map(|it| it.file),
+                    );
+                }
+                // By name and not by position, so that the parts fit even if the workers list different files.
+                let is_mine = |file: &String| {
+                    let [a, b, c, d, ..] = Hash::of(format!("{name}/{file}").as_bytes()).0;
+                    u32::from_le_bytes([a, b, c, d]).checked_rem(parts) == Some(part)
+                };
+                for file in files.into_iter().filter(is_mine) {
+                    hashes.insert(file.clone(), hash_of_file(&folder.join(file))?);
+                }
+            }
+            inventory.0.insert(name.clone(), hashes);
+        }
+        Ok(inventory)
+    }
+
+    /// Refuses copies that differ. Each part of an inventory comes with the name of its site.
+    pub fn compare(parts: &[(String, Self)]) -> Result<()> {
+        let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.0.keys()));
+        for &variable in &variables {
+            let has_variable = parts.iter().map(|(site, part)| (site.as_str(), part.0.contains_key(variable)));
+            if let Some((odd, others)) = dissent(has_variable) {
+                return Err(differs(variable, &odd, &others, "one has no such variable"));
+            }
+        }
+        for variable in variables {
+            let mut files = BTreeMap::<_, Vec<_>>::new();
+            for (site, part) in parts {
+                part.0[variable]
+                    .iter()
+                    .for_each(|(file, hash)| files.entry(file).or_default().push((site.as_str(), *hash)));
+            }
+            if let Some((file, (odd, others))) = files.into_iter().find_map(|(file, seen)| Some((file, dissent(seen)?)))
+            {
+                return Err(differs(variable, &odd, &others, &format!("see the file {variable}/{file}")));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// If the sites saw different things: those that saw the rarest, and the rest.
+fn dissent<'a, T: Ord>(seen: impl IntoIterator<Item = (&'a str, T)>) -> Option<(String, String)> {
+    let mut sites = BTreeMap::<_, BTreeSet<_>>::new();
+    seen.into_iter().for_each(|(site, thing)| _ = sites.entry(thing).or_default().insert(site));
+    let mut groups = Vec::from_iter(sites.into_values().map(Vec::from_iter));
+    groups.sort_by_key(Vec::len);
+    let (odd, others) = groups.split_first().filter(|(_, others)| !others.is_empty())?;
+    Some((odd.join(" and "), others.concat().join(" and ")))
+}
+
+fn differs(variable: &str, odd: &str, others: &str, detail: &str) -> freewheel_model::Error {
+    invalid!(
+        "the store's copy at {odd} differs in {variable} from that at {others} ({detail}); \
+         one is stale or damaged, so copy the store again"
+    )
+}
