@@ -33,6 +33,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | The protocol | |
 | --- | --- |
 | [snapshots.md](snapshots.md) | Markers that carry the data, made safe by hashes |
+| [ownership.md](ownership.md) | Showing that each row has one owner, when nobody holds them all |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
 | [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
 | [fences.md](fences.md) | Bounding the error of drains, rivers and a water table |

@@ -28,6 +28,7 @@ That makes a snapshot self-checking. Two processes may both believe that they ho
 that they lead, and a successor may freeze under a number that its predecessor used: the tally is either of one vector or
 void. So placement needs no agreement, etcd holds no placement, and a takeover costs no crossing of the slow link.
 Everything that a result relies on is `crates/certificate` and one function, `Coordinator::conclude`.
+(That was too strong: see [ownership](ownership.md).)
 
 **Numbers.** A snapshot's number must be reserved durably, and a write to etcd takes 80 to 160 ms between sites. So each
 write reserves a hundred numbers, derived from its revision, and calling a snapshot costs no write. Job, model and dataset

@@ -119,6 +119,7 @@ impl Equations {
                 ..Patch::clone(&self.patch)
             }),
         };
-        Self::new(patch, self.patch_hash, self.patch.diagonals().map(f64::abs).collect(), Self::diagonal_hash())
+        let rhs = self.patch.diagonals().map(f64::abs).collect();
+        Self { patch, rhs, rhs_hash: Self::diagonal_hash(), fencing: None, tailoring: None, ..*self }
     }
 }

@@ -108,20 +108,18 @@ impl Weighed {
     }
 
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
-        let Equations { patch, patch_hash, .. } = &self.equations;
-        let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
-        let inputs = Checksum::of_input(patch.block, *patch_hash, Self::hash());
-        let (mut tally, mut sums) = (Tally::of_block(patch.block, Self::hash(), inputs), self.column_sums.to_vec());
+        let (patch, mut sums) = (&self.equations.patch, self.column_sums.to_vec());
+        let mut tally = Tally::of_block(&self.equations, Self::hash(), Self::hash());
         for neighbour in self.neighbours() {
             let (other, imports, exports) = (neighbour.block, &neighbour.imports[0], &neighbour.exports[0]);
             if !imports.is_empty() {
-                tally.borders_sent += Checksum::of_border(patch.block, other, &ids(imports), &self.part_for(neighbour));
+                tally.borders_sent += Checksum::of_border(patch.block, other, &self.part_for(neighbour));
             }
             if !exports.is_empty() {
                 let used =
                     borders.get(&other).filter(|border| border.len() == exports.len()).ok_or(BadBorder(other))?;
                 exports.iter().zip(used.iter()).for_each(|(&point, part)| sums[point as usize] += part);
-                tally.borders_used += Checksum::of_border(other, patch.block, &ids(exports), used);
+                tally.borders_used += Checksum::of_border(other, patch.block, used);
             }
         }
         tally.dominance = self.of_rows;

@@ -8,7 +8,7 @@
 //! A rough solution of `f(x) = b ± shift · |diag A|` is a fence. It is found and frozen like any other vector, but the
 //! proof reads only its [`Clearance`], which is of the true `b`. Nothing is linearised, so switches may turn inside the box.
 
-use freewheel_model::{Hash, Slab};
+use freewheel_model::{Hash, Layout, Slab};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -155,10 +155,15 @@ impl Standing {
 
 impl Tally {
     /// The residual of the shifted equations, and the vector's clearance if it is a fence. Takes each block's pinned hashes.
-    pub fn fence(&self, fence: Fence, pinned: [&[Hash]; 3]) -> Result<(Residual, Option<Clearance>), Void> {
+    pub fn fence(
+        &self,
+        layout: &Layout,
+        fence: Fence,
+        pinned: [&[Hash]; 3],
+    ) -> Result<(Residual, Option<Clearance>), Void> {
         let [rows, rhs, centre] = pinned;
         let shifted = Vec::from_iter(rhs.iter().zip(centre).map(|(&rhs, &centre)| fence.rhs_hash(rhs, centre)));
-        let trial = self.residual(rows, &shifted)?;
+        let trial = self.residual(layout, rows, &shifted)?;
         let Standing { failing_rows, gap, reach, least_reaching_row } = self.standing.ok_or(Void::WrongInput)?;
         let subject_hash = Enclosure::subject(pinned);
         let clearance = Clearance { side: fence.side, gap, reach, least_reaching_row, subject_hash };

@@ -4,7 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::{BlockId, Hash, Neighbour, Patch, Slab};
 
-use crate::{Tally, checksum::Checksum, enclosure::Fencing, rows::Rows, tailoring::Tailoring};
+use crate::{
+    Tally,
+    checksum::Checksum,
+    enclosure::Fencing,
+    ownership::{Ownership, Territory},
+    rows::Rows,
+    tailoring::Tailoring,
+};
 
 /// A block's equations as they were stored, and the hashes that they were read under.
 #[derive(Clone, Debug)]
@@ -13,6 +20,7 @@ pub struct Equations {
     pub patch_hash: Hash,
     pub rhs: Slab<f64>,
     pub rhs_hash: Hash,
+    pub(crate) ownership: Ownership,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -32,8 +40,9 @@ pub struct Frozen {
 pub struct BadBorder(pub BlockId);
 
 impl Equations {
-    pub fn new(patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
-        Self { patch, patch_hash, rhs, rhs_hash, fencing: None, tailoring: None }
+    pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
+        let ownership = Ownership::of(&patch, territory);
+        Self { patch, patch_hash, rhs, rhs_hash, ownership, fencing: None, tailoring: None }
     }
 
     /// The vector that they were shifted around, or tailored to.
@@ -80,17 +89,15 @@ impl Frozen {
     ///
     /// A nonlinear row has `b − f(x)` instead, and the residual of zero in the place of `b`.
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
-        let Equations { patch, patch_hash, rhs, rhs_hash, fencing, tailoring } = &self.equations;
-        let ids = |points: &[u32]| points.iter().map(|&point| patch.ids[point as usize]).collect::<Vec<_>>();
-        let mut tally =
-            Tally::of_block(patch.block, self.hash, Checksum::of_input(patch.block, *patch_hash, *rhs_hash));
+        let Equations { patch, rhs, rhs_hash, fencing, tailoring, .. } = &self.equations;
+        let mut tally = Tally::of_block(&self.equations, *rhs_hash, self.hash);
 
         // A point that no border fills stays NaN, and so can never be part of a certificate.
         let mut outsides =
             Vec::from_iter(self.vectors().map(|_| vec![f64::NAN; patch.within[1] as usize - patch.own_rows()]));
         for (neighbour, (_, sent)) in self.neighbours().zip(self.borders()) {
-            let (imports, exports) = (&neighbour.imports[0], &neighbour.exports[0]);
-            let used = borders.get(&neighbour.block).filter(|border| border.len() == outsides.len() * imports.len());
+            // A border of the wrong length comes of a halo that does not match, which the whole tally will show.
+            let (imports, used) = (&neighbour.imports[0], borders.get(&neighbour.block));
             let used = used.ok_or(BadBorder(neighbour.block))?;
             for (outside, values) in outsides.iter_mut().zip(used.chunks(imports.len().max(1))) {
                 imports
@@ -98,8 +105,8 @@ impl Frozen {
                     .zip(values)
                     .for_each(|(&point, &value)| outside[point as usize - patch.own_rows()] = value);
             }
-            tally.borders_used += Checksum::of_border(neighbour.block, patch.block, &ids(imports), used);
-            tally.borders_sent += Checksum::of_border(patch.block, neighbour.block, &ids(exports), &sent);
+            tally.borders_used += Checksum::of_border(neighbour.block, patch.block, used);
+            tally.borders_sent += Checksum::of_border(patch.block, neighbour.block, &sent);
         }
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));

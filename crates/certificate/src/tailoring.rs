@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Hash, Patch, Slab};
+use freewheel_model::{Hash, Layout, Patch, Slab};
 
 use crate::{Amplification, Dominance, Enclosure, Equations, Residual, Tally, Void, rows::Rows};
 
@@ -72,10 +72,15 @@ impl Tailoring {
 
 impl Tally {
     /// The residual of a tailored witness, and what it proves of its centre if it is one. Takes each block's pinned hashes.
-    pub fn tailored(&self, unit: f64, pinned: [&[Hash]; 3]) -> Result<(Residual, Option<Enclosure>), Void> {
+    pub fn tailored(
+        &self,
+        layout: &Layout,
+        unit: f64,
+        pinned: [&[Hash]; 3],
+    ) -> Result<(Residual, Option<Enclosure>), Void> {
         let [rows, rhs, centre] = pinned;
         let trial =
-            self.residual(rows, &Vec::from_iter(rhs.iter().zip(centre).map(|(&b, &x)| rhs_hash(b, x, unit))))?;
+            self.residual(layout, rows, &Vec::from_iter(rhs.iter().zip(centre).map(|(&b, &x)| rhs_hash(b, x, unit))))?;
         let enclosure =
             Enclosure { radius: (unit * trial.greatest_value).next_up(), subject_hash: Enclosure::subject(pinned) };
         let is_proved = Amplification::by_witness(&trial).is_some() && unit > 0.0 && enclosure.radius.is_finite();

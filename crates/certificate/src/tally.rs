@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{BlockId, Hash};
+use freewheel_model::{BlockId, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Dominance, Residual, Weighed, checksum::Checksum, enclosure::Standing, sums::Sums};
+use crate::{
+    Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, ownership::Ownership,
+    sums::Sums,
+};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     /// The blocks counted, with the hash of each one's frozen values.
     frozen: BTreeMap<BlockId, Hash>,
     inputs: Checksum,
+    ownership: Ownership,
     pub(crate) borders_sent: Checksum,
     pub(crate) borders_used: Checksum,
     pub(crate) sums: Sums,
@@ -30,13 +34,18 @@ pub enum Void {
     Incomplete,
     #[error("some block used rows or a right-hand side other than the job's")]
     WrongInput,
+    /// Unlike the others, this will be so of every snapshot of the model.
+    #[error(transparent)]
+    Miscut(#[from] Miscut),
     #[error("some block used a border other than the one that its neighbour froze")]
     MixedBorders,
 }
 
 impl Tally {
-    pub(crate) fn of_block(block: BlockId, frozen: Hash, inputs: Checksum) -> Self {
-        Self { frozen: [(block, frozen)].into(), inputs, ..Self::default() }
+    pub(crate) fn of_block(equations: &Equations, rhs: Hash, frozen: Hash) -> Self {
+        let (block, ownership) = (equations.patch.block, equations.ownership);
+        let inputs = Checksum::of_input(block, equations.patch_hash, rhs);
+        Self { frozen: [(block, frozen)].into(), inputs, ownership, ..Self::default() }
     }
 
     pub fn frozen(&self) -> &BTreeMap<BlockId, Hash> {
@@ -50,6 +59,7 @@ impl Tally {
         }
         self.frozen.extend(&other.frozen);
         self.inputs += other.inputs;
+        self.ownership.merge(other.ownership);
         self.borders_sent += other.borders_sent;
         self.borders_used += other.borders_used;
         self.sums.merge(other.sums);
@@ -64,8 +74,8 @@ impl Tally {
     }
 
     /// The residual of the whole frozen vector, given each block's pinned `rows` and `rhs`.
-    pub fn residual(&self, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
-        self.check(rows, rhs)?;
+    pub fn residual(&self, layout: &Layout, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
+        self.check(layout, rows, rhs)?;
         let sums = self.sums;
         Ok(Residual {
             rows: sums.rows,
@@ -88,12 +98,12 @@ impl Tally {
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].
-    pub fn dominance(&self, rows: &[Hash]) -> Result<Dominance, Void> {
-        self.check(rows, &vec![Weighed::hash(); rows.len()]).map(|()| self.dominance)
+    pub fn dominance(&self, layout: &Layout, rows: &[Hash]) -> Result<Dominance, Void> {
+        self.check(layout, rows, &vec![Weighed::hash(); rows.len()]).map(|()| self.dominance)
     }
 
-    fn check(&self, rows: &[Hash], rhs: &[Hash]) -> Result<(), Void> {
-        assert_eq!(rows.len(), rhs.len());
+    fn check(&self, layout: &Layout, rows: &[Hash], rhs: &[Hash]) -> Result<(), Void> {
+        assert!(rows.len() == layout.blocks.len() && rhs.len() == layout.blocks.len());
         if !self.frozen.keys().map(|block| block.index()).eq(0..rows.len()) {
             return Err(Void::Incomplete);
         }
@@ -104,6 +114,7 @@ impl Tally {
         if self.inputs != pinned {
             return Err(Void::WrongInput);
         }
+        self.ownership.check(layout)?;
         if self.borders_sent != self.borders_used {
             return Err(Void::MixedBorders);
         }

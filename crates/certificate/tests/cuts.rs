@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_certificate::{
-    BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Tolerance, Void,
+    BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Territory, Tolerance, Void,
 };
-use freewheel_model::{BlockId, Hash, System};
+use freewheel_model::{BlockId, Hash, Layout, System};
 
 const ROWS: usize = 12;
 
@@ -23,7 +23,7 @@ fn solution() -> Vec<f64> {
     (0..ROWS).map(|i| (i * i % 7) as f64 + 1.0).collect()
 }
 
-struct Chain(Vec<Equations>);
+struct Chain(Vec<Equations>, Layout);
 
 impl Chain {
     fn new(scale: f64, rhs: Vec<f64>) -> Self {
@@ -33,9 +33,9 @@ impl Chain {
         let parts = System::from_triplets(&entries, rhs).unwrap().cut_by(&owners, 1).unwrap().parts().unwrap();
         let equations = parts.patches.into_iter().zip(parts.rhs).map(|(patch, rhs)| {
             let (patch_hash, rhs_hash) = (Hash::of(&patch.encode()), Hash::of(rhs.bytes()));
-            Equations::new(Arc::new(patch), patch_hash, rhs, rhs_hash)
+            Equations::new(&Territory::Anywhere, Arc::new(patch), patch_hash, rhs, rhs_hash)
         });
-        Self(equations.collect())
+        Self(equations.collect(), parts.layout)
     }
 
     fn solvable(scale: f64) -> Self {
@@ -57,7 +57,7 @@ impl Chain {
         let mut sum = Tally::default();
         tallies.into_iter().for_each(|tally| sum.merge(&tally).unwrap());
         let (rows, rhs): (Vec<_>, Vec<_>) = self.0.iter().map(|block| (block.patch_hash, block.rhs_hash)).unzip();
-        sum.residual(&rows, &rhs)
+        sum.residual(&self.1, &rows, &rhs)
     }
 
     fn residual(&self, x: &[f64]) -> Residual {

@@ -3,12 +3,12 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_certificate::{
-    Clearance, Criterion, Enclosure, Equations, Fence, Frozen, Residual, Side, Tally, Tolerance, Void,
+    Clearance, Criterion, Enclosure, Equations, Fence, Frozen, Residual, Side, Tally, Territory, Tolerance, Void,
 };
-use freewheel_model::{Hash, Slab, System};
+use freewheel_model::{Hash, Layout, Slab, System};
 
 /// `3 xᵢ + coupling · (xᵢ₋₁ + xᵢ₊₁) = bᵢ`, whose solution is all ones.
-struct Chain(Vec<Equations>);
+struct Chain(Vec<Equations>, Layout);
 
 const SOLUTION: [f64; 12] = [1.0; 12];
 
@@ -29,9 +29,9 @@ impl Chain {
         let parts = System::from_triplets(&entries, rhs).unwrap().cut_by(&owners, 1).unwrap().parts().unwrap();
         let equations = parts.patches.into_iter().zip(parts.rhs).map(|(patch, rhs)| {
             let (patch_hash, rhs_hash) = (Hash::of(&patch.encode()), Hash::of(rhs.bytes()));
-            Equations::new(Arc::new(patch), patch_hash, rhs, rhs_hash)
+            Equations::new(&Territory::Anywhere, Arc::new(patch), patch_hash, rhs, rhs_hash)
         });
-        Self(equations.collect())
+        Self(equations.collect(), parts.layout)
     }
 
     fn tally(&self, x: &[f64], pose: impl Fn(usize, &Equations) -> Equations) -> Tally {
@@ -52,20 +52,20 @@ impl Chain {
 
     fn residual(&self, x: &[f64]) -> Residual {
         let [rows, rhs, _] = self.pinned(x);
-        self.tally(x, |_, equations| equations.clone()).residual(&rows, &rhs).unwrap()
+        self.tally(x, |_, equations| equations.clone()).residual(&self.1, &rows, &rhs).unwrap()
     }
 
     /// Of a vector that is `level` everywhere.
     fn fence(&self, side: Side, level: f64, centre: &[f64]) -> Option<Clearance> {
         let (fence, [rows, rhs, hashes]) = (Fence { side, shift: 0.01 }, self.pinned(centre));
         let tally = self.tally(&[level; 12], |block, equations| equations.shifted(fence, part(centre, block)));
-        tally.fence(fence, [&rows, &rhs, &hashes]).unwrap().1
+        tally.fence(&self.1, fence, [&rows, &rhs, &hashes]).unwrap().1
     }
 
     fn tailored(&self, v: &[f64], used: &[f64], pinned: &[f64]) -> Result<Option<Enclosure>, Void> {
         let (unit, [rows, rhs, hashes]) = (0.001, self.pinned(pinned));
         let tally = self.tally(v, |block, equations| equations.tailored(part(used, block), unit));
-        Ok(tally.tailored(unit, [&rows, &rhs, &hashes])?.1)
+        Ok(tally.tailored(&self.1, unit, [&rows, &rhs, &hashes])?.1)
     }
 }
 

@@ -60,7 +60,8 @@ impl<'de> Deserialize<'de> for Hash {
 }
 
 /// Scatters the bits of a number: the SplitMix64 finaliser (Steele, Lea and Flood 2014).
-pub(crate) fn mix(z: u64) -> u64 {
+#[inline]
+pub fn mix(z: u64) -> u64 {
     let z = (z ^ (z >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let z = (z ^ (z >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
     z ^ (z >> 31)

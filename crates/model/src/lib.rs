@@ -43,7 +43,7 @@ pub use fixed_point::Links;
 pub use formats::{Vector, VectorWriter};
 pub use gallery::{Climate, Flow, Gallery, Web};
 pub use grid::{Grid, Stencil, Tile};
-pub use hash::Hash;
+pub use hash::{Hash, mix};
 pub use input::{Input, Parts};
 pub use layout::{BlockId, BlockInfo, Layout, Origin};
 pub use packing::{Packed, Trimmer};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::http::Method;
 use bytes::Bytes;
-use freewheel_certificate::Tally;
+use freewheel_certificate::{Tally, Territory};
 use freewheel_model::BlockId;
 use futures::{StreamExt, stream};
 
@@ -19,7 +19,8 @@ type Borders = BTreeMap<BlockId, Bytes>;
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
         let tally = self.tally(progress).await?;
-        let residual = tally.residual(&self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(void)?;
+        let residual =
+            tally.residual(&self.layout, &self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(void)?;
         if !residual.is_finite() {
             return Err(void("the residual is not finite"));
         }
@@ -73,7 +74,9 @@ impl Reader {
     async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
-        let check = postcard::to_stdvec(&Check { rows, rhs, values, borders }).expect("a check has a binary form");
+        let territory = Territory::of(&self.layout, block);
+        let check =
+            postcard::to_stdvec(&Check { territory, rows, rhs, values, borders }).expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_certificate::Tally;
+use freewheel_certificate::{Tally, Territory};
 use freewheel_model::{BlockId, Edit, Hash, Layout, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -191,6 +191,7 @@ pub struct GetIds {
 /// One block's part in a verification. In postcard, since JSON has no NaN.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Check {
+    pub territory: Territory,
     pub rows: BlobName,
     pub rhs: BlobName,
     pub values: BlobName,

@@ -54,9 +54,16 @@ impl Coordinator {
         let run = self.run.as_ref()?;
         if let Some(snapshot) = run.snapshot.as_ref().filter(|snapshot| snapshot.tallied.is_none()) {
             let order = snapshot.order;
-            if let Err(void) = self.handle_tally(now, order.subject, &sites.tally(&run.layout, order.number)?) {
-                tracing::info!("snapshot {} is void: {void}", order.number);
-                self.run.as_mut()?.snapshot.as_mut()?.is_doubtful = true;
+            match self.handle_tally(now, order.subject, &sites.tally(&run.layout, order.number)?) {
+                Ok(()) => {}
+                Err(Void::Miscut(flaw)) => {
+                    let why = format!("{flaw}, so they are not one system; cut it and load it again");
+                    self.end(now, JobState::NotCertified, Some(why));
+                }
+                Err(void) => {
+                    tracing::info!("snapshot {} is void: {void}", order.number);
+                    self.run.as_mut()?.snapshot.as_mut()?.is_doubtful = true;
+                }
             }
         }
         let run = self.run.as_ref()?;
@@ -67,21 +74,21 @@ impl Coordinator {
     fn handle_tally(&mut self, now: Time, subject: Subject, sum: &notice::Tallied) -> Result<(), Void> {
         let notice::Tallied { tally, islands, .. } = sum;
         let (run, manifests) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted.manifests);
-        let (rows, rhs) = (&manifests[&run.order.rows], &manifests[&run.order.rhs]);
+        let (layout, rows, rhs) = (&run.layout, &manifests[&run.order.rows], &manifests[&run.order.rhs]);
         match subject {
             Subject::Iterate | Subject::Centre => {
                 let (mut clearance, mut enclosure) = (None, None);
                 let residual;
                 match if subject == Subject::Centre { Aim::Solution } else { run.order.aim } {
-                    Aim::Solution => residual = tally.residual(rows, rhs)?,
+                    Aim::Solution => residual = tally.residual(layout, rows, rhs)?,
                     Aim::Witness | Aim::WitnessByComparison => {
-                        residual = tally.residual(rows, &vec![Equations::diagonal_hash(); rows.len()])?;
+                        residual = tally.residual(layout, rows, &vec![Equations::diagonal_hash(); rows.len()])?;
                     }
                     Aim::TailoredWitness { unit, centre } => {
-                        (residual, enclosure) = tally.tailored(unit, [rows, rhs, &manifests[&centre]])?;
+                        (residual, enclosure) = tally.tailored(layout, unit, [rows, rhs, &manifests[&centre]])?;
                     }
                     Aim::Fence { fence, centre } => {
-                        (residual, clearance) = tally.fence(fence, [rows, rhs, &manifests[&centre]])?
+                        (residual, clearance) = tally.fence(layout, fence, [rows, rhs, &manifests[&centre]])?
                     }
                 }
                 let frozen = tally.frozen().values().copied().collect();
@@ -91,12 +98,12 @@ impl Coordinator {
                 snapshot.tallied = Some(tallied);
             }
             Subject::Guess => {
-                let residual = tally.residual(rows, rhs)?;
+                let residual = tally.residual(layout, rows, rhs)?;
                 run.snapshot = None;
                 self.handle_start(now, residual);
             }
             Subject::Matrix => {
-                let dominance = tally.dominance(rows)?;
+                let dominance = tally.dominance(layout, rows)?;
                 run.snapshot = None;
                 self.handle_matrix(now, dominance, islands.whole());
             }

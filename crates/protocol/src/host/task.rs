@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_certificate::{BadBorder, Equations, Frozen, Tally};
+use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
 use freewheel_iteration::{Method, Start, Step, Tailored, Unit, UnitId, Update};
 use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, Trimmer, inspection::Islands};
 
@@ -144,7 +144,7 @@ impl Beginning {
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
         let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
         let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
-        let equations = Equations::new(patch, patch_hash, rhs, rhs_hash);
+        let equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash);
         let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
 
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, Some(patch.clone())));

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_certificate::{Equations, Frozen, Tally};
+use freewheel_certificate::{Equations, Frozen, Tally, Territory};
 use freewheel_model::{BlockId, Hash, Parts, System};
 use stateright::{Model, Property};
 
@@ -101,7 +101,7 @@ impl Cut {
     fn real_tally(&self, term: &Term) -> Tally {
         let (patch, rhs) = (&self.parts.patches[usize::from(term.block)], &self.parts.rhs[usize::from(term.block)]);
         let (patch_hash, rhs_hash) = Default::default();
-        let equations = Equations::new(patch.clone().into(), patch_hash, rhs.clone(), rhs_hash);
+        let equations = Equations::new(&Territory::Anywhere, patch.clone().into(), patch_hash, rhs.clone(), rhs_hash);
         let sides = [(term.block.wrapping_sub(1), term.left), (term.block + 1, term.right)].into_iter();
         let borders = sides.filter_map(|(block, value)| Some((BlockId(block.into()), vec![f64::from(value?)].into())));
         Frozen::new(equations, vec![f64::from(term.value)].into()).tally(&borders.collect()).unwrap()
@@ -117,7 +117,7 @@ impl Cut {
         }
         let (mut sum, pinned) = (Tally::default(), vec![Hash::default(); self.blocks.into()]);
         terms.iter().try_for_each(|term| sum.merge(&self.real_tally(term))).ok()?;
-        Some(sum.residual(&pinned, &pinned).ok()?.norm)
+        Some(sum.residual(&self.parts.layout, &pinned, &pinned).ok()?.norm)
     }
 
     fn judge(&self, terms: &[Term]) -> Verdict {
