@@ -37,6 +37,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
 | [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
 | [fences.md](fences.md) | Bounding the error of drains, rivers and a water table |
+| [the-numbers-returned.md](the-numbers-returned.md) | A certificate of the very heads returned, and MODFLOW input that was misread |
 | [giving-up.md](giving-up.md) | Ending soon, and saying why |
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |

@@ -28,7 +28,8 @@ def test_an_aquifer_is_an_m_matrix(blocks):
     assert found.symmetric and (found.like_signed_couplings, found.loose_parts) == (0, 0)
     for side in "rows", "columns":
         assert [found.json[side][how] for how in ("dominant", "balanced", "outweighed")] == [40, 1560, 0]
-    assert found.convergence and found.error_bound and "witness" in found.error_bound.reason
+    assert found.convergence.in_exact_arithmetic and found.error_bound.in_exact_arithmetic
+    assert "witness" in found.error_bound.reason
     assert found.methods[0] == freewheel.solve(-A, B, blocks=blocks, workers=2).job.method
 
 
@@ -38,13 +39,13 @@ def test_islands_are_counted_across_blocks(blocks):
     found = freewheel.inspect(a, blocks=blocks)
     assert (found.loose_parts, found.json["loose_rows"]) == (2, 909)
     assert found.first_loose_row == np.flatnonzero(order >= 1600)[0]
-    assert not found.convergence and not found.error_bound
+    assert not found.convergence.in_exact_arithmetic and not found.error_bound.in_exact_arithmetic
 
 
 def test_a_boundary_ties_only_what_lies_downstream_of_it():
     """Each cell of a river takes the value of the one before. The first three circle among themselves."""
     river = sparse.diags([-1.0, 1.0], [-1, 0], shape=(300, 300)).tolil()
-    assert freewheel.inspect(river, blocks=5).convergence
+    assert freewheel.inspect(river, blocks=5).convergence.in_exact_arithmetic
     river[0, 2], river[200, 200] = -1, 2
     found = freewheel.inspect(river, blocks=5)
     assert (found.loose_parts, found.json["loose_rows"], found.first_loose_row) == (1, 200, 0)
@@ -70,12 +71,26 @@ def test_nothing_is_guaranteed_of_a_matrix_that_is_not_dominant():
     a = sparse.csr_matrix(A @ A)
     found = freewheel.inspect(a, blocks=4)
     assert found.like_signed_couplings == (a > 0).nnz - 1600
-    assert not found.convergence and not found.error_bound and found.loose_parts == 0
+    assert not found.convergence.in_exact_arithmetic and not found.error_bound.in_exact_arithmetic
+    assert found.loose_parts == 0
 
 
-@pytest.mark.parametrize(("name", "guaranteed"), [("basin", True), ("fishery", True), ("wetland", False)])
-def test_gallery_names(name, guaranteed):
-    assert freewheel.inspect(f"{name}:side=20").convergence.guaranteed == guaranteed
+def test_an_m_matrix_that_float64_cannot_solve_is_not_called_guaranteed(tmp_path):
+    """A walk that drifts away from its only exit, and so takes some 2 ** 60 steps to leave."""
+    walk = sparse.diags([-1.0, 3.0, -2.0], [-1, 0, 1], shape=(60, 60)).tolil()
+    walk[59, 59] = 1
+    found = freewheel.inspect(walk)
+    assert not found.convergence and not found.error_bound and found.convergence.in_exact_arithmetic
+    text = support.freewheel("inspect", save_system(tmp_path, walk, np.ones(60))).stdout
+    assert "guaranteed" not in text and "in exact arithmetic: it is an M-matrix; float64 falls short" in text
+
+
+@pytest.mark.parametrize(
+    ("name", "holds"), [("basin", (False, True)), ("fishery", (True, True)), ("wetland", (False, False))]
+)
+def test_gallery_names(name, holds):
+    found = freewheel.inspect(f"{name}:side=20").convergence
+    assert (found.guaranteed, found.in_exact_arithmetic) == holds
 
 
 def test_people_are_told_the_same(tmp_path):
@@ -87,4 +102,5 @@ def test_a_stored_model_is_inspected_where_it_lies(connected):
     model = connected.load("inspected", A, B, blocks=6)
     assert connected.inspect(model) == freewheel.inspect(A, blocks=6)
     connected.watch(connected.submit(model, max_error=1.0))
-    assert "witness is kept" in connected.inspect("inspected").error_bound.reason
+    proved = connected.inspect("inspected").error_bound
+    assert proved.guaranteed and "witness is kept" in proved.reason

@@ -1,5 +1,10 @@
 """MODFLOW 6 simulations, judged by MODFLOW's own heads and by solutions in closed form."""
 
+import re
+import tarfile
+import warnings
+from fractions import Fraction
+
 import flopy
 import numpy as np
 import pytest
@@ -60,6 +65,80 @@ def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
     run = modflow.run(folder, max_error=1e-6)
     assert run.steps[-1].certificate.error_bound <= 1e-6
     assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-13).heads)) <= 1e-6
+
+
+AWKWARD_REFUSALS = {
+    "bare_exponent": "cannot read .*m.rch",
+    "d_exponent_array": "cannot read .*m.npf",
+    "dimensions_file": "cannot read .*m.npf",
+    "drying_ss_dis_150": "column 8 is joined to nothing",
+    "factor_zero": "FACTOR 0",
+    "list_comments": "cannot read .*m.wel",
+    "options_file_auxmult": "OPEN/CLOSE for the OPTIONS block in WEL",
+    "options_file_averaging": "OPEN/CLOSE for the OPTIONS block in NPF",
+    "options_file_k33overk": "OPEN/CLOSE for the OPTIONS block in NPF",
+    "options_file_storagecoefficient": "OPEN/CLOSE for the OPTIONS block in STO",
+    "repeat_counts": "cannot read .*m.npf",
+    "river_bottom_above_stage": "wrong values for its rivers",
+    "sto_empty_period": "cannot read .*m.sto",
+    "sto_period_file": "OPEN/CLOSE for the PERIOD block in STO",
+    "well_in_inactive_cell": "which is inactive",
+    "zero_k33": "positive conductivity",
+}
+
+
+def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tmp_path):
+    with tarfile.open(shared / "real/modflow6-suite/awkward.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    folders, refused, differing = sorted((tmp_path / "awkward").iterdir()), {}, {}
+    for folder in folders:
+        try:
+            with warnings.catch_warnings(record=True) as heard:
+                warnings.simplefilter("always", RuntimeWarning)
+                modflow.run(folder, hds=folder / "ours.hds")
+        except BadInput as refusal:
+            refused[folder.name] = str(refusal)
+            continue
+        (reference,) = (folder / "mf6ref").glob("*.hds")
+        with flopy.utils.HeadFile(folder / "ours.hds") as ours, flopy.utils.HeadFile(reference) as theirs:
+            if not abs(ours.get_alldata() - theirs.get_alldata()).max() <= 1e-6:
+                differing[folder.name] = " ".join(str(warning.message) for warning in heard)
+    assert len(folders) == 64 and refused.keys() == AWKWARD_REFUSALS.keys()
+    assert [name for name, words in AWKWARD_REFUSALS.items() if not re.search(words, refused[name])] == []
+    assert list(differing) == ["perched_ss_dis_81"] and "water is perched" in differing["perched_ss_dis_81"]
+
+
+def test_a_period_with_no_blank_line_before_it_is_read_or_else_refused(build, tmp_path):
+    wel = {"stress_period_data": {0: [at(1, -12.0)], 1: [at(1, -24.0)]}}
+    build([(1.0, 1, 1.0)] * 2, dis=strip(2), chd=[at(0, 10.0)], wel=wel)
+    (tmp_path / "flow.wel").write_text((tmp_path / "flow.wel").read_text().replace("\n\n", "\n"))
+    assert modflow.run(tmp_path).heads.ravel() == pytest.approx([10, 8])
+    with pytest.raises(BadInput, match="no blank line.*flow.wel"):
+        modflow.run(mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0))
+
+
+@pytest.mark.parametrize(
+    ("columns", "recharge", "rtol"), [(10, 1e-6, 1e-8), (10, 1e-6, 0.0), (40, 2e-5, 1e-8), (40, 2e-5, 1e-12)]
+)
+def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_written(
+    build, tmp_path, columns, recharge, rtol
+):
+    """The model lies high and barely flows, so the last bit of each head matters. Every conductance is exactly 32."""
+    dis = dict(nlay=1, nrow=3, ncol=columns, delr=256.0, delc=256.0, top=512.0, botm=511.0)
+    simulation = build(dis=dis, npf={"k": 32.0}, chd=[at(0, 512.0)], rcha={"recharge": recharge})
+    simulation.get_model().ic.strt = 512.0
+    (step,) = modflow.run(simulation, rtol=rtol, hds=tmp_path / "out.hds").steps
+    with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
+        assert np.array_equal(file.get_data(), step.heads)
+
+    head = {cell: Fraction(value) for cell, value in np.ndenumerate(step.heads[0])}
+
+    def imbalance(row, column):
+        beside = (row - 1, column), (row + 1, column), (row, column - 1), (row, column + 1)
+        return Fraction(recharge) * 256**2 + sum(32 * (head[it] - head[row, column]) for it in beside if it in head)
+
+    assert sum(imbalance(*cell) ** 2 for cell in head if cell != (0, 0)) <= Fraction(step.residual) ** 2
+    assert step.relative_residual <= rtol or step.residual <= 3 * step.certificate.rounding_bound
 
 
 def test_a_water_table_under_recharge_is_dupuits_ellipse(build):
@@ -234,4 +313,21 @@ def test_what_even_flopy_does_not_know_is_refused(build, tmp_path, file, after, 
     simulation, path = build(dis=strip(3), chd=[at(0, 10.0)]), tmp_path / file
     path.write_text(path.read_text().replace(after, f"{after}\n  {added}"))
     with pytest.raises(BadInput, match=added[:3]):
+        heads(simulation)
+
+
+@pytest.mark.parametrize(
+    ("file", "old", "new", "message"),
+    [
+        ("flow.wel", "BEGIN options", "BEGIN options\n OPEN/CLOSE more.txt", "OPEN/CLOSE for the OPTIONS block in WEL"),
+        ("flow.sto", "TRANSIENT", "OPEN/CLOSE more.txt", "OPEN/CLOSE for the PERIOD block in STO"),
+        ("flow.ic", r"CONSTANT.*", "INTERNAL FACTOR 0.0\n 1 2 3", "FACTOR 0.* in IC"),
+        ("flow.wel", r"-1\.0+E\+00", "-1.0-1", "cannot read .*flow.wel"),
+    ],
+)
+def test_what_flopy_would_misread_is_refused(build, tmp_path, file, old, new, message):
+    simulation = build(dis=strip(3), chd=[at(0, 10.0)], wel=[at(2, -1.0)], sto={"transient": {0: True}})
+    (tmp_path / "more.txt").write_text("TRANSIENT\n" if file == "flow.sto" else "AUXILIARY m\nAUXMULTNAME m\n")
+    (tmp_path / file).write_text(re.sub(old, new, (tmp_path / file).read_text()))
+    with pytest.raises(BadInput, match=message):
         heads(simulation)

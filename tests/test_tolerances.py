@@ -71,6 +71,12 @@ def test_the_error_is_within_its_bound_and_the_bound_within_the_tolerance(a, pro
     assert result.job.json["amplification"]["proof"] == proof
 
 
+@pytest.mark.parametrize("aim", [{}, {"rtol": 1e-8, "max_error": 1e-6}, {"norm": "max", "method": "gauss-seidel"}])
+def test_with_no_sources_the_answer_is_zero_whatever_the_guess(aim):
+    result = solve(A, np.zeros(ROWS), x0=B, **aim)
+    assert not result.x.any() and result.certificate.absolute_residual == 0
+
+
 def test_a_residual_and_an_error_must_both_be_met():
     for rtol, max_error in (1e-9, 1.0), (0.1, 1e-5):
         certificate = solve(A, B, rtol=rtol, max_error=max_error).certificate

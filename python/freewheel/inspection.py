@@ -10,6 +10,9 @@ from .files import Matrix, Values, temporary_files
 @dataclass(frozen=True)
 class Finding:
     guaranteed: bool
+    """It holds in float64, down to the rounding of the residual."""
+    in_exact_arithmetic: bool
+    """If this is all, float64 falls short when the system is nearly singular, which only a solve can show."""
     reason: str
 
     def __bool__(self) -> bool:

@@ -1,7 +1,7 @@
 """An aquifer's equations, in the terms of the solver's `groundwater` kind (docs/nonlinear.md).
 
-The unknowns are heights above a datum, so that rounding does not grow with the height of the model above the sea. A cell
-whose head is not free has an identity row. A cell in which nothing switches has a linear one.
+The unknowns are the heads themselves, so that the certificate is of the very numbers that the user gets. A cell whose
+head is not free has an identity row. A cell in which nothing switches has a linear one.
 """
 
 from typing import Any
@@ -27,13 +27,12 @@ class Equations:
     def __init__(self, setting: Setting, wet: Mask, heads: Vector) -> None:
         self._setting, self._aquifer, self._wet, self._heads = setting, setting.aquifer, wet, heads
         self.free = wet & np.isnan(setting.stresses.fixed_heads)
-        self.datum = float(np.round(np.median(heads[wet]))) if wet.any() else 0.0
         self._terms: list[tuple[Cells, Vector]] = []
         self._switches = np.zeros(wet.size, bool)
         self._anchoring, self._rates = np.zeros(wet.size), np.zeros(wet.size)
         self._steady: list[tuple[Cells, Vector, Vector]] = []
         """Boundaries that never switch: cells, conductances and stages."""
-        self._bottom = np.where(self._aquifer.convertible, self._aquifer.bottom - self.datum, -np.inf)
+        self._bottom = np.where(self._aquifer.convertible, self._aquifer.bottom, -np.inf)
 
         self._cross_faces()
         for boundary in setting.stresses.boundaries:
@@ -103,13 +102,12 @@ class Equations:
         self._bound(here[held], conductance[held], self._heads[there[held]], -np.inf)
         self._anchoring += self._sum(here, conductance * (~inner & (thins | falls)))
 
-        beyond = np.where(inner, there, -1), np.where(inner, 0.0, self._heads[there] - self.datum)
+        beyond = np.where(inner, there, -1), np.where(inner, 0.0, self._heads[there])
         self._add(thins, here, FACE, *beyond, self._bottom[there], thickness[there], near, far, wall)
-        top, lip = aquifer.top[lower] - self.datum, aquifer.bottom[upper] - self.datum
-        self._add(falls, here, FALL, *beyond, conductance, here == upper, top, lip)
+        self._add(falls, here, FALL, *beyond, conductance, here == upper, aquifer.top[lower], aquifer.bottom[upper])
 
     def _bound(self, cells: Cells, conductance: Vector | float, stage: Vector | float, floor: Vector | float) -> None:
-        _, conductance, stage, floor = np.broadcast_arrays(cells, conductance, stage - self.datum, floor - self.datum)
+        _, conductance, stage, floor = np.broadcast_arrays(cells, conductance, stage, floor)
         acts = self.free[cells] & (conductance > 0)
         self._anchoring += self._sum(cells[acts], conductance[acts])
         self._add(acts & (floor > -np.inf), cells, BOUNDARY, conductance, stage, floor)
@@ -125,7 +123,7 @@ class Equations:
         self._bound(cells, np.where(storage.convertible, 0.0, elastic), past.heads, -np.inf)
         drains, volume = self.free & storage.convertible, aquifer.stored(past.heads) / past.duration
         self._anchoring += np.where(drains, elastic + pores, 0.0)
-        self._add(drains, cells, STORE, aquifer.bottom - self.datum, thickness, elastic, pores, volume)
+        self._add(drains, cells, STORE, aquifer.bottom, thickness, elastic, pores, volume)
 
     def _hold_what_is_adrift(self) -> None:
         """Where nothing holds the level of a group of cells, the equations are singular. That is harmless only at rest."""

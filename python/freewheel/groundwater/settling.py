@@ -1,7 +1,7 @@
 """Finding an aquifer's heads. The solver certifies the nonlinear equations, so only two things are left to do here.
 
-Cells that fall dry are taken out, and the rest solved again. And since the tolerance is relative to flows that are not
-known beforehand, a solve whose flows turn out smaller than expected is carried further.
+Cells that fall dry are taken out, and the rest solved again. And the tolerance depends on the flows and on the
+rounding of the heads, neither of which is known beforehand. So a rough solve finds them, and another goes on from there.
 """
 
 import warnings
@@ -19,9 +19,12 @@ from .equations import LEAST_WET, NEARLY_DRY, Equations
 from .stresses import Stresses
 
 SCOUTING_RTOL = 1e-4
-"""Enough to see which cells fall dry. More would be wasted if any does."""
+"""Enough to see which cells fall dry, and how large the flows and the heads are."""
 ROUNDING = 64 * float(np.finfo(np.float64).eps)
-"""A cell's residual can always be certified down to this much of its conductances times its heads."""
+"""A cell's residual can be certified down to this much of its conductances times its heads."""
+FLOOR = 3.0
+"""A residual within this factor of its own bound on rounding is as small as float64 heads allow."""
+TINY = float(np.finfo(np.float64).tiny)
 
 
 @dataclass(frozen=True, eq=False)
@@ -37,7 +40,7 @@ class State:
     relative_residual: float
     """That over the 2-norm of the flows through boundaries and from storage, or itself if there are none."""
     certificate: Certificate = field(repr=False)
-    """Of the nonlinear equations of the cells that are wet."""
+    """Of these very heads, in the nonlinear equations of the cells that are wet."""
 
 
 @dataclass(frozen=True)
@@ -65,43 +68,41 @@ class Solver:
         while state is None:
             wet, state = self._settle_wet(setting, wet, heads)
         _warn_of_drying(aquifer, was_wet & ~wet)
+        _warn_of_perching(aquifer, state.heads)
         return state
 
     def _settle_wet(self, setting: Setting, wet: Mask, start: Vector) -> tuple[Mask, State | None]:
         """The cells that are still wet, and their state if all are."""
         aquifer, heads, equations = setting.aquifer, start, Equations(setting, wet, start)
-        (system, rhs), free, datum = equations.system(), equations.free, equations.datum
+        (system, rhs), free = equations.system(), equations.free
         thickness, scale = aquifer.top - aquifer.bottom, Balance(setting, wet, heads).exchange_norm()
-
-        def limit(rtol: float) -> float:
-            rounding = ROUNDING * equations.diagonal[free] * (abs(heads - datum) + thickness)[free]
-            return max(rtol * scale, float(np.linalg.norm(rounding)), float(np.finfo(np.float64).tiny))
-
-        rtol = max(self.rtol, SCOUTING_RTOL) if aquifer.convertible[free].any() else self.rtol
+        floor = float(np.linalg.norm(ROUNDING * equations.diagonal[free] * (abs(heads) + thickness)[free]))
+        limit = max(max(self.rtol, SCOUTING_RTOL) * scale, floor, TINY)
         max_error = None  # It is asked for last, once no more cells fall dry.
         while True:
             result = (self.cluster.solve if self.cluster else solve)(
                 system,
                 rhs,
                 rtol=0.0,
-                atol=limit(rtol) / 2,
+                atol=limit,
                 max_error=max_error,
-                x0=np.where(free, heads - datum, 0.0),
+                x0=np.where(free, heads, 0.0),
                 time_limit_s=self.time_limit_s,
                 progress=self.progress,
             )
-            heads, rtol, certificate = np.where(free, result.x + datum, heads), self.rtol, result.certificate
+            heads, certificate = np.where(free, result.x, heads), result.certificate
             # Failing wells go first, since their neighbours may recover once they stop.
             failing = equations.pumped & (heads < aquifer.bottom + NEARLY_DRY * thickness)
             if (dry := failing if failing.any() else free & _has_fallen(aquifer, heads)).any():
                 return wet & ~dry, None
             balance, residual = Balance(setting, wet, heads), certificate.absolute_residual + certificate.rounding_bound
             scale = balance.exchange_norm()
-            if residual <= limit(rtol) and max_error != self.max_error:
-                max_error = self.max_error
-            elif residual <= limit(rtol):
+            enough = max(self.rtol * scale, FLOOR * certificate.rounding_bound, TINY)
+            if residual <= enough and max_error == self.max_error:
                 shown = np.where(wet, heads, np.nan)
                 return wet, State(shown, balance.budget(), residual, residual / (scale or 1.0), certificate)
+            # The next solve asks for less than is enough, since it will change the flows a little.
+            limit, max_error = 0.75 * enough, self.max_error if residual <= enough else None
 
 
 def _has_fallen(aquifer: Aquifer, heads: Vector) -> Mask:
@@ -112,4 +113,16 @@ def _warn_of_drying(aquifer: Aquifer, dried: Mask) -> None:
     if dried.any():
         first = aquifer.name(int(dried.argmax()))
         message = f"cells went dry ({dried.sum()}, the first at {first}); they stay dry, and their wells stop"
+        warnings.warn(message, RuntimeWarning, stacklevel=4)
+
+
+def _warn_of_perching(aquifer: Aquifer, heads: Vector) -> None:
+    """A cell that stands wet over a lower water table would be as consistent dry, and MODFLOW often ends that way."""
+    upper, lower = (cells[aquifer.faces.vertical] for cells in (aquifer.faces.first, aquifer.faces.second))
+    perched = upper[aquifer.convertible[upper] & ~np.isnan(heads[upper]) & (heads[lower] < aquifer.bottom[upper])]
+    if perched.size:
+        message = (
+            f"water is perched in cells ({perched.size}, the first at {aquifer.name(int(perched.min()))}); the equations "
+            "also hold with such cells dry, and MODFLOW dries them if an early iteration overshoots, so it may differ"
+        )
         warnings.warn(message, RuntimeWarning, stacklevel=4)

@@ -47,12 +47,17 @@ def _rows(package: Any, period: int) -> Any:
     given = data.get_data() or {}
     # FloPy's data leave out an empty block, which turns the package off.
     headers = (header.get_transient_key() for header in package.blocks["period"].block_headers)
-    return given.get(_latest({*given, *data.empty_keys, *headers} - {None}, period))
+    rows = given.get(_latest({*given, *data.empty_keys, *headers} - {None}, period))
+    # An empty file comes back as one row with no cell.
+    return None if rows is not None and len(rows) == 1 and rows[0][0] is None else rows
 
 
 def _add_list(found: Stresses, package: Any, rows: Any, grid: Grid) -> None:
     def columns(*names: str) -> list[Any]:
-        return [rows[name].astype(np.float64) for name in names]
+        try:
+            return [rows[name].astype(np.float64) for name in names]
+        except (TypeError, ValueError) as error:
+            raise BadInput(f"FloPy cannot read a number in {package.filename}: {error}") from error
 
     if package.package_type == "hfb":
         one, other = grid.cells(rows["cellid1"], package), grid.cells(rows["cellid2"], package)

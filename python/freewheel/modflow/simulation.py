@@ -2,6 +2,7 @@
 
 import os
 import struct
+import traceback
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -102,9 +103,13 @@ def _load(path: Path) -> Any:
     if not (folder / "mfsim.nam").is_file():
         raise BadInput(f"{folder} has no mfsim.nam")
     try:
-        return flopy.mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0)
+        # FloPy's faster reader of lists loses a period that has no blank line before it.
+        return flopy.mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0, use_pandas=False)
     except Exception as error:
-        raise BadInput(f"FloPy cannot read {folder}: {error}") from error
+        # Many of FloPy's errors name no file, so we ask which package was being read.
+        readers = (frame.f_locals.get("self") for frame, _ in traceback.walk_tb(error.__traceback__))
+        files = [reader.filename for reader in readers if isinstance(reader, flopy.mf6.mfpackage.MFPackage)]
+        raise BadInput(f"FloPy cannot read {folder.joinpath(*files[-1:])}: {error}") from error
 
 
 def _write_heads(path: Path, steps: list[Step], grid: Grid) -> None:

@@ -1,11 +1,11 @@
 """Which packages and options are supported. Whatever is not listed here is refused by name."""
 
-import re
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from ..errors import BadInput
+from . import text
 
 _GRID = "length_units xorigin yorigin angrot crs idomain top"
 _LIST = "maxbound stress_period_data boundnames auxiliary"
@@ -49,6 +49,7 @@ def check(simulation: Any) -> list[str]:
         elif kind not in UNDERSTOOD:
             refused.append(f"the package {kind.upper()}")
         else:
+            refused.extend(text.misread(package))
             for option in _given(package):
                 if option in LISTING_ONLY:
                     set_aside.append(option.upper())
@@ -65,7 +66,7 @@ def _given(package: Any) -> Iterator[str]:
     for block in package.blocks.values():
         yield from (name for name, data in block.datasets.items() if data.has_data() and _is_on(data))
     # FloPy drops what it does not know without a word, so we look at the file ourselves.
-    for block, word in _first_words(Path(package.get_file_path())):
+    for _, block, (word, *_) in text.lines(Path(package.get_file_path())):
         if block in ("options", "griddata") and block in package.blocks:
             if word not in {words[0] for words in package.blocks[block].datasets_keyword} | _ARRAY_FORMS:
                 yield word
@@ -73,22 +74,6 @@ def _given(package: Any) -> Iterator[str]:
 
 def _is_on(data: Any) -> bool:
     return data.structure.type.name != "keyword" or data.structure.repeating or data.get_data() is not False
-
-
-def _first_words(path: Path) -> Iterator[tuple[str | None, str]]:
-    """The word that begins each line, unless a number or a comment does, with the block that it is in."""
-    if not path.is_file():
-        return
-    block = None
-    with path.open(errors="replace") as lines:
-        for line in filter(re.compile(r"\s*[a-zA-Z]").match, lines):
-            match re.split(r"#|!|//", line)[0].lower().replace(",", " ").split():
-                case ["begin", name, *_]:
-                    block = name
-                case ["end", *_]:
-                    block = None
-                case [word, *_]:
-                    yield block, word
 
 
 def _keyword(package: Any, option: str) -> str:

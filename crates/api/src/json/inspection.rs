@@ -53,15 +53,36 @@ pub struct Dominance {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Finding {
+    /// It holds in float64, down to the rounding of the residual.
     pub guaranteed: bool,
+    /// It holds in exact arithmetic. If that is all, float64 falls short when the system is nearly singular.
+    pub in_exact_arithmetic: bool,
     pub reason: String,
+}
+
+/// Where convergence and a bound on the error are known to hold.
+#[derive(Clone, Copy, PartialEq)]
+enum Holds {
+    /// Something also limits how much the system amplifies rounding.
+    InFloat64,
+    InExactArithmetic,
+    Unknown,
+}
+
+impl Holds {
+    fn because(self, reason: &str) -> Finding {
+        let (guaranteed, in_exact_arithmetic) = (self == Self::InFloat64, self != Self::Unknown);
+        let caveat =
+            if self == Self::InExactArithmetic { "; float64 falls short if it is nearly singular" } else { "" };
+        Finding { guaranteed, in_exact_arithmetic, reason: format!("{reason}{caveat}") }
+    }
 }
 
 impl Inspection {
     /// `proved` is what some job has proved of the matrix already.
     pub fn new(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> Self {
         let loose = findings.singular_parts().filter(|_| layout.nonlinear.is_none()).unwrap_or_default();
-        let (guaranteed, convergence, error_bound) = prospects(layout, findings, proved);
+        let (holds, convergence, error_bound) = prospects(layout, findings, proved);
         Self {
             unknowns: layout.unknowns,
             nonzeros: findings.signs.nonzeros,
@@ -78,41 +99,46 @@ impl Inspection {
             loose_rows: loose.rows,
             first_loose_row: loose.first_row,
             methods: Method::ladder(layout),
-            convergence: Finding { guaranteed, reason: convergence.into() },
-            error_bound: Finding { guaranteed, reason: error_bound.into() },
+            convergence: holds.because(convergence),
+            error_bound: holds.because(error_bound),
         }
     }
 }
 
 /// Convergence under any delays and a bound on the error both hold for H-matrices and for contractions.
-fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (bool, &'static str, &'static str) {
+fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (Holds, &'static str, &'static str) {
     const FREE: &str = "it follows from the residual, at no cost";
+    /// A contraction amplifies rounding by one over its margin, so this one leaves half of float64's digits.
+    const CLEAR_MARGIN: f64 = 1e-8;
     let is_contraction = |balance: inspection::Balance| balance.worst_ratio <= Amplification::LEAST_DOMINANCE;
     match (&layout.nonlinear, proved) {
-        (Some(nonlinear), _) if nonlinear.margin > 0.0 => (true, "the map is a contraction", FREE),
+        (Some(nonlinear), _) if nonlinear.margin > 0.0 => {
+            let holds = if nonlinear.margin >= CLEAR_MARGIN { Holds::InFloat64 } else { Holds::InExactArithmetic };
+            (holds, "the map is a contraction", FREE)
+        }
         (Some(_), _) => (
-            false,
+            Holds::Unknown,
             "Newton's method is tried, under supervision",
             "a fence is sought on each side of the answer: some more of Newton's steps, for every job",
         ),
         (_, Some(Proof::Witness)) => {
-            (true, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")
+            (Holds::InFloat64, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")
         }
-        (_, Some(_)) => (true, "it is diagonally dominant", FREE),
+        (_, Some(_)) => (Holds::InFloat64, "it is diagonally dominant", FREE),
         _ if !findings.is_rescaled && (is_contraction(findings.rows) || is_contraction(findings.columns)) => {
-            (true, "it is diagonally dominant", FREE)
+            (Holds::InFloat64, "it is diagonally dominant", FREE)
         }
         _ if findings.is_h_matrix() => {
             let kind = if findings.signs.like_couplings == 0 { "it is an M-matrix" } else { "it is an H-matrix" };
-            (true, kind, "the first job that asks pays for a witness: about one more solve")
+            (Holds::InExactArithmetic, kind, "the first job that asks pays for a witness: about one more solve")
         }
         _ if findings.singular_parts().is_some() => (
-            false,
+            Holds::Unknown,
             "it is singular, and has solutions only if the sources of each loose part balance",
             "it is singular, so no one solution is the exact one",
         ),
         _ => (
-            false,
+            Holds::Unknown,
             "its dominance does not show it to be an H-matrix; the methods are tried, under supervision",
             "a witness is sought, and exists only if it is an H-matrix after all",
         ),

@@ -61,7 +61,11 @@ fn loose_parts(found: &Inspection) -> String {
     })
 }
 
-fn finding(Finding { guaranteed, reason }: &Finding) -> String {
-    let verdict = if *guaranteed { style("guaranteed").green() } else { style("not guaranteed").yellow() };
+fn finding(Finding { guaranteed, in_exact_arithmetic, reason }: &Finding) -> String {
+    let verdict = match (guaranteed, in_exact_arithmetic) {
+        (true, _) => style("guaranteed").green(),
+        (false, true) => style("in exact arithmetic"),
+        (false, false) => style("not guaranteed").yellow(),
+    };
     format!("{}: {reason}", verdict.bold())
 }

@@ -212,7 +212,16 @@ impl JobRecord {
 
     /// Where a new run starts.
     pub(crate) fn best_guess(&self) -> Option<DatasetId> {
-        self.origin().map(|origin| origin.vector).or(self.guess).map(|guess| guess.id)
+        let guess = self.guess.filter(|_| !self.needs_exact_zero());
+        self.origin().map(|origin| origin.vector).or(guess).map(|guess| guess.id)
+    }
+
+    /// Whether `b` has turned out to be 0, under a tolerance that is relative to it. That allows no residual at all, so
+    /// the answer is `x = 0`, which an iteration from a guess would approach for ever.
+    pub(crate) fn needs_exact_zero(&self) -> bool {
+        let tolerance = self.options.tolerance;
+        let is_only_relative = tolerance.relative > 0.0 && tolerance.absolute == 0.0 && tolerance.reduction == 0.0;
+        is_only_relative && self.report.is_some_and(|report| report.residual.largest_rhs == 0.0)
     }
 
     /// The datasets that must be kept for this job's sake.

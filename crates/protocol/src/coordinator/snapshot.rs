@@ -123,7 +123,7 @@ impl Coordinator {
 
     fn conclude(&mut self, now: Time, sites: &Sites) -> Option<()> {
         let run = self.run.as_ref()?;
-        let is_linearised = run.is_linearised();
+        let (is_linearised, had_guess) = (run.is_linearised(), run.order.guess.is_some());
         let (job, snapshot) = (&self.ledger.wanted.jobs[&run.order.job], run.snapshot.as_ref()?);
         let (residual, number) = (snapshot.tallied.as_ref()?.residual, snapshot.order.number);
         let (criterion, options) = (self.criterion(job.id), job.options);
@@ -165,6 +165,9 @@ impl Coordinator {
                 return Some(());
             } else if is_centre {
                 self.begin_enclosing(now, &residual);
+                return Some(());
+            } else if job.needs_exact_zero() && job.best_guess().is_none() && had_guess {
+                self.restart(now, None, false);
                 return Some(());
             }
         }

@@ -1,0 +1,84 @@
+"""By every door, the numbers that reach the user meet their certificate in exact arithmetic.
+
+The system's heads are near 512 and its tolerance is near the rounding of float64, so a door that loses a few last bits fails.
+"""
+
+from fractions import Fraction
+
+import numpy as np
+import pytest
+import xarray as xr
+from scipy import sparse
+
+import freewheel
+import support
+from freewheel import layered, series
+
+ROWS, COLUMNS = 3, 10
+RECHARGE, RTOL = 1e-6 / 3, 5e-14
+PLAIN = xr.Dataset(
+    {"top": 512.0, "bottom": 511.0, "k": 32.0, "recharge": RECHARGE, "general_head": 512.0},
+    {"layer": [1], "y": 256.0 * np.arange(ROWS), "x": 256.0 * np.arange(COLUMNS)},
+).assign(general_head_conductance=("x", [32.0] + [0.0] * (COLUMNS - 1)))
+
+
+def equations():
+    """Those of `PLAIN`, in which every conductance is exactly 32."""
+    down, across = (sparse.diags([-1.0, 1.0], [0, 1], shape=(n - 1, n)) for n in (ROWS, COLUMNS))
+    gradient = sparse.vstack([sparse.kron(down, sparse.eye(COLUMNS)), sparse.kron(sparse.eye(ROWS), across)])
+    is_held = np.arange(ROWS * COLUMNS) % COLUMNS == 0
+    a = (32 * (gradient.T @ gradient + sparse.diags(1.0 * is_held))).tocsr()
+    a.eliminate_zeros()
+    return a, RECHARGE * 256**2 + 32 * 512.0 * is_held
+
+
+A, B = equations()
+
+
+def meets_the_tolerance(x):
+    residual = list(map(Fraction, B))
+    for (row, column), entry in A.todok().items():
+        residual[row] -= Fraction(entry) * Fraction(float(np.ravel(x)[column]))
+    return sum(it**2 for it in residual) <= Fraction(RTOL) ** 2 * sum(Fraction(it) ** 2 for it in B)
+
+
+def test_the_check_can_fail():
+    x = freewheel.solve(A, B, rtol=RTOL).x
+    assert meets_the_tolerance(x) and not meets_the_tolerance([float(f"{value:.13g}") for value in x])
+
+
+def test_pythons_doors_on_this_machine():
+    everything = [{"unknown": (0, len(B))}]
+    (scenario,) = series.scenarios(A, {"same": []}, b=B, rtol=RTOL, observe=everything, fetch=True).values()
+    fixed_point = freewheel.solve(freewheel.FixedPoint(sparse.eye(len(B)) - A / 256), B / 256, rtol=RTOL)
+    assert meets_the_tolerance(scenario.x) and meets_the_tolerance(scenario.observed)
+    assert meets_the_tolerance(fixed_point.x)
+    assert meets_the_tolerance(layered.solve(PLAIN, rtol=RTOL)["head"].values)
+
+
+def test_the_commands_doors(tmp_path):
+    system = support.save_system(tmp_path / "system", A, B)
+    support.freewheel("solve", system, f"--rtol={RTOL}", "--out", tmp_path / "x.npy", "--json").json()
+    assert meets_the_tolerance(np.load(tmp_path / "x.npy"))
+    PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+    state = support.freewheel(
+        "simulate", tmp_path / "plain.zarr", "--here", f"--rtol={RTOL}", "--out", tmp_path / "heads", "--json"
+    )
+    assert meets_the_tolerance(np.load(state.json()["out"]))
+
+
+@pytest.mark.parametrize("blocks", [1, 4])
+def test_a_clusters_doors_for_a_matrix(connected, blocks):
+    assert meets_the_tolerance(connected.solve(A, B, rtol=RTOL, blocks=blocks).x)
+    job = connected.watch(connected.submit(connected.load(f"plain-{blocks}", A, B, blocks=blocks), rtol=RTOL))
+    assert meets_the_tolerance(np.concatenate([connected.fetch(job, 0, 7), connected.fetch(job, 7)]))
+    assert meets_the_tolerance(connected.fetch_zones(job, [{"unknown": (0, 7)}, {"unknown": (7, len(B))}]))
+
+
+def test_a_clusters_doors_for_a_layered_model(connected, tmp_path):
+    PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+    (state,) = layered.simulate(tmp_path / "plain.zarr", connected, rtol=RTOL)
+    y, x = (axis.ravel() for axis in np.meshgrid(PLAIN.y, PLAIN.x, indexing="ij"))
+    assert meets_the_tolerance(state.window().values)
+    assert meets_the_tolerance(state.at_wells(x=x, y=y, layer=1).values)
+    assert meets_the_tolerance(layered.solve(PLAIN, rtol=RTOL, cluster=connected)["head"].values)
