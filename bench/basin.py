@@ -15,12 +15,12 @@ Heads are indexed by [row, column, layer].
 import argparse
 import json
 import math
-import multiprocessing
-import os
 import sys
 from dataclasses import dataclass
 
 import numpy as np
+
+from cores import on_all_cores
 
 CELL_AREA = 100.0**2
 THICKNESS = np.array([15.0, 25, 8, 40, 12, 50, 20, 60])
@@ -69,7 +69,7 @@ class Basin:
         grown = (range(max(span.start - 1, 0), min(span.stop + 1, self.side)) for span in (window.rows, window.columns))
         return Window(*grown)
 
-    def _dice(self, stream, rows, columns):
+    def dice(self, stream, rows, columns):
         """Uniform in [0, 1) at each lattice point, by SplitMix64's output function (Steele, Lea, Flood 2014)."""
         salt = np.uint64((self.seed * 1_000_003 + stream) * 0xD6E8FEB86659FD93 & (1 << 64) - 1)
         down = np.arange(rows.start, rows.stop, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
@@ -80,12 +80,12 @@ class Basin:
             bits *= np.uint64(multiplier)
         return np.ldexp((bits >> np.uint64(11)).astype(float), -53)
 
-    def _field(self, number, window, *wavelengths):
+    def field(self, number, window, *wavelengths):
         """A random field of about unit variance: lattices of dice, interpolated along rows and then down columns."""
         field = np.zeros((len(window.rows), len(window.columns)))
         for octave, wavelength in enumerate(wavelengths):
             (i, down), (j, along) = (np.divmod(np.array(span), wavelength) for span in (window.rows, window.columns))
-            lattice = self._dice(16 * number + octave, range(i[0], i[-1] + 2), range(j[0], j[-1] + 2)) - 0.5
+            lattice = self.dice(16 * number + octave, range(i[0], i[-1] + 2), range(j[0], j[-1] + 2)) - 0.5
             i, j, down, along = i - i[0], j - j[0], down[:, None] / wavelength, along / wavelength
             lines = (1 - along) * lattice[:, j] + along * lattice[:, j + 1]
             field += (1 - down) * lines[i] + down * lines[i + 1]
@@ -95,26 +95,26 @@ class Basin:
         conductivity = np.empty((len(window.rows), len(window.columns), LAYERS))
         for layer, typical in enumerate(TYPICAL_CONDUCTIVITY):
             spread = 1.5 if layer in AQUIFERS else 2.0
-            sheet = typical * np.exp(spread * self._field(layer, window, 3, 11, 47, 191))
+            sheet = typical * np.exp(spread * self.field(layer, window, 3, 11, 47, 191))
             if layer in AQUIFERS:
-                sheet[abs(self._field(10 + layer, window, 61, 233)) < 0.04] *= 50  # gravel channels
+                sheet[abs(self.field(10 + layer, window, 61, 233)) < 0.04] *= 50  # gravel channels
             conductivity[..., layer] = sheet
-        conductivity[abs(self._field(20, window, 701)) < 0.004, FIRST_FAULTED_LAYER:] *= 1e-4
+        conductivity[abs(self.field(20, window, 701)) < 0.004, FIRST_FAULTED_LAYER:] *= 1e-4
         return conductivity
 
     def river_bed(self, window):
-        wet = abs(self._field(21, window, 157, 613)) < RIVER_WIDTH[self.climate]
+        wet = abs(self.field(21, window, 157, 613)) < RIVER_WIDTH[self.climate]
         return RIVER_BED_CONDUCTANCE * (wet | (np.array(window.columns) == 0))
 
     def sources(self, window=None):
         """The right-hand side: what each cell would gain if all heads were zero."""
         window = window or self.whole
         sources = np.zeros((len(window.rows), len(window.columns), LAYERS))
-        river_stage = 50 + 10 * self._field(22, window, 409, 1601)
-        recharge = 1e-4 * CELL_AREA * np.exp(self._field(100 + 3 * self.night, window, 37, 307))
+        river_stage = 50 + 10 * self.field(22, window, 409, 1601)
+        recharge = 1e-4 * CELL_AREA * np.exp(self.field(100 + 3 * self.night, window, 37, 307))
         sources[..., 0] = self.river_bed(window) * river_stage + recharge
-        wells = self._dice(16 * 23, window.rows, window.columns) < 2e-4
-        demand = self._dice(16 * (101 + 3 * self.night), window.rows, window.columns)
+        wells = self.dice(16 * 23, window.rows, window.columns) < 2e-4
+        demand = self.dice(16 * (101 + 3 * self.night), window.rows, window.columns)
         sources[wells, PUMPED_LAYER] = -20 / (0.002 + demand[wells])
         return sources
 
@@ -137,14 +137,7 @@ class Basin:
     def squared_norms(self, heads, window=None, held=None, processes=None):
         """|b - A x|² and |b|² over a window, strip by strip on all the cores that we may use."""
         strips = (window or self.whole).strips()
-        processes = min(processes or len(os.sched_getaffinity(0)), len(strips))
-        if processes == 1:
-            parts = [self._squared_norms(heads, strip, held) for strip in strips]
-        else:
-            # Forked, so that the heads are shared and not copied.
-            with multiprocessing.get_context("fork").Pool(processes, _adopt, (self, heads, held)) as pool:
-                parts = pool.map(_check_strip, strips, chunksize=1)
-                pool.close(), pool.join()
+        parts = on_all_cores(lambda strip: self._squared_norms(heads, strip, held), strips, processes)
         return tuple(float(sum(terms)) for terms in zip(*parts))
 
     def _squared_norms(self, heads, strip, held):
@@ -154,16 +147,6 @@ class Basin:
     def relative_residual(self, heads, processes=None):
         residual, sources = self.squared_norms(heads, processes=processes)
         return math.sqrt(residual / sources)
-
-
-def _adopt(*task):
-    global _task
-    _task = task
-
-
-def _check_strip(strip):
-    basin, heads, held = _task
-    return basin._squared_norms(heads, strip, held)
 
 
 def main():

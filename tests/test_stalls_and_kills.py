@@ -12,6 +12,7 @@ import graphs
 from basin import Basin
 from lab import Cluster, Fleet, Lab, wait_until
 from lab.build import ROOT
+from province import Province
 from residuals import Saved
 from support import aquifer, freewheel, save_system
 
@@ -72,6 +73,13 @@ def test_the_nightly_benchmark_reports_its_figures_and_writes_night_zero(tmp_pat
     figures = nightly(tmp_path, "--fleet", fleet, "--out", tmp_path / "x.npy")
     assert all(figures[name] > 0 for name in "seconds resolve_seconds load_seconds sweeps bytes_per_unknown".split())
     assert Basin(150, seed=4).relative_residual(np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def test_the_nightly_benchmark_takes_the_province_from_zarr_and_counts_its_active_cells(tmp_path):
+    figures = nightly(tmp_path, "--model", "province", "--out", tmp_path / "x.npy")
+    province = Province(150, seed=4)
+    assert figures["active_cells"] == province.active(province.basin.whole).sum() and figures["resolve_seconds"] > 0
+    assert province.relative_residual(np.load(tmp_path / "x.npy")) == figures["checked_residuals"][0] < 1e-6
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,105 @@
+"""The models of the main job: what to load, how to ask for another night, and how to check the heads."""
+
+import os
+import subprocess
+from dataclasses import astuple, replace
+
+from lab.build import program
+
+RTOL = 1e-8
+LAYERS = 8
+
+
+class BasinJob:
+    """The workers generate it, and each night's right-hand side."""
+
+    name = "basin"
+
+    def __init__(self, options, _folder):
+        self._options = options
+        self.source = f"basin:side={options.side},seed={options.seed},climate={options.climate}"
+        self.cells = self.active_cells = options.side**2 * LAYERS
+        self.settings = {"climate": options.climate}
+
+    def night(self, number, _load):
+        """The arguments of `submit`."""
+        return [self.name, "--rtol", RTOL, *(["--night", number] if number else [])]
+
+    def check(self, night, heads, _job):
+        """The relative residual, and the most that it may be."""
+        from basin import Basin
+
+        basin = Basin(self._options.side, self._options.seed, self._options.climate, night)
+        return basin.relative_residual(heads), RTOL
+
+
+class ProvinceJob:
+    """It is written to Zarr off the clock, unsealed, and the workers read it as they would any user's model.
+
+    An older build is driven as well as it can be. If it cannot take a night's stresses from a store, it loads the night as
+    another model, on the clock. If its `rtol` is of the right-hand side, it is given an `atol` of 1e-8 of the outer flows
+    that an earlier run with the same --stores found. With no such run it is held only to its own, looser tolerance.
+    """
+
+    name = "province"
+
+    def __init__(self, options, folder):
+        from province import Province
+
+        self._province = Province(options.side, options.seed, 0, options.physics, options.outline, options.geology)
+        self._folder = (options.stores or folder).resolve()
+        abilities = subprocess.check_output([program("freewheel"), "submit", "--help"], text=True)
+        self._takes_stresses, self._knows_flows = "--stresses" in abilities, "flows" in abilities
+        self.source = self._store(0)
+        self._later = None if options.no_resolve else self._store(1, only_stresses=self._takes_stresses)
+        self._outer_flows = {night: float(it.read_text()) for night in (0, 1) if (it := self._note(night)).exists()}
+
+        self.cells, self.active_cells = self._province.basin.unknowns, self._province.active_cells()
+        self.settings = {name: getattr(options, name) for name in ("model", "physics", "outline", "geology")}
+        self.settings |= {"active_cells": self.active_cells, "cells": self.cells}
+        self.settings |= {"tolerance_of": "outer flows" if self._is_held_to_flows(0) else "right-hand side"}
+        self.settings |= {"resolve_loads_again": not self._takes_stresses}
+
+    def night(self, number, load):
+        """The arguments of `submit`."""
+        tolerance = ["--rtol", RTOL]
+        if not self._knows_flows and number in self._outer_flows:
+            # A hair less, since this run's flows will not be quite those of the last.
+            tolerance = ["--rtol", 0, "--atol", 0.999 * RTOL * self._outer_flows[number]]
+        if number == 0:
+            return [self.name, *tolerance]
+        if self._takes_stresses:
+            return [self.name, "--stresses", self._later, *tolerance]
+        load(self._later, "another-night")
+        return ["another-night", *tolerance]
+
+    def check(self, night, heads, job):
+        """The relative residual, and the most that it may be."""
+        imbalance, outer_flows = replace(self._province, night=night).norms(heads)
+        limit = RTOL if self._is_held_to_flows(night) else RTOL * job["rhs_norm"] / outer_flows
+        if imbalance / outer_flows <= limit:
+            self._note(night).write_text(repr(outer_flows))
+        return imbalance / outer_flows, limit
+
+    def _is_held_to_flows(self, night):
+        return self._knows_flows or night in self._outer_flows
+
+    def _note(self, night):
+        return self._path("outer-flows", night).with_suffix(".txt")
+
+    def _path(self, kind, night):
+        return self._folder / "-".join(map(str, [kind, *astuple(replace(self._province, night=night))]))
+
+    def _store(self, night, only_stresses=False):
+        from province_store import write
+
+        store = self._path("stresses" if only_stresses else "province", night).with_suffix(".zarr")
+        if not store.exists():
+            # Under another name until it is whole, since it may be found by a later run.
+            unfinished = store.with_suffix(f".{os.getpid()}")
+            write(replace(self._province, night=night), unfinished, only_stresses=only_stresses)
+            unfinished.rename(store)
+        return store
+
+
+MODELS = {"basin": BasinJob, "province": ProvinceJob}

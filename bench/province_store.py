@@ -1,0 +1,69 @@
+"""The province in Zarr, in the very form that xarray gives it by default, but a chunk at a time on all cores."""
+
+import math
+
+import numpy as np
+import xarray as xr
+import zarr
+
+from basin import CELL_AREA, LAYERS, RIVER_BED_CONDUCTANCE, Window
+from cores import on_all_cores
+from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER
+
+CHUNK = 256
+WIDTH = math.sqrt(CELL_AREA)
+CONDUCTANCES = {
+    "general_head": {"general_head_conductance": RIVER_BED_CONDUCTANCE},
+    "river_stage": {"river_conductance": RIVER_BED_CONDUCTANCE},
+    "drain_elevation": {"drain_conductance": DRAIN_CONDUCTANCE},
+}
+
+
+def write(province, path, months=0, only_stresses=False):
+    """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's."""
+    side, times = province.basin.side, 30.0 * np.arange(1, months + 1)
+
+    def grids(window):
+        """Each variable's dimensions and values."""
+        recharge = province.stresses(window)[0]
+        seasons = (("y", "x", "time"), recharge[..., None] * (1 + 0.8 * np.sin(times / 58)))
+        found = {"recharge": seasons if months else (("y", "x"), recharge)}
+        if only_stresses:
+            return found
+        aquifer = province.aquifer(window)
+        found |= {name: (("y", "x"), aquifer["top"] - depth) for name, depth in [("top", 0), ("initial_head", 3)]}
+        aquifer |= {"k_vertical": ANISOTROPY * aquifer["k"]}
+        for name in aquifer.keys() - {"top"}:
+            values = aquifer[name]
+            values = values if values.ndim == 3 else np.where(np.arange(LAYERS) == 0, values[..., None], np.nan)
+            found[name] = (("y", "x", "layer"), values)
+        return {name: grid for name, grid in found.items() if months or name != "initial_head"}
+
+    def write_chunk(window):
+        for name, (_, values) in grids(window).items():
+            zarr.open_array(path, path=name)[window.within(province.basin.whole)] = values
+        pumping = province.stresses(window)[1]
+        rows, columns = np.nonzero(pumping)
+        return np.stack([rows + window.rows.start, columns + window.columns.start, -pumping[rows, columns]])
+
+    samples, group = grids(Window(range(1), range(1))), zarr.open_group(path, mode="w-")
+    for name, (dimensions, sample) in samples.items():
+        chunks = [{"layer": LAYERS, "time": 1}.get(dimension, CHUNK) for dimension in dimensions]
+        shape, fill = (side, side, *sample.shape[2:]), False if sample.dtype == bool else np.nan
+        group.create_array(
+            name, shape=shape, dtype=sample.dtype, chunks=chunks, fill_value=fill, dimension_names=dimensions
+        )
+    spans = [range(side)[start : start + CHUNK] for start in range(0, side, CHUNK)]
+    wells = np.hstack(on_all_cores(write_chunk, [Window(rows, columns) for rows in spans for columns in spans]))
+    rows, columns, rates = wells[:, np.lexsort(wells[1::-1])]
+
+    centres = WIDTH * np.arange(side)
+    rest = xr.Dataset({"well_layer": PUMPED_LAYER}, {"y": centres, "x": centres, "layer": np.arange(LAYERS)})
+    rest = rest.assign(well_y=("well", WIDTH * rows), well_x=("well", WIDTH * columns), well_rate=("well", rates))
+    for name in CONDUCTANCES.keys() & samples.keys():
+        rest = rest.assign(CONDUCTANCES[name])
+    if not only_stresses:
+        rest["convertible"] = (rest.layer == 0) & (province.physics == "table")
+    if months:
+        rest = rest.assign_coords(time=times).assign(specific_storage=1e-5, specific_yield=0.15)
+    rest.to_zarr(path, mode="a", consolidated=False)
