@@ -42,6 +42,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [replication-and-takeover.md](replication-and-takeover.md) | Copies, successors and seats |
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
+| [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | Runs of neighbours, by speed, and one rule for moving them |

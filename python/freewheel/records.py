@@ -101,6 +101,8 @@ class Job:
     relative_residual: float | None
     """That of the latest snapshot, if there has been one."""
     certificate: Certificate | None = field(repr=False)
+    loss: str | None
+    """From `Cluster.status`, if some block of a certified result has no copy: which, and what to do."""
     json: dict[str, Any] = field(repr=False, compare=False)
     """Every field of the API's answer, such as `history` and `events`."""
 
@@ -110,6 +112,7 @@ class Job:
             **{name: json[name] for name in ("id", "state", "message", "method", "elapsed_s")},
             relative_residual=json.get("relative_residual"),
             certificate=read(Certificate, json) if json["certified"] else None,
+            loss=json.get("loss", {}).get("message"),
             json=json,
         )
 

@@ -73,7 +73,9 @@ export class JobView {
     if (job.snapshot !== undefined) reports.push([job.tallied_s, job.relative_residual]);
     const estimates = this.estimates.filter((it) => it.estimated_relative_residual !== null).map((it) => [it.elapsed_s, it.estimated_relative_residual]);
     const now = Math.max(job.elapsed_s, live?.elapsed_s ?? 0);
-    const finish = job.state === "running" ? forecast(estimates.length > 2 ? estimates : reports, tolerance) : null;
+    // A job that says what it is waiting for has no finish that could be foretold.
+    const isMoving = job.state === "running" && !job.message;
+    const finish = isMoving ? forecast(estimates.length > 2 ? estimates : reports, tolerance) : null;
 
     show(byId("headline"),
       html("b", {}, `Job ${job.id}`),
@@ -89,7 +91,7 @@ export class JobView {
       figure("time", duration(now)),
       figure("sweeps", (live ?? job).sweeps?.toFixed(0)),
       live && figure("estimated residual", live.estimated_relative_residual?.toExponential(1)),
-      job.state === "running" && figure("estimated finish", finish && (finish[0] > now ? `in ${duration(finish[0] - now)}` : "any moment")));
+      isMoving && figure("estimated finish", finish && (finish[0] > now ? `in ${duration(finish[0] - now)}` : "any moment")));
 
     drawChart(byId("chart"), { reports, estimates, tolerance, finish, now, events: job.events, certified: job.certified });
     this.blocks?.draw(job);

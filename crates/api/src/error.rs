@@ -7,7 +7,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use freewheel_protocol::Refusal;
+use freewheel_protocol::{BlobName, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -61,6 +61,14 @@ impl Error {
         Self::new(ErrorKind::Unavailable, message)
     }
 
+    pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName, site: &str) -> Self {
+        let message = format!(
+            "block {block} of dataset {dataset} is lost: no worker at site {site} has a sound copy. If it is of a \
+             result, solve that job again; if it is of a model, load that again under the same name"
+        );
+        Self::new(ErrorKind::Storage, message)
+    }
+
     /// Whether asking again, perhaps of another worker, may help.
     pub fn is_passing(&self) -> bool {
         self.kind == ErrorKind::Unavailable
@@ -75,7 +83,7 @@ impl From<Refusal> for Error {
             Refusal::Conflict(_) => ErrorKind::Conflict,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
-            Refusal::Unavailable => ErrorKind::Unavailable,
+            Refusal::Unavailable | Refusal::OutOfReach(_) => ErrorKind::Unavailable,
         };
         Self::new(kind, refusal)
     }

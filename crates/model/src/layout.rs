@@ -1,11 +1,15 @@
 //! How a system is cut into blocks and shared among sites: small enough for every worker to hold.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Grid, Hash, Result, Tile,
+    Grid, Hash, Result, SiteShare, Tile,
     error::{ensure, invalid},
     kind::Nonlinear,
 };
@@ -51,6 +55,7 @@ pub struct Layout {
     pub by_layers: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.
     pub overlap: u32,
+    /// The site that holds each share of the blocks. A site is named twice if it has taken over the share of a lost one.
     pub sites: Vec<String>,
     /// A site's blocks are consecutive, and blocks with close ids tend to be close in the system.
     pub blocks: Vec<BlockInfo>,
@@ -101,6 +106,24 @@ impl Layout {
         self.block_ids().filter(move |&id| self.site_of(id) == site)
     }
 
+    /// Each site once.
+    pub fn distinct_sites(&self) -> BTreeSet<&str> {
+        self.sites.iter().map(String::as_str).collect()
+    }
+
+    /// Shares that make the same cut again, since a cut depends on them only through their numbers of blocks.
+    pub fn shares(&self) -> Vec<SiteShare> {
+        let blocks = |share| self.blocks.iter().filter(|block| usize::from(block.site) == share).count() as f64;
+        self.sites.iter().enumerate().map(|(at, name)| SiteShare { name: name.clone(), share: blocks(at) }).collect()
+    }
+
+    /// Whether this is the other layout with some share moved to another site. The blocks then have the same bytes.
+    pub fn is_relocation_of(&self, other: &Self) -> bool {
+        self.sites != other.sites
+            && self.sites.len() == other.sites.len()
+            && *self == Self { sites: self.sites.clone(), ..other.clone() }
+    }
+
     /// Whether the blocks are as large and lie at the same sites, as those of a model and of its edits do.
     pub fn is_cut_like(&self, other: &Self) -> bool {
         self.sites == other.sites && self.blocks == other.blocks
@@ -132,9 +155,6 @@ impl Layout {
         ensure!(self.damping.is_none_or(|damping| (0.0..1.0).contains(&damping)), "a damping is from 0 to under 1");
         ensure!(self.grid.is_none() || self.by_layers.is_none(), "a grid cannot be numbered in two ways");
         let grid = self.grid.or(self.by_layers);
-        let mut names: Vec<_> = self.sites.iter().collect();
-        names.sort();
-        ensure!(names.is_sorted_by(|a, b| a < b), "the layout names a site twice");
         ensure!(self.blocks.is_sorted_by_key(|block| block.site), "a site's blocks must be consecutive");
         for (id, block) in self.blocks.iter().enumerate() {
             let (rows, span) = (u64::from(block.rows), &block.span);

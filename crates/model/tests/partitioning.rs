@@ -157,7 +157,7 @@ fn a_layout_that_contradicts_itself_is_refused() {
         |layout| layout.overlap = u32::MAX,
         |layout| layout.grid = None,
         |layout| layout.sites.truncate(2),
-        |layout| layout.sites[1] = layout.sites[0].clone(),
+        |layout| layout.blocks[8].site = 3,
         |layout| layout.blocks.swap(0, 8),
         |layout| layout.blocks[0] = layout.blocks[1].clone(),
     ];

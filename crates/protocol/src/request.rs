@@ -47,6 +47,8 @@ pub enum Request {
     DeleteJob(JobId),
     /// [`Reply::Cluster`].
     Cluster,
+    /// [`Reply::Losses`].
+    Losses,
     /// [`Reply::Workers`].
     Workers {
         site: String,
@@ -111,6 +113,7 @@ pub enum Reply {
     Uploads { rhs: DatasetId, guess: DatasetId },
     Job(Box<JobRecord>),
     Cluster(ClusterView),
+    Losses(Vec<Loss>),
     Workers(Vec<WorkerView>, Vec<LinkView>),
     Locations(Vec<Location>),
 }
@@ -128,6 +131,9 @@ pub enum Refusal {
     Storage(String),
     #[error("the upload was forgotten, because it took too long or the coordinator changed; begin it again")]
     UploadExpired,
+    /// Nothing was done, and nothing can be until a site is heard from again.
+    #[error("{0}")]
+    OutOfReach(String),
     /// The request may have taken effect, or may yet.
     #[error("the cluster did not answer in time; it is safe to ask again")]
     Unavailable,
@@ -145,12 +151,25 @@ pub struct SiteView {
     pub name: String,
     pub lead: WorkerId,
     pub reachable: bool,
+    /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
+    pub absent: bool,
     pub workers: u32,
     pub machines: u32,
     /// The sum of its workers' speeds.
     pub speed: f64,
     /// Blobs that are on fewer machines than they should be.
     pub short_of_copies: u32,
+}
+
+/// Blocks of a model or a result of which the sites that answer have no copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loss {
+    pub model: ModelId,
+    /// Present if it is this job's result, and absent if it is the model itself.
+    pub job: Option<JobId>,
+    pub blocks: Vec<BlockId>,
+    /// For some of them, no worker that is down had a copy either, so waiting will not help.
+    pub is_for_good: bool,
 }
 
 /// What the running job is doing right now. Estimates from live values: never a report, and never certified.
@@ -212,6 +231,8 @@ pub struct Location {
     pub home: Option<Contact>,
     pub mirror: Option<WorkerId>,
     pub copies: Vec<(Hash, Contact)>,
+    /// No sound copy is left, not even on a worker that is down.
+    pub is_lost: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -219,4 +240,15 @@ pub struct Contact {
     pub worker: WorkerId,
     pub machine: String,
     pub api: String,
+}
+
+/// "block 3", or "blocks 3, 7 and 12 others".
+pub fn name_blocks(blocks: &[BlockId]) -> String {
+    const NAMED: usize = 12;
+    let named = blocks.iter().take(NAMED).map(BlockId::to_string).collect::<Vec<_>>().join(", ");
+    match blocks.len() {
+        1 => format!("block {named}"),
+        ..=NAMED => format!("blocks {named}"),
+        all => format!("blocks {named} and {} others", all - NAMED),
+    }
 }

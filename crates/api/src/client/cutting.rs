@@ -5,7 +5,7 @@ use freewheel_model::{Cutting, Gallery, Layout, Origin, SiteShare, default_block
 use freewheel_protocol::MAX_BLOCKS;
 
 use super::{Client, Transport};
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, json::Site};
 
 /// How the user wants a model cut. What is `None` is chosen to suit the system and the cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,7 +25,11 @@ impl Client {
         let (sites, workers) = match &self.shared.transport {
             Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
             Transport::Tls { .. } => match self.model(name).await {
-                Ok(model) => return Ok((as_before(&*self.layout(model.id).await?), false)),
+                Ok(model) => {
+                    let layout = self.layout(model.id).await?;
+                    let sites = self.shares_in_reach(&layout).await?;
+                    return Ok((Cutting { sites, ..as_before(&layout) }, false));
+                }
                 Err(error) if error.kind == ErrorKind::NotFound => self.shares().await?,
                 Err(error) => return Err(error),
             },
@@ -36,12 +40,23 @@ impl Client {
         Ok((Cutting { sites, blocks, overlap, workers, ..Cutting::default() }, is_new))
     }
 
+    /// A stored model's shares, with those of absent sites given to others. A site that has just fallen silent is waited for.
+    async fn shares_in_reach(&self, layout: &Layout) -> Result<Vec<SiteShare>> {
+        let mut patience = self.patience();
+        loop {
+            match reassign(layout.shares(), &self.cluster().await?.sites) {
+                Err(error) => patience.endure(error).await?,
+                shares => return shares,
+            }
+        }
+    }
+
     /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
     async fn shares(&self) -> Result<(Vec<SiteShare>, usize)> {
         let mut patience = self.patience();
         loop {
             let mut sites = self.cluster().await?.sites;
-            sites.retain(|site| site.reachable && site.machines >= 2 && site.speed > 0.0);
+            sites.retain(can_store);
             if !sites.is_empty() {
                 let workers = sites.iter().map(|site| site.workers as usize).sum();
                 let speeds = sites.into_iter().map(|site| (site.name, site.speed));
@@ -54,11 +69,29 @@ impl Client {
     }
 }
 
-/// A cut depends on the sites' shares only through their numbers of blocks.
+fn can_store(site: &Site) -> bool {
+    site.reachable && site.machines >= 2 && site.speed > 0.0
+}
+
+/// Each share of an absent site goes, whole, to the site that then has the least to do for its speed.
+fn reassign(mut shares: Vec<SiteShare>, sites: &[Site]) -> Result<Vec<SiteShare>> {
+    for at in 0..shares.len() {
+        let Some(silent) = sites.iter().find(|site| site.name == shares[at].name && !site.reachable) else { continue };
+        let burden = |site: &Site| {
+            let held: f64 = shares.iter().filter(|share| share.name == site.name).map(|share| share.share).sum();
+            (held + shares[at].share) / site.speed
+        };
+        let heir = sites.iter().filter(|site| can_store(site)).min_by(|a, b| burden(a).total_cmp(&burden(b)));
+        let out_of_reach =
+            || Error::unavailable(format!("site {}, which has part of the model, does not answer", silent.name));
+        shares[at].name = heir.filter(|_| silent.absent).ok_or_else(out_of_reach)?.name.clone();
+    }
+    Ok(shares)
+}
+
 fn as_before(layout: &Layout) -> Cutting {
-    let share = |site: &String| SiteShare { name: site.clone(), share: layout.blocks_at(site).count() as f64 };
     let (blocks, overlap) = (Some(layout.blocks.len() as u32), Some(layout.overlap));
-    Cutting { sites: layout.sites.iter().map(share).collect(), blocks, overlap, ..Cutting::default() }
+    Cutting { sites: layout.shares(), blocks, overlap, ..Cutting::default() }
 }
 
 pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {

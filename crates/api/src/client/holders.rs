@@ -103,6 +103,9 @@ impl Holders {
         let (mut patience, mut stale) = (self.client.patience(), None);
         loop {
             let places = self.places_near(block, stale).await?;
+            if places.iter().any(|place| place.block == block.0 && place.lost) {
+                return Err(Error::lost(self.pinned.blob(block), self.layout.site_of(block)));
+            }
             match self.ask_once(&self.holders(block, &places), call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {

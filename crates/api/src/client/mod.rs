@@ -48,7 +48,7 @@ use transport::Transport;
 
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Job, Model},
+    json::{Checkup, Cluster, Job, Loss, Model},
     server::{Gateway, router},
 };
 
@@ -119,6 +119,10 @@ impl Client {
 
     pub async fn cluster(&self) -> Result<Cluster> {
         self.ask(Call::get("/v1/cluster")).await
+    }
+
+    pub async fn losses(&self) -> Result<Vec<Loss>> {
+        self.ask(Call::get("/v1/losses")).await
     }
 
     /// Has the worker at this address examine itself. It is asked only once.

@@ -60,9 +60,10 @@ impl Reservation {
 
     /// Where each block of a dataset is, or should go.
     pub async fn places(&self, dataset: u64) -> Result<Vec<Place>> {
-        let calls: Vec<_> = self.layout.sites.iter().map(|site| places_call(dataset, site)).collect();
+        let calls: Vec<_> = self.layout.distinct_sites().into_iter().map(|site| places_call(dataset, site)).collect();
         let sites = calls.iter().map(|call| self.client.ask_once::<Vec<Place>>(call));
-        let places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
+        let mut places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
+        places.sort_by_key(|place| place.block);
         let are_whole = places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids());
         if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }
     }

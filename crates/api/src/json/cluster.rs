@@ -22,6 +22,8 @@ pub struct Site {
     /// The id of the worker that leads it.
     pub lead: String,
     pub reachable: bool,
+    /// It has been out of reach for so long that its jobs are paused, and its models may be loaded elsewhere.
+    pub absent: bool,
     pub workers: u32,
     pub machines: u32,
     /// The sum of its workers' speeds.
@@ -120,8 +122,8 @@ impl Cluster {
 }
 
 impl From<SiteView> for Site {
-    fn from(SiteView { name, lead, reachable, workers, machines, speed, short_of_copies, .. }: SiteView) -> Self {
-        Self { name, lead: lead.to_string(), reachable, workers, machines, speed, short_of_copies }
+    fn from(SiteView { name, lead, reachable, absent, workers, machines, speed, short_of_copies }: SiteView) -> Self {
+        Self { name, lead: lead.to_string(), reachable, absent, workers, machines, speed, short_of_copies }
     }
 }
 

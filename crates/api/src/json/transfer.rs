@@ -118,6 +118,8 @@ pub struct Place {
     #[schema(value_type = Option<String>)]
     pub mirror: Option<WorkerId>,
     pub copies: Vec<Holder>,
+    /// No sound copy is left, not even on a worker that is down.
+    pub lost: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -218,8 +220,8 @@ impl From<Pinned> for Upload {
 }
 
 impl From<Location> for Place {
-    fn from(Location { block, home, mirror, copies }: Location) -> Self {
+    fn from(Location { block, home, mirror, copies, is_lost }: Location) -> Self {
         let copies = copies.into_iter().map(|(hash, holder)| Holder { hash, machine: holder.machine, api: holder.api });
-        Self { block: block.0, home: home.map(|home| home.api), mirror, copies: copies.collect() }
+        Self { block: block.0, home: home.map(|home| home.api), mirror, copies: copies.collect(), lost: is_lost }
     }
 }

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Link},
+    json::{Checkup, Cluster, Link, Loss},
 };
 
 /// A site that takes longer is shown without its workers.
@@ -26,6 +26,7 @@ const SILENT_SITE_PATIENCE: Duration = Duration::from_millis(300);
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(cluster))
+        .routes(routes!(losses))
         .routes(routes!(health))
         .routes(routes!(checkup))
         .routes(routes!(drain))
@@ -52,6 +53,12 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
         }
     }
     Ok(Cluster::new(view, workers, links))
+}
+
+/// The models and results that have blocks without a copy. A copy that has rotted counts until it is read or scrubbed.
+#[utoipa::path(get, path = "/v1/losses", tag = "cluster", responses((status = 200, body = Vec<Loss>)))]
+async fn losses(State(gateway): Worker) -> Result<Json<Vec<Loss>>> {
+    ask!(gateway, Request::Losses, Reply::Losses(losses) => Json(losses.into_iter().map(Loss::from).collect()))
 }
 
 /// Answers if this process is running. Needs no token.

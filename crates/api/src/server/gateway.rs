@@ -84,15 +84,15 @@ impl Gateway {
         job.ok_or_else(|| Error::not_found(format!("there is no job {id}")))
     }
 
-    /// Reads the model with this name, or else this number.
+    /// Reads the newest model with this name, or else this number.
     pub(super) async fn model(&self, name: &str) -> Result<Arc<ModelRecord>> {
         let models = self.read(keys::MODELS).await?.models;
-        let named = models.values().find(|model| model.name == name);
+        let named = models.values().rfind(|model| model.name == name);
         let Some(model) = named.or_else(|| models.get(&ModelId(name.parse().ok()?))) else {
             self.models.remove(name);
             return Err(Error::not_found(format!("there is no model {name:?}; load it first")));
         };
-        self.remember(model);
+        models.values().filter(|twin| twin.name == model.name).for_each(|twin| self.remember(twin));
         Ok(model.clone())
     }
 
@@ -141,7 +141,11 @@ impl Gateway {
         }
         let locate = Request::Locate { site: self.handle.config().site.clone(), dataset: name.dataset };
         let locations = ask!(self, locate, Reply::Locations(locations) => locations)?;
-        let copies = locations.into_iter().filter(|location| location.block == name.block).flat_map(|at| at.copies);
+        let location = locations.into_iter().find(|location| location.block == name.block);
+        if location.as_ref().is_some_and(|location| location.is_lost) {
+            return Err(Error::lost(name, &self.handle.config().site));
+        }
+        let copies = location.into_iter().flat_map(|location| location.copies);
         let fetch = |holder| async move { self.handle.fetch(holder, name).await.map_err(Error::unavailable) };
         let holders = copies.filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder.worker);
         hedge::first_success(holders.map(fetch).collect()).await

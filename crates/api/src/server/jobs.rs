@@ -7,14 +7,18 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
-use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Reply, Request, Rhs, keys};
+use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Refusal, Reply, Request, Rhs, keys};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, gateway::ask, watch};
+use super::{
+    Gateway, Routes, Worker,
+    gateway::{PATIENCE, ask},
+    watch,
+};
 use crate::{
-    Client, Error, ErrorKind, Result,
+    Client, Error, Result,
     client::fresh_key,
     json::{BeginUpload, Job, Model, Submission, Uploading},
 };
@@ -73,16 +77,19 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         let model = if let Some(model) = remembered { model } else { gateway.model(&submission.model).await? };
         return client.submit_edited(&Model::from(&*model), submission).await;
     }
-    let submit = async |model: &ModelRecord| ask!(gateway, Request::Submit(spec(submission.clone(), model)?), Reply::Job(job) => Job::from(&*job));
+    let request = |model: &ModelRecord| spec(submission.clone(), model).map(Request::Submit);
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
-    if let Some(model) = gateway.models.get(&submission.model) {
-        match submit(&model).await {
-            Err(Error { kind: ErrorKind::NotFound | ErrorKind::Invalid | ErrorKind::Conflict, .. }) => {}
-            outcome => return outcome,
+    if let Some(Ok(request)) = gateway.models.get(&submission.model).map(|model| request(&model)) {
+        match gateway.handle.request(request, PATIENCE).await {
+            Ok(Reply::Job(job)) => return Ok(Job::from(&*job)),
+            Err(refusal @ (Refusal::Unavailable | Refusal::Storage(_) | Refusal::UploadExpired)) => {
+                return Err(refusal.into());
+            }
+            _ => {}
         }
     }
     let model = gateway.model(&submission.model).await?;
-    submit(&model).await
+    ask!(gateway, request(&model)?, Reply::Job(job) => Job::from(&*job))
 }
 
 fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {

@@ -8,7 +8,7 @@ use std::{
 use console::style;
 use freewheel_api::{
     Client,
-    json::{Checkup, Cluster, JobState, Worker},
+    json::{Checkup, Cluster, JobState, Loss, Worker},
 };
 use futures::{StreamExt, stream};
 use indicatif::DecimalBytes;
@@ -79,7 +79,7 @@ async fn examine(client: &Client) -> Result<Vec<Finding>> {
         findings.extend([certificates(&examined), disks(&examined), etcd(&examined)]);
     }
     if let Ok(cluster) = cluster {
-        findings.extend([links(&cluster), copies(&cluster), jobs(client).await]);
+        findings.extend([links(&cluster), copies(&cluster, client.losses().await), jobs(client).await]);
     }
     Ok(findings)
 }
@@ -180,13 +180,14 @@ fn links(cluster: &Cluster) -> Finding {
     Finding::new("links", summary, cut_off.chain(slow).collect())
 }
 
-fn copies(cluster: &Cluster) -> Finding {
+fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Finding {
     let problems = cluster.sites.iter().filter(|site| site.reachable).filter_map(|site| match site.short_of_copies {
         _ if site.machines < 2 => Some(format!("{} cannot keep two copies; start another machine there", site.name)),
         0 => None,
         short => Some(format!("{} has {} on one machine only; they are being copied", site.name, many(short, "blob"))),
     });
-    let problems: Vec<_> = problems.collect();
+    let losses = losses.map_or_else(|error| vec![error.message], |all| all.into_iter().map(|it| it.message).collect());
+    let problems: Vec<_> = problems.chain(losses).collect();
     let summary = if problems.is_empty() { "everything is on two machines" } else { "some are missing" };
     Finding::new("copies", summary.into(), problems)
 }

@@ -1,10 +1,13 @@
 //! Commands about jobs.
 
-use std::{path::PathBuf, time::Instant};
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use freewheel_api::{
     Vectors,
-    json::{Estimate, Job, Submission},
+    json::{Estimate, Job, Loss, Submission},
 };
 use serde::Serialize;
 
@@ -17,6 +20,9 @@ use crate::{
     display::{self, Output},
     exit::{Exit, Result},
 };
+
+/// A job's record is read from etcd, and can be shown even when no coordinator answers to say what is lost.
+const PATIENCE_FOR_LOSSES: Duration = Duration::from_secs(2);
 
 /// Submit a job on a stored model
 #[derive(clap::Args)]
@@ -106,23 +112,32 @@ pub struct Status {
 }
 
 #[derive(Serialize)]
-struct LiveJob<'a> {
+struct JobNow<'a> {
     #[serde(flatten)]
     job: &'a Job,
-    estimate: Option<Estimate>,
+    /// Present if it was asked for, though it may be null.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    estimate: Option<Option<Estimate>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    loss: Option<&'a Loss>,
 }
 
 impl Status {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
         let job = client.status(self.job).await?;
-        let text = || display::status(&job, None);
-        if self.live {
-            let estimate = client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id);
-            output.result(&LiveJob { job: &job, estimate }, || text() + &display::estimate(estimate));
-        } else {
-            output.result(&job, text);
-        }
+        let losses = match job.certified {
+            true => tokio::time::timeout(PATIENCE_FOR_LOSSES, client.losses()).await.ok().and_then(|it| it.ok()),
+            false => None,
+        };
+        let loss = losses.iter().flatten().find(|loss| loss.job == Some(job.id));
+        let estimate = match self.live {
+            true => Some(client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id)),
+            false => None,
+        };
+        output.result(&JobNow { job: &job, estimate, loss }, || {
+            display::status(&job, None) + &display::estimate(estimate.flatten()) + &display::loss(loss)
+        });
         Ok(Exit::Done)
     }
 }

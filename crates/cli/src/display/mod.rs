@@ -16,7 +16,7 @@ use console::style;
 pub use inspection::inspection;
 pub use lists::{cluster, jobs, models};
 pub use progress::{Descent, Steps};
-pub use reports::{estimate, member, status, verdict, verification};
+pub use reports::{estimate, loss, member, status, verdict, verification};
 use serde::Serialize;
 pub use water::{budget, heads};
 

@@ -1,7 +1,7 @@
 //! A job's status, and its certificate.
 
 use console::style;
-use freewheel_api::json::{Estimate, Job, JobState, Residual, Verification};
+use freewheel_api::json::{Estimate, Job, JobState, Loss, Residual, Verification};
 use freewheel_certificate::{Norm, Proof};
 
 use super::{count, hint, seconds, table::facts};
@@ -111,6 +111,10 @@ pub fn estimate(estimate: Option<Estimate>) -> String {
         let caveat = aside("from live values: not certified".into());
         Some(("estimate", format!("{:.1e} after {sweeps:.0} sweeps  {caveat}", estimated_relative_residual?)))
     }))
+}
+
+pub fn loss(loss: Option<&Loss>) -> String {
+    loss.map(|loss| format!("{} But {}.\n", style("✗").red().bold(), loss.message)).unwrap_or_default()
 }
 
 pub fn verification(of: &Job, verification: &Verification, is_result: bool) -> String {

@@ -45,9 +45,7 @@ impl Mesh {
 
     /// A layout without a grid records no tiles, but they follow from how many blocks each site has.
     fn tiles(&self, layout: &Layout) -> Result<Vec<Tile>> {
-        let share = |name: &String| SiteShare { name: name.clone(), share: layout.blocks_at(name).count() as f64 };
-        let sites: Vec<_> = layout.sites.iter().map(share).collect();
-        Ok(tiles(self.parcels, &sites, layout.blocks.len() as u32, false)?
+        Ok(tiles(self.parcels, &layout.shares(), layout.blocks.len() as u32, false)?
             .1
             .into_iter()
             .map(|(_, tile)| tile)

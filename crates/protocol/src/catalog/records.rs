@@ -7,7 +7,7 @@ use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
+use crate::{DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
 
 /// A record is written whole at every change, so its lists are bounded.
 const MOST_MILESTONES: usize = 128;
@@ -58,6 +58,8 @@ pub struct JobRecord {
     /// If the right-hand side was generated, and so can be again.
     pub rhs_gallery: Option<Gallery>,
     pub guess: Option<Dataset>,
+    /// The job whose result was asked for as the guess. That job may since have been deleted.
+    pub from_job: Option<JobId>,
     pub options: JobOptions,
     /// If the tolerance is relative to it: the least that the starting residual can be, once that has been measured.
     pub start: Option<f64>,
@@ -162,6 +164,7 @@ impl JobRecord {
             rhs,
             rhs_gallery: None,
             guess: None,
+            from_job: if let Guess::Result(earlier) = spec.guess { Some(earlier) } else { None },
             options: spec.options,
             start: None,
             state: JobState::Queued,

@@ -7,11 +7,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use freewheel_model::{Gallery, Layout};
 
-use super::{
-    Coordinator,
-    sites::{Sites, name_blocks},
-};
-use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Time};
+use super::{Coordinator, sites::Sites};
+use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Time, name_blocks};
 
 /// A client is silent while it uploads, which may take hours.
 const UPLOAD_LIFETIME: Duration = Duration::from_secs(6 * 3600);

@@ -6,46 +6,74 @@ use super::{
     requests::{Answer, check_name},
     sites::Sites,
 };
-use crate::{DatasetId, JobId, JobRecord, JobSpec, JobState, ModelId, Refusal, Reply, Rhs, Time};
+use crate::{DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time};
 
 impl Coordinator {
-    pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId) -> Answer {
+    pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId, sites: &Sites) -> Answer {
         check_name("a job's key", key)?;
-        self.model(model)?;
-        // The same vectors again restore any blocks of them that were lost.
-        if let Some(job) = self.job_with_key(key) {
-            let guess = job.guess.filter(|_| !job.state.has_ended()).unwrap_or(job.rhs);
-            return if job.model == model {
-                Ok(Some(Reply::Uploads { rhs: job.rhs.id, guess: guess.id }))
-            } else {
-                Err(key_is_taken(job))
-            };
-        }
+        let own_rhs = self.model(model)?.rhs;
+        sites.check_presence(&self.ledger.wanted.layouts[&model])?;
+        // The same vectors again restore any blocks of them that were lost, so they go where they went before. Any other
+        // vector is sent only to be compared, and must not get among the blocks of a dataset that is not yet pinned.
+        let (rhs, guess) = match self.job_with_key(key) {
+            Some(job) if job.model == model => (
+                Some(job.rhs).filter(|&rhs| rhs != own_rhs && job.rhs_gallery.is_none()),
+                job.guess.filter(|_| job.from_job.is_none() && !job.state.has_ended()),
+            ),
+            Some(job) if !self.are_twins(job.model, model) => return Err(key_is_taken(job)),
+            _ => (None, None),
+        };
         if self.drafts.uploads.get(key).is_none_or(|uploads| uploads.model != model) {
             let (rhs, guess) = (DatasetId(self.ledger.take_number()), DatasetId(self.ledger.take_number()));
             self.drafts.uploads.insert(key.into(), Uploads { model, rhs, guess, asked_at: now });
         }
-        let Uploads { rhs, guess, .. } = self.drafts.uploads[key];
-        Ok(Some(Reply::Uploads { rhs, guess }))
+        let fresh = &self.drafts.uploads[key];
+        Ok(Some(Reply::Uploads {
+            rhs: rhs.map_or(fresh.rhs, |it| it.id),
+            guess: guess.map_or(fresh.guess, |it| it.id),
+        }))
     }
 
     pub(super) fn submit(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Answer {
+        let model = self.model(spec.model)?;
+        if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
+            let presence = sites.check_presence(&self.ledger.wanted.layouts[&model.id]);
+            presence.inspect_err(|_| self.drafts.jobs.retain(|_, draft| draft.record.key != spec.key))?;
+        } else {
+            // Whatever was uploaded under the key has served its purpose, which was to restore or to be compared.
+            self.drafts.uploads.remove(&spec.key);
+        }
         let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec).map(|()| None) };
-        let same_rhs = match &spec.rhs {
-            Rhs::Model => self.model(spec.model)?.rhs.id == job.rhs.id,
-            Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
-            Rhs::Uploaded(upload) => upload.pinned().hash == job.rhs.hash,
-        };
-        if !(same_rhs && job.model == spec.model && job.options == spec.options) {
+        if !self.is_repeat(spec, &model, job) {
             return Err(key_is_taken(job));
         }
         let id = job.id;
         let Some(draft) = self.drafts.jobs.get_mut(&id) else { return Ok(self.acknowledge(id, sites)) };
-        let verdict = draft.wait.check(now, sites, &self.ledger.wanted.layouts[&spec.model], &draft.needs, self.copies);
+        let verdict =
+            draft.wait.check(now, sites, &self.ledger.wanted.layouts[&draft.record.model], &draft.needs, self.copies);
         verdict.map(|()| None).inspect_err(|_| {
             self.drafts.jobs.remove(&id);
             self.drafts.uploads.remove(&spec.key);
         })
+    }
+
+    /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
+    fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
+        let JobSpec { key: _, model: _, rhs, guess, options } = spec;
+        let same_rhs = match rhs {
+            Rhs::Model => model.rhs.hash == job.rhs.hash,
+            Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
+            Rhs::Uploaded(upload) => upload.pinned().hash == job.rhs.hash,
+        };
+        let same_guess = match guess {
+            Guess::Zero => job.guess.is_none() && job.from_job.is_none(),
+            Guess::Result(earlier) => job.from_job == Some(*earlier),
+            Guess::Uploaded(upload) => job.guess.is_some_and(|guess| guess.hash == upload.pinned().hash),
+        };
+        same_rhs
+            && same_guess
+            && *options == job.options
+            && (job.model == model.id || self.are_twins(job.model, model.id))
     }
 
     /// Whoever submits a job again may be able to restore rows that it has lost, so the answer must tell of them.

@@ -12,10 +12,12 @@ mod enclosing;
 mod hopeless;
 mod jobs;
 mod ledger;
+mod losses;
 mod models;
 mod newton;
 mod orders;
 mod premises;
+mod relocation;
 mod requests;
 mod run;
 mod sites;
@@ -52,6 +54,7 @@ pub(crate) struct Coordinator {
     first_number: u64,
     ledger: Ledger,
     drafts: Drafts,
+    sites_heard_at: BTreeMap<String, Time>,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     run: Option<Run>,
@@ -72,6 +75,7 @@ impl Coordinator {
             first_number: ledger.horizon(),
             ledger,
             drafts: Drafts::default(),
+            sites_heard_at: BTreeMap::new(),
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
             run: None,
@@ -91,9 +95,10 @@ impl Coordinator {
 
     /// Returns the errands that it has answered.
     pub fn poll(&mut self, now: Time, directory: &Directory, post: &mut Post, out: &mut Outputs) -> Vec<Errand> {
-        let sites = Sites::survey(now, directory, post);
+        let sites = Sites::survey(now, directory, post, &mut self.sites_heard_at);
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
+        self.relocate_jobs(&sites);
         self.tend_run(now, &sites);
         let drafted = self.drafts.jobs.values().flat_map(|draft| draft.record.datasets()).map(|dataset| dataset.id);
         self.ledger.write(drafted, out);

@@ -7,6 +7,7 @@ use freewheel_model::{Gallery, Layout};
 use super::{
     Coordinator,
     drafts::{Load, Wait},
+    relocation,
     requests::{Answer, check_name, invalid},
     sites::Sites,
 };
@@ -34,18 +35,20 @@ impl Coordinator {
                 "the layout has blocks at site {site}, which has never had a worker"
             )));
         }
+        sites.check_presence(layout)?;
         let is_same = |other_layout: &Layout, other_gallery| **layout == *other_layout && gallery == other_gallery;
 
         let drafted = self.drafts.loads.iter().find(|(_, load)| load.name == name);
         if let Some((&model, load)) = drafted.filter(|(_, load)| is_same(&load.layout, &load.gallery)) {
             return Ok(Some(Reply::Loading { model, rows: load.rows, rhs: load.rhs }));
         }
-        let (model, rows, rhs) = match self.ledger.wanted.models.values().find(|model| model.name == name) {
-            Some(model) if is_same(&self.ledger.wanted.layouts[&model.id], &model.gallery) => {
-                (model.id, model.rows.id, model.rhs.id)
+        let stored = self.newest_model_called(name).map(|model| (model, &*self.ledger.wanted.layouts[&model.id]));
+        let (model, rows, rhs) = match stored {
+            Some((model, stored)) if is_same(stored, &model.gallery) => (model.id, model.rows.id, model.rhs.id),
+            Some((model, stored)) if model.gallery != *gallery || !relocation::is_called_for(layout, stored, sites) => {
+                return Err(name_is_taken(name));
             }
-            Some(_) => return Err(name_is_taken(name)),
-            None => {
+            _ => {
                 let mut number = || self.ledger.take_number();
                 (ModelId(number()), DatasetId(number()), DatasetId(number()))
             }
@@ -71,7 +74,9 @@ impl Coordinator {
             (None, None) => return Err(Refusal::UploadExpired),
         };
         let sent = uploaded.iter().flat_map(|(rows, rhs)| datasets.into_iter().zip([rows.clone(), rhs.clone()]));
-        for (dataset, manifest) in sent.clone() {
+        // A twin must have the very bytes of the model whose name it shares.
+        let namesakes = self.newest_model_called(&name).map_or(datasets, |model| [model.rows.id, model.rhs.id]);
+        for ((_, manifest), dataset) in sent.clone().zip(namesakes) {
             if manifest.len() != blocks {
                 return Err(Refusal::Invalid(format!("{} hashes were given for {blocks} blocks", manifest.len())));
             } else if self.manifest(dataset).is_some_and(|pinned| *pinned != manifest) {
@@ -81,6 +86,7 @@ impl Coordinator {
         let Some(load) = self.drafts.loads.get_mut(&id) else {
             return Ok(self.ledger.agreed.models.get(&id).map(|model| Reply::Model(ModelRecord::clone(model))));
         };
+        sites.check_presence(&load.layout)?;
         load.manifests.extend(sent);
         let verdict = load.wait.check(now, sites, &load.layout, &datasets, self.copies);
         verdict.map(|()| None).inspect_err(|_| drop(self.drafts.loads.remove(&id)))
@@ -97,6 +103,10 @@ impl Coordinator {
             self.ledger.edit().layouts.remove(&id);
         }
         Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
+    }
+
+    fn newest_model_called(&self, name: &str) -> Option<&ModelRecord> {
+        self.ledger.wanted.models.values().rfind(|model| model.name == name).map(|model| &**model)
     }
 
     pub(super) fn model(&self, id: ModelId) -> Result<Arc<ModelRecord>, Refusal> {

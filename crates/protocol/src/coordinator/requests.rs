@@ -49,7 +49,10 @@ impl Coordinator {
             }
             // A deposed coordinator may not know it, and would tell of a catalog that has moved on. So it answers only
             // after a write that began later than the request, unless the answer cannot be out of date.
-            let is_timeless = matches!(request, Request::Watch { .. } | Request::Cluster | Request::BeginUpload { .. });
+            let is_timeless = matches!(
+                request,
+                Request::Watch { .. } | Request::Cluster | Request::Losses | Request::BeginUpload { .. }
+            );
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
@@ -83,7 +86,7 @@ impl Coordinator {
             Request::BeginLoad { name, layout, gallery } => self.begin_load(now, name, layout, gallery, sites),
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),
-            Request::BeginUpload { key, model } => self.begin_upload(now, key, *model),
+            Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
             Request::Cancel(job) => self.cancel(*job),
@@ -92,6 +95,7 @@ impl Coordinator {
                 let activity = self.run.as_ref().map(|run| run.activity(now));
                 Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activity })))
             }
+            Request::Losses => Ok(Some(Reply::Losses(self.losses(sites)))),
             Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),
         }
     }

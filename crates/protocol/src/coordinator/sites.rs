@@ -5,11 +5,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_model::{BlockId, Layout};
 
 use crate::{
-    DatasetId, Manifest, RunId, SiteView, SnapshotNumber, Time, WorkerId,
+    DatasetId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId, name_blocks,
     notice::{Progress, RunOrder, SiteState, Tallied},
     post::Post,
     worker::Directory,
 };
+
+/// A site that is silent for this long is *absent*. That is several times what it takes to replace a lead.
+const ABSENCE: Duration = Duration::from_secs(10);
 
 pub(super) struct Sites(pub BTreeMap<String, Site>);
 
@@ -18,18 +21,24 @@ pub(super) struct Site {
     /// What its present lead has said of it.
     pub state: Option<Arc<SiteState>>,
     pub reachable: bool,
+    pub is_absent: bool,
     pub round_trip: Duration,
     progress: Option<Progress>,
 }
 
 impl Sites {
-    pub fn survey(now: Time, directory: &Directory, post: &Post) -> Self {
+    /// `heard_at` is when each site was last in reach, or else first looked for.
+    pub fn survey(now: Time, directory: &Directory, post: &Post, heard_at: &mut BTreeMap<String, Time>) -> Self {
         let sites = directory.leads.iter().map(|(name, lead)| {
             let heard = post.heard(lead.worker);
             let state = heard.and_then(|heard| heard.site_state.clone()).filter(|state| state.term == lead.term);
             let reachable = state.is_some() && !post.is_silent(now, lead.worker, 1);
             let (progress, round_trip) = (heard.and_then(|heard| heard.site_pulse), post.round_trip(lead.worker));
-            (name.clone(), Site { lead: lead.worker, state, reachable, round_trip, progress })
+            if reachable || !heard_at.contains_key(name) {
+                heard_at.insert(name.clone(), now);
+            }
+            let is_absent = now >= heard_at[name] + ABSENCE;
+            (name.clone(), Site { lead: lead.worker, state, reachable, is_absent, round_trip, progress })
         });
         Self(sites.collect())
     }
@@ -39,7 +48,7 @@ impl Sites {
     }
 
     fn states<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (&'a str, &'a SiteState)> {
-        layout.sites.iter().filter_map(|site| Some((site.as_str(), self.state(site)?)))
+        layout.distinct_sites().into_iter().filter_map(|site| Some((site, self.state(site)?)))
     }
 
     pub fn highest_run(&self) -> Option<RunOrder> {
@@ -48,6 +57,32 @@ impl Sites {
 
     pub fn unreachable<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
         layout.sites.iter().find(|site| !self.0.get(*site).is_some_and(|site| site.reachable)).map(String::as_str)
+    }
+
+    pub fn is_absent(&self, site: &str) -> bool {
+        self.0.get(site).is_some_and(|site| site.is_absent)
+    }
+
+    pub fn absent<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
+        layout.sites.iter().map(String::as_str).find(|site| self.is_absent(site))
+    }
+
+    /// The blocks at absent sites, or at any that is silent.
+    pub fn blocks_out_of_reach(&self, layout: &Layout, however_briefly: bool) -> Vec<BlockId> {
+        let counts = |site: &Site| site.is_absent || (however_briefly && !site.reachable);
+        let silent = layout.distinct_sites().into_iter().filter(|site| self.0.get(*site).is_some_and(counts));
+        silent.flat_map(|site| layout.blocks_at(site)).collect()
+    }
+
+    /// Refuses new work on a layout that has blocks at an absent site.
+    pub fn check_presence(&self, layout: &Layout) -> Result<(), Refusal> {
+        self.absent(layout).map_or(Ok(()), |site| {
+            Err(Refusal::OutOfReach(format!(
+                "site {site} is out of reach, and has {} of the model. Bring it back, or load the model again under \
+                 the same name, which puts those blocks at the other sites",
+                name_blocks(&Vec::from_iter(layout.blocks_at(site)))
+            )))
+        })
     }
 
     pub fn longest_round_trip(&self, layout: &Layout) -> Duration {
@@ -65,8 +100,8 @@ impl Sites {
 
     /// The sum over sites, once each has a tally. If two of them counted the same block, it is left incomplete.
     pub fn tally(&self, layout: &Layout, snapshot: SnapshotNumber) -> Option<Tallied> {
-        let of = |site: &String| self.state(site)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot);
-        let tallies: Vec<_> = layout.sites.iter().map(of).collect::<Option<_>>()?;
+        let of = |site| self.state(site)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot);
+        let tallies: Vec<_> = layout.distinct_sites().into_iter().map(of).collect::<Option<_>>()?;
         let mut sum = Tallied::new(snapshot);
         let merged = tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally, &tallied.islands));
         Some(merged.map_or(Tallied::new(snapshot), |()| sum))
@@ -74,18 +109,24 @@ impl Sites {
 
     /// The hashes under which every block is synced on enough machines, by receipts given after `since` was given out.
     pub fn stored(&self, layout: &Layout, dataset: DatasetId, since: u64) -> Option<Manifest> {
-        let receipts = |site: &String| {
+        let receipts = |site| {
             let storage = &self.state(site)?.storage;
-            Some(storage.stored.get(&dataset).filter(|_| storage.horizon > since)?.iter())
+            Some((site, storage.stored.get(&dataset).filter(|_| storage.horizon > since)?.iter()))
         };
-        let mut receipts: Vec<_> = layout.sites.iter().map(receipts).collect::<Option<_>>()?;
-        layout.blocks.iter().map(|block| receipts[usize::from(block.site)].next().copied()).collect()
+        let mut receipts: BTreeMap<_, _> = layout.distinct_sites().into_iter().map(receipts).collect::<Option<_>>()?;
+        layout.block_ids().map(|block| receipts.get_mut(layout.site_of(block))?.next().copied()).collect()
     }
 
     pub fn missing(&self, layout: &Layout, datasets: &[DatasetId]) -> Vec<BlockId> {
         let lists =
             self.states(layout).flat_map(|(_, state)| datasets.iter().filter_map(|id| state.storage.missing.get(id)));
         lists.flatten().copied().collect::<std::collections::BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Whether some block of these datasets has no copy left, even on the workers that are down.
+    pub fn has_lost(&self, layout: &Layout, datasets: &[DatasetId]) -> bool {
+        let mut lost = self.states(layout).flat_map(|(_, state)| &state.storage.lost);
+        lost.any(|(dataset, _)| datasets.contains(dataset))
     }
 
     /// Why some site may be unable to store anything.
@@ -101,19 +142,17 @@ impl Sites {
             let state = site.state.clone().unwrap_or_default();
             let SiteState { workers, machines, speed, .. } = *state;
             let (lead, reachable, short_of_copies) = (site.lead, site.reachable, state.storage.short_of_copies);
-            SiteView { name: name.clone(), lead, reachable, workers, machines, speed, short_of_copies }
+            SiteView {
+                name: name.clone(),
+                lead,
+                reachable,
+                absent: site.is_absent,
+                workers,
+                machines,
+                speed,
+                short_of_copies,
+            }
         };
         self.0.iter().map(view).collect()
-    }
-}
-
-/// "block 3", or "blocks 3, 7 and 12 others".
-pub(super) fn name_blocks(blocks: &[BlockId]) -> String {
-    const NAMED: usize = 12;
-    let named = blocks.iter().take(NAMED).map(BlockId::to_string).collect::<Vec<_>>().join(", ");
-    match blocks.len() {
-        1 => format!("block {named}"),
-        ..=NAMED => format!("blocks {named}"),
-        all => format!("blocks {named} and {} others", all - NAMED),
     }
 }

@@ -76,7 +76,7 @@ impl Vigil {
         let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
         let is_cut_off = layout.sites.iter().filter_map(|site| sites.state(site)).any(|state| state.is_cut_off);
         let is_absent = is_cut_off || unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
-        let hold_up = unreachable.or(hold_up);
+        let hold_up = if matches!(hold_up, Some(HoldUp::Missing(_))) { hold_up } else { unreachable.or(hold_up) };
         let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;
         if hold_up.is_some() || has_lapsed || is_unsettled {
             self.excused_at = now;
@@ -97,6 +97,10 @@ impl Vigil {
 
     pub fn lasting_hold_up(&self, now: Time) -> Option<&HoldUp> {
         self.hold_up.as_ref().filter(|(_, since)| now >= *since + WORTH_TELLING).map(|(hold_up, _)| hold_up)
+    }
+
+    pub fn is_short_of_blocks(&self) -> bool {
+        matches!(self.hold_up, Some((HoldUp::Missing(_), _)))
     }
 
     /// Whether it has been quiet for `patience` since a time at which something should have followed.

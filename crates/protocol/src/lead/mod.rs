@@ -8,6 +8,7 @@ mod abdication;
 mod arrears;
 mod cast;
 mod census;
+mod losses;
 mod members;
 mod placement;
 mod placing;
@@ -30,6 +31,7 @@ use cast::Cast;
 use census::Census;
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
+use losses::Losses;
 use members::Members;
 use placement::Placement;
 
@@ -76,6 +78,7 @@ pub(crate) struct Lead {
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
     storage: Storage,
+    losses: Losses,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
@@ -113,6 +116,7 @@ impl Lead {
             bulletin: None,
             routes: None,
             storage: Storage::default(),
+            losses: Losses::default(),
             roll_called_at: now,
             awaits_roll_call: false,
             leaving: BTreeSet::new(),
@@ -151,7 +155,8 @@ impl Lead {
     }
 
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
-        self.plan_is_stale |= news || (self.storage.short_of_copies > 0 && now >= self.next_plan + REVIEW);
+        let needs_review = self.storage.short_of_copies > 0 || self.losses.is_pending(self.next_plan, &self.storage);
+        self.plan_is_stale |= news || (needs_review && now >= self.next_plan + REVIEW);
         self.plan_is_stale |= self.awaits_roll_call && beat.is_some();
         // Orders may come before the news that their sender is the coordinator.
         let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));

@@ -25,6 +25,7 @@ impl Lead {
         self.planned = Some(orders.clone());
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
+        self.storage.lost = self.losses.judge(now, &self.storage, &self.members, post);
 
         let routes = share(&mut self.routes, self.cast.routes());
         let layouts = post.library.layouts.clone();

@@ -44,6 +44,7 @@ impl Lead {
                 home: place.home.and_then(|home| self.members.contact(home)),
                 mirror: place.mirror,
                 copies,
+                is_lost: self.storage.lost.contains(&(dataset, block)),
             })
         });
         Some(locations.collect())

@@ -147,5 +147,7 @@ pub(crate) struct Storage {
     pub stored: BTreeMap<DatasetId, Vec<Hash>>,
     /// The blocks of pinned datasets that no live worker has.
     pub missing: BTreeMap<DatasetId, Vec<BlockId>>,
+    /// Those of them that no worker which is down had either.
+    pub lost: BTreeSet<(DatasetId, BlockId)>,
     pub short_of_copies: u32,
 }

@@ -230,6 +230,7 @@ impl Client {
         let node = self.dice.borrow_mut().pick(&nodes);
         let reply = self.simulation.world().call(node, request.clone(), PATIENCE);
         let answer = match select(reply, std::pin::pin!(self.simulation.sleep(PATIENCE + BACKOFF))).await {
+            Either::Left((Ok(Err(Refusal::OutOfReach(_))), _)) => Err(Refusal::Unavailable),
             Either::Left((Ok(answer), _)) => answer,
             _ => Err(Refusal::Unavailable),
         };

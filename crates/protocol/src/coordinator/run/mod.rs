@@ -20,7 +20,7 @@ use super::{
     vigil::{HoldUp, Vigil},
 };
 use crate::{
-    Activity, Event, JobRecord, Time,
+    Activity, Event, JobRecord, JobState, Time,
     notice::{Aim, Progress, RunOrder, Subject},
 };
 
@@ -118,7 +118,7 @@ impl Coordinator {
         self.observe(now, sites);
         if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
             self.tend_snapshot(now, sites);
-            self.keep_record(now);
+            self.keep_record(now, sites);
         }
     }
 
@@ -145,8 +145,13 @@ impl Coordinator {
         if run.all_have_swept() {
             run.timing.observe(now, &run.progress);
         }
-        let missing =
+        let mut missing =
             sites.missing(&run.layout, &Vec::from_iter([run.order.rows, run.order.rhs].into_iter().chain(guess)));
+        // A new coordinator has yet to find a site absent, but a job that was paused for it must not seem to resume.
+        let is_paused = self.ledger.wanted.jobs.get(&run.order.job).is_some_and(|job| job.state == JobState::Paused);
+        missing.extend(sites.blocks_out_of_reach(&run.layout, is_paused));
+        missing.sort();
+        missing.dedup();
         let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {

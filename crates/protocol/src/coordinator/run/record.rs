@@ -2,11 +2,12 @@
 
 use crate::{
     JobRecord, JobState, Time,
-    coordinator::{Coordinator, sites::name_blocks, supervisor::Verdict, vigil::HoldUp},
+    coordinator::{Coordinator, sites::Sites, supervisor::Verdict, vigil::HoldUp},
+    name_blocks,
 };
 
 impl Coordinator {
-    pub(super) fn keep_record(&mut self, now: Time) {
+    pub(super) fn keep_record(&mut self, now: Time, sites: &Sites) {
         let Some(run) = &mut self.run else { return };
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
@@ -23,8 +24,13 @@ impl Coordinator {
             return self.restart(now, None, true);
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
-            Some(HoldUp::Missing(blocks)) => (JobState::Paused, Some(advice_on(&blocks)), blocks),
+            Some(HoldUp::Missing(blocks)) => {
+                (JobState::Paused, Some(advice_on(&blocks, sites.unreachable(&run.layout))), blocks)
+            }
             Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
+            None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {
+                (job.state, job.message.clone(), job.missing_blocks.clone())
+            }
             None => (JobState::Running, None, Vec::new()),
         };
         let has_old_news = run.job.events.first().is_some_and(|event| run.elapsed_s(now) > event.elapsed_s + 1.0);
@@ -53,10 +59,14 @@ impl Coordinator {
     }
 }
 
-fn advice_on(missing: &[freewheel_model::BlockId]) -> String {
+fn advice_on(missing: &[freewheel_model::BlockId], silent_site: Option<&str>) -> String {
+    let remedy = match silent_site {
+        Some(site) => format!(", since site {site} does not answer. Bring it back"),
+        None => ". Start a worker that held one".into(),
+    };
     format!(
-        "no copy of {} can be reached. Start a worker that held one, or load the same model again under the same name \
-         (and, if the job had edits or a right-hand side from a file, submit it again with the same key). The job then resumes",
+        "no copy of {} can be reached{remedy}, or load the same model again under the same name (and, if the job had \
+         edits or a right-hand side from a file, submit it again with the same key). The job then resumes",
         name_blocks(missing)
     )
 }

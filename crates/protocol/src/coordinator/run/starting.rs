@@ -40,8 +40,10 @@ impl Coordinator {
 
     pub(super) fn start(&mut self, now: Time, id: JobId, sites: &Sites) {
         let job = self.job(id).expect("it was just chosen");
-        let (layout, inherited) =
-            (self.ledger.wanted.layouts[&job.model].clone(), self.latest_run.filter(|run| run.job == id));
+        let (layout, inherited) = (
+            self.ledger.wanted.layouts[&job.model].clone(),
+            self.latest_run.filter(|run| (run.job, run.model) == (id, job.model)),
+        );
         let is_old = id.0 < self.first_number;
         if is_old && inherited.is_none() && sites.unreachable(&layout).is_some() && now < self.took_office + HEARING {
             return;

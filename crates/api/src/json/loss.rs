@@ -1,0 +1,35 @@
+//! Stored data that has blocks without a copy.
+
+use freewheel_protocol::{self as protocol, name_blocks};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Blocks of a model or a result of which the sites that answer have no copy.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Loss {
+    pub model: u64,
+    /// The job whose result it is. Null if it is the model itself.
+    pub job: Option<u64>,
+    pub blocks: Vec<u32>,
+    /// For some of them, no worker that is down had a copy either, so waiting will not help.
+    pub for_good: bool,
+    /// What has happened, and what to do.
+    pub message: String,
+}
+
+impl From<protocol::Loss> for Loss {
+    fn from(protocol::Loss { model, job, blocks, is_for_good }: protocol::Loss) -> Self {
+        let (what, remedy) = match job {
+            Some(job) => (format!("the result of job {job}"), "delete the job and solve it again"),
+            None => (format!("model {model}"), "load it again under the same name"),
+        };
+        let named = name_blocks(&blocks);
+        let message = if is_for_good {
+            format!("{what} is lost: no sound copy of {named} is left; {remedy}")
+        } else {
+            format!("{what} has no copy of {named} in reach; start the workers that are down, or {remedy}")
+        };
+        let blocks = blocks.iter().map(|block| block.0).collect();
+        Self { model: model.0, job: job.map(|job| job.0), blocks, for_good: is_for_good, message }
+    }
+}
