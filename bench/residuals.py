@@ -24,8 +24,15 @@ class Saved:
             return self.b - linear
         return self.b - np.where(np.diff(self.starts) > 0, KINDS[self.kind](self, x), linear)
 
+    def scale(self, x):
+        """What a relative tolerance is relative to: the residual of zero, or in groundwater the cells' outer flows."""
+        if self.kind != "groundwater":
+            return self.residual(np.zeros_like(x))
+        linear = np.add.reduceat(self.data.astype(x.dtype), self.indptr[:-1]) * x
+        return self.b - np.where(np.diff(self.starts) > 0, groundwater(self, x, only_outer=True), linear)
+
     def relative_residual(self, x, order=2):
-        return float(np.linalg.norm(self.residual(x), order) / np.linalg.norm(self.residual(np.zeros_like(x)), order))
+        return float(np.linalg.norm(self.residual(x), order) / np.linalg.norm(self.scale(x), order))
 
 
 def decision(system, x):
@@ -47,7 +54,7 @@ def decision(system, x):
     return x - best
 
 
-def groundwater(system, h):
+def groundwater(system, h, only_outer=False):
     terms, cells = system.numbers.reshape(-1, 8), np.repeat(np.arange(h.size), np.diff(system.starts) // 8)
     out, unnamed = np.zeros_like(h), np.diff(system.starts)[system.rows] > 0
 
@@ -58,6 +65,9 @@ def groundwater(system, h):
         place = system.indptr[cell] + np.maximum(entry, 0).astype(np.int64)
         unnamed[place[entry >= 0]] = False
         return np.where(entry >= 0, h[system.indices[place]], fixed_head)
+
+    def cross(cell, entry, flow):
+        np.add.at(out, cell, np.where(only_outer & (entry >= 0), 0, flow))
 
     def wet(head, bottom, thickness, least=1e-6):
         return np.clip(head - bottom, least * thickness, thickness)
@@ -73,12 +83,12 @@ def groundwater(system, h):
     cell, entry, fixed_head, bottom, thickness, near, far, wall = tagged(2)
     other = beyond(cell, entry, fixed_head)
     t, u = own_wet[cell], wet(other, bottom, thickness)
-    np.add.at(out, cell, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
+    cross(cell, entry, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
 
     cell, entry, fixed_head, conductance, is_upper, top, lip, _ = tagged(3)
     other = beyond(cell, entry, fixed_head)
     upper, lower = np.where(is_upper, h[cell], other), np.where(is_upper, other, h[cell])
-    np.add.at(out, cell, np.where(is_upper, 1, -1) * conductance * (upper - np.where(lower < top, lip, lower)))
+    cross(cell, entry, np.where(is_upper, 1, -1) * conductance * (upper - np.where(lower < top, lip, lower)))
 
     cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)
     t = wet(h[cell], bottom, thickness, 0)
@@ -88,7 +98,7 @@ def groundwater(system, h):
     np.add.at(out, cell, rate * pumped_part[cell])
 
     cell = system.rows[unnamed]
-    np.add.at(out, cell, -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))
+    cross(cell, system.indices[unnamed], -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))
     return out
 
 

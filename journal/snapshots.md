@@ -34,7 +34,7 @@ Everything that a result relies on is `crates/certificate` and one function, `Co
 write reserves a hundred numbers, derived from its revision, and calling a snapshot costs no write. Job, model and dataset
 numbers come from the same sequence, which is why they are not consecutive.
 
-**Rounding.** Each row adds `(k + 2) · ε · (|b| + Σ|a||x|)` to a bound, which covers our evaluation and a checker's. The
+**Rounding.** Each row adds `(k + 2) · ε · (|b| + Σ|a||x|)` to a bound, which covers our evaluation and a checker's ([since halved](outer-flows.md#what-the-stricter-meaning-uncovered)). The
 norms are summed in three ranges of size: the square of 1e-170 is 0 in float64, and a naive sum would certify anything for
 a system scaled that small. A test holds that at 1e-200 and 1e200.
 

@@ -42,7 +42,7 @@ def decision_process(random):
             x += np.linalg.solve(np.eye(states) - process.discount * chosen, (worths(x).max(axis=1) - x).astype(float))
         return x
 
-    return process, None, lambda x: worths(x).max(axis=1) - x, solution()
+    return process, None, lambda x: worths(x).max(axis=1) - x, lambda x: worths(0 * x).max(axis=1), solution()
 
 
 def setting(random):
@@ -84,13 +84,14 @@ def aquifer(random):
     with tempfile.TemporaryDirectory() as folder:
         system.save(Path(folder))
         np.save(Path(folder, "b.npy"), b)
-        return system, b, Saved(Path(folder)).residual, None
+        saved = Saved(Path(folder))
+        return system, b, saved.residual, saved.scale, None
 
 
 def trial(make, seed):
     """Raises if anything that was claimed is false. Returns the tolerance, and how the job ended."""
     random = np.random.default_rng(seed)
-    problem, b, residual_of, solution = make(random)
+    problem, b, residual_of, scale_of, solution = make(random)
     rtol, norm = 10.0 ** -random.uniform(2, 16), str(random.choice(["two", "max"]))
     aim = {"rtol": rtol, "norm": norm}
     if solution is not None and solution.any() and random.random() < 0.5:
@@ -101,12 +102,12 @@ def trial(make, seed):
         return rtol, failure.job.message
 
     certificate, x = result.certificate, result.x.astype(WIDE)
-    residual, of_zero = residual_of(x), residual_of(0 * x)
+    residual, scale = residual_of(x), scale_of(x)
     slack = certificate.rounding_bound + 1e-13 * certificate.absolute_residual
     assert abs(np.linalg.norm(residual) - certificate.absolute_residual) <= slack, (seed, certificate)
     if "rtol" in aim:
         order = 2 if norm == "two" else np.inf
-        assert np.linalg.norm(residual, order) <= rtol * np.linalg.norm(of_zero, order), (seed, certificate)
+        assert np.linalg.norm(residual, order) <= rtol * np.linalg.norm(scale, order), (seed, certificate)
     else:
         assert certificate.error_bound <= aim["max_error"], (seed, certificate)
     if certificate.error_bound is not None and solution is not None:

@@ -33,6 +33,8 @@ def equations():
 
 
 A, B = equations()
+SAME_LIMIT = {"rtol": 0.0, "atol": 0.999 * RTOL * float(np.linalg.norm(B))}
+"""For a layered model, whose `rtol` is of its flows and not of `B`."""
 
 
 def meets_the_tolerance(x):
@@ -53,7 +55,7 @@ def test_pythons_doors_on_this_machine():
     fixed_point = freewheel.solve(freewheel.FixedPoint(sparse.eye(len(B)) - A / 256), B / 256, rtol=RTOL)
     assert meets_the_tolerance(scenario.x) and meets_the_tolerance(scenario.observed)
     assert meets_the_tolerance(fixed_point.x)
-    assert meets_the_tolerance(layered.solve(PLAIN, rtol=RTOL)["head"].values)
+    assert meets_the_tolerance(layered.solve(PLAIN, **SAME_LIMIT)["head"].values)
 
 
 def test_the_commands_doors(tmp_path):
@@ -61,8 +63,9 @@ def test_the_commands_doors(tmp_path):
     support.freewheel("solve", system, f"--rtol={RTOL}", "--out", tmp_path / "x.npy", "--json").json()
     assert meets_the_tolerance(np.load(tmp_path / "x.npy"))
     PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
+    limit = (f"--{name}={value}" for name, value in SAME_LIMIT.items())
     state = support.freewheel(
-        "simulate", tmp_path / "plain.zarr", "--here", f"--rtol={RTOL}", "--out", tmp_path / "heads", "--json"
+        "simulate", tmp_path / "plain.zarr", "--here", *limit, "--out", tmp_path / "heads", "--json"
     )
     assert meets_the_tolerance(np.load(state.json()["out"]))
 
@@ -77,8 +80,8 @@ def test_a_clusters_doors_for_a_matrix(connected, blocks):
 
 def test_a_clusters_doors_for_a_layered_model(connected, tmp_path):
     PLAIN.to_zarr(tmp_path / "plain.zarr", consolidated=False)
-    (state,) = layered.simulate(tmp_path / "plain.zarr", connected, rtol=RTOL)
+    (state,) = layered.simulate(tmp_path / "plain.zarr", connected, **SAME_LIMIT)
     y, x = (axis.ravel() for axis in np.meshgrid(PLAIN.y, PLAIN.x, indexing="ij"))
     assert meets_the_tolerance(state.window().values)
     assert meets_the_tolerance(state.at_wells(x=x, y=y, layer=1).values)
-    assert meets_the_tolerance(layered.solve(PLAIN, rtol=RTOL, cluster=connected)["head"].values)
+    assert meets_the_tolerance(layered.solve(PLAIN, **SAME_LIMIT, cluster=connected)["head"].values)

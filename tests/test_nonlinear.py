@@ -38,7 +38,8 @@ def saved(model, folder):
 def test_a_saved_gallery_model_is_certified_on_its_true_residual(tmp_path, model, method):
     system, out = saved(model, tmp_path), tmp_path / "x.npy"
     job = freewheel("solve", tmp_path, "--blocks", 4, "--method", method, "--out", out, "--json").json()
-    assert system.relative_residual(np.load(out)) == pytest.approx(job["relative_residual"], rel=1e-2, abs=1e-12)
+    rounding = job["rounding_bound"] / (job["outer_flows"] or job["rhs_norm"])
+    assert system.relative_residual(np.load(out)) == pytest.approx(job["relative_residual"], rel=1e-2, abs=rounding)
     assert job["relative_residual"] <= 1e-8
 
 

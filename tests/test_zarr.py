@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 import xarray as xr
 
-from freewheel import BadInput, layered
+from freewheel import BadInput, NotCertified, layered
 from lab import Cluster, CommandFailed, Fleet, Lab
 
 CELL = ("layer", "y", "x")
@@ -28,7 +28,7 @@ def plain(side, seed=1):
 
 
 def imbalance(model, heads):
-    """The water that the active cells fail to balance, as a part of what they would gain at heads of 0."""
+    """The water that the active cells fail to balance, as a part of their outer flows."""
     k, active, h, lake = (
         it.broadcast_like(heads).transpose(*CELL).values for it in (model.k, model.active, heads, model.general_head)
     )
@@ -37,8 +37,8 @@ def imbalance(model, heads):
     gain[0], gain[1] = recharge * active[0], recharge * ~active[0]
     for x, y, rate in zip(model.well_x.values, model.well_y.values, model.well_rate.values):
         gain[2, model.indexes["y"].get_loc(y), np.searchsorted(dx.cumsum(), x)] += rate
-    scale = np.linalg.norm(gain + np.nan_to_num(40 * lake))
     gain += np.nan_to_num(40 * (lake - h))
+    scale = np.linalg.norm(gain)
     halves = [thickness / (2 * k * 80 * dx), 80 / (2 * k * thickness * dx), dx / (2 * k * thickness * 80)]
     for axis, half in enumerate(halves):
         near, far = ((slice(None),) * axis + (part,) for part in (slice(None, -1), slice(1, None)))
@@ -121,6 +121,26 @@ def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_ed
     write(model.assign(k=2 * model.k), tmp_path / "windows.zarr", mode="w")
     with pytest.raises(BadInput, match="it has changed"):
         connected._run("budget", state.job.id)
+
+
+@pytest.mark.parametrize("datum", [-25.0, 0.0, 3000.0])
+def test_rtol_is_the_imbalance_over_the_outer_flows_whatever_the_datum(datum):
+    model = plain(40)
+    model = model.assign({name: model[name] + datum for name in ("top", "bottom", "general_head")})
+    result = layered.solve(model, rtol=1e-4)
+    assert imbalance(model, result["head"]) == pytest.approx(float(result.relative_residual), rel=1e-3)
+    assert result.relative_residual <= 1e-4
+
+
+def test_an_aquifer_at_rest_is_certified_to_its_floor_unless_an_rtol_was_named(connected, tmp_path):
+    model = plain(20)
+    store = write(model.drop_dims("well").drop_vars(["well_layer", "recharge"]), tmp_path / "rest.zarr")
+    (state,) = layered.simulate(store, connected)
+    assert abs(state.window() - 25).max() < 1e-8
+    assert state.certificate.absolute_residual <= state.certificate.atol <= 2 * state.certificate.rounding_bound
+    assert connected._run("verify", state.job.id)["verified"]
+    with pytest.raises(NotCertified, match="an absolute tolerance of"):
+        layered.solve(store, rtol=1e-8)
 
 
 def test_time_steps_on_a_cluster_store_what_the_boundaries_bring_and_are_taken_up_again(connected, tmp_path):

@@ -48,11 +48,11 @@ def least_error_bound(folder, model, request, x):
 
 
 def _rows(folder, model, request, x):
-    """Each row's residual, its right-hand side, and how far rounding can move the first."""
+    """Each row's residual, its right-hand side or outer flow, and how far rounding can move the first."""
     edits = request.get("edits", [])
     if "nonlinear" in model:
         system = Saved(folder / model["input"])
-        rows, b = (system.residual(vector.astype(np.longdouble)) for vector in (x, 0 * x))
+        rows, b = system.residual(x.astype(np.longdouble)), system.scale(x.astype(np.longdouble))
         terms = abs(_matrix(folder, model)) @ abs(x)
     elif "basin" in model:
         basin = Basin(**model["basin"], night=request.get("night", 0))

@@ -50,7 +50,7 @@ class Certificate:
     """Says that `x` meets its tolerance, rounding included, for the data with these hashes."""
 
     relative_residual: float
-    """`‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0."""
+    """`‖b − A x‖₂` over `‖b‖₂`, or over `outer_flows` if there are any. The absolute residual if that is 0."""
     absolute_residual: float
     rounding_bound: float
     """How far the exact absolute residual, or one computed in float64 in any order, can be from ours."""
@@ -65,6 +65,8 @@ class Certificate:
     """With a `reduction`: the least that `‖b − A x0‖` can be."""
     unknowns: int
     rhs_norm: float = field(repr=False)
+    outer_flows: float | None = field(repr=False)
+    """In a groundwater model, the 2-norm of the cells' net gains from wells, recharge, boundaries and storage."""
     worst_row: int = field(repr=False)
     worst_residual: float = field(repr=False)
     budget_error: float = field(repr=False)

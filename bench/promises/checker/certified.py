@@ -38,8 +38,9 @@ def converged_means_certified(history):
             if state["certified"] != (state["state"] == "converged"):
                 yield f"job {job} is {state['state']} with certified = {state['certified']}"
             elif state["certified"]:
-                largest = abs(state["worst_residual"]), state["largest_rhs"]
-                reported = systems.Residual(state["absolute_residual"], state["rhs_norm"], 0, *largest)
+                largest = abs(state["worst_residual"]), state.get("largest_outer_flow") or state["largest_rhs"]
+                scale = state.get("outer_flows") or state["rhs_norm"]
+                reported = systems.Residual(state["absolute_residual"], scale, 0, *largest)
                 if not meets_tolerance(history, job, reported):
                     yield f"job {job} is converged, and itself reports {state['relative_residual']}"
                 asked = history.request(job).get("max_error")

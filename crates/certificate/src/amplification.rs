@@ -120,6 +120,14 @@ impl Equations {
             }),
         };
         let rhs = self.patch.diagonals().map(f64::abs).collect();
-        Self { patch, rhs, rhs_hash: Self::diagonal_hash(), fencing: None, tailoring: None, ..*self }
+        Self {
+            patch,
+            rhs,
+            rhs_hash: Self::diagonal_hash(),
+            is_water_balance: false,
+            fencing: None,
+            tailoring: None,
+            ..*self
+        }
     }
 }

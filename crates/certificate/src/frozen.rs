@@ -8,6 +8,7 @@ use crate::{
     Tally,
     checksum::Checksum,
     enclosure::Fencing,
+    flows::FlowSums,
     ownership::{Ownership, Territory},
     rows::Rows,
     tailoring::Tailoring,
@@ -21,6 +22,7 @@ pub struct Equations {
     pub rhs: Slab<f64>,
     pub rhs_hash: Hash,
     pub(crate) ownership: Ownership,
+    pub(crate) is_water_balance: bool,
     /// Present if they are [shifted](Self::shifted).
     pub(crate) fencing: Option<Fencing>,
     /// Present if they are [tailored](Self::tailored).
@@ -42,7 +44,7 @@ pub struct BadBorder(pub BlockId);
 impl Equations {
     pub fn new(territory: &Territory, patch: Arc<Patch>, patch_hash: Hash, rhs: Slab<f64>, rhs_hash: Hash) -> Self {
         let ownership = Ownership::of(&patch, territory);
-        Self { patch, patch_hash, rhs, rhs_hash, ownership, fencing: None, tailoring: None }
+        Self { patch, patch_hash, rhs, rhs_hash, ownership, is_water_balance: false, fencing: None, tailoring: None }
     }
 
     /// The vector that they were shifted around, or tailored to.
@@ -50,7 +52,7 @@ impl Equations {
         self.fencing.as_ref().map(|fencing| &fencing.centre).or(self.tailoring.as_ref().map(|it| &it.centre))
     }
 
-    /// This block's part of the squared norm that a relative tolerance is relative to.
+    /// This block's part of `‖b − f(0)‖²`.
     pub fn rhs_squared(&self) -> f64 {
         let (own, mut room) = (self.rhs[..self.patch.own_rows()].iter().enumerate(), Vec::new());
         own.map(|(row, b)| (b - self.patch.value_at_zero(row, &mut room).value()).powi(2)).sum()
@@ -89,7 +91,7 @@ impl Frozen {
     ///
     /// A nonlinear row has `b − f(x)` instead, and the residual of zero in the place of `b`.
     pub fn tally(&self, borders: &BTreeMap<BlockId, Slab<f64>>) -> Result<Tally, BadBorder> {
-        let Equations { patch, rhs, rhs_hash, fencing, tailoring, .. } = &self.equations;
+        let Equations { patch, rhs, rhs_hash, is_water_balance, fencing, tailoring, .. } = &self.equations;
         let mut tally = Tally::of_block(&self.equations, *rhs_hash, self.hash);
 
         // A point that no border fills stays NaN, and so can never be part of a certificate.
@@ -111,6 +113,7 @@ impl Frozen {
 
         let (outside, tailored) = (&outsides[0], tailoring.as_ref().map(|tailoring| tailoring.rhs(rhs, &outsides[1])));
         tally.sums = Rows::new(patch, tailored.as_deref().unwrap_or(rhs), &self.values, outside).sums();
+        tally.flows = is_water_balance.then(|| FlowSums::of(patch, rhs, &self.values));
         tally.standing = fencing.as_ref().map(|fencing| fencing.standing(&self.equations, &self.values, outside));
         Ok(tally)
     }

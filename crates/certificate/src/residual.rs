@@ -3,7 +3,7 @@
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Norm, Size};
+use crate::{Norm, OuterFlows, Size};
 
 /// The residual `r = b − A x` of one consistent vector.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,8 @@ pub struct Residual {
     pub norm: f64,
     /// `‖b‖₂`.
     pub rhs_norm: f64,
+    /// Present in a groundwater model, where they take the place of `b` in all that is relative.
+    pub outer_flows: Option<OuterFlows>,
     /// How far the exact norm, or one computed in float64 with terms in any order, can be from ours.
     pub rounding_bound: f64,
     pub worst_row: u64,
@@ -35,21 +37,39 @@ pub struct Residual {
 }
 
 impl Residual {
-    /// `‖b − A x‖₂ / ‖b‖₂`, or the plain norm if `b` is 0.
+    /// The 2-norm over its [scale](Self::scale), or the plain norm if that is 0.
     pub fn relative(&self) -> f64 {
+        let scale = self.scale(Norm::Two);
+        if scale > 0.0 { self.norm / scale } else { self.norm }
+    }
+
+    /// The same over `‖b‖₂`, whatever the model: what an iteration from zero has gained.
+    pub fn relative_to_rhs(&self) -> f64 {
         if self.rhs_norm > 0.0 { self.norm / self.rhs_norm } else { self.norm }
     }
 
     pub fn is_finite(&self) -> bool {
         let Self { norm, rhs_norm, rounding_bound, imbalance, scaled, total, .. } = *self;
         let sizes = [scaled.computed, scaled.rounding, total.computed, total.rounding];
-        [norm, rhs_norm, rounding_bound, imbalance, self.relative()].iter().chain(&sizes).all(|x| x.is_finite())
+        [norm, rhs_norm, rounding_bound, imbalance, self.scale(Norm::Two), self.relative()]
+            .iter()
+            .chain(&sizes)
+            .all(|x| x.is_finite())
     }
 
     pub fn size(&self, norm: Norm) -> Size {
         match norm {
             Norm::Two => Size { computed: self.norm, rounding: self.rounding_bound },
             Norm::Max => Size { computed: self.worst_residual.abs(), rounding: self.largest_rounding },
+        }
+    }
+
+    /// What a relative tolerance is relative to: the outer flows of a groundwater model, and otherwise `b`.
+    pub fn scale(&self, norm: Norm) -> f64 {
+        match (self.outer_flows, norm) {
+            (Some(flows), Norm::Two) => flows.norm,
+            (Some(flows), Norm::Max) => flows.largest,
+            (None, _) => self.rhs_size(norm),
         }
     }
 

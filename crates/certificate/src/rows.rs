@@ -75,9 +75,12 @@ impl<'a> Rows<'a> {
             magnitude += term.abs();
             diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
         }
-        // In any order, a sum of k terms is off by at most k·u times their magnitudes (Higham 2002, §3.1), with
-        // u = ε/2. That counts once for us and once for whoever checks. One more term covers the higher orders.
-        let rounding = (columns.len() + 2) as f64 * (f64::EPSILON * magnitude + self.underflow);
+        // Each operation loses at most u = ε/2 of its result (Higham 2002, §4.2). The k products come to at most the
+        // magnitude m. In any order, no partial sum exceeds that of all the terms of one sign, which is (m + |r|)/2,
+        // and the last is |r|. So the loss is at most (k + 1) u (m + |r|)/2, once for us and once for whoever checks.
+        // The part above a half covers the higher orders.
+        let rounding =
+            (columns.len() + 1) as f64 * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + self.underflow);
         Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], residual, rounding }
     }
 

@@ -6,8 +6,8 @@ use freewheel_model::{BlockId, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, ownership::Ownership,
-    sums::Sums,
+    Dominance, Equations, Miscut, Residual, Weighed, checksum::Checksum, enclosure::Standing, flows::FlowSums,
+    ownership::Ownership, sums::Sums,
 };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -19,6 +19,7 @@ pub struct Tally {
     pub(crate) borders_sent: Checksum,
     pub(crate) borders_used: Checksum,
     pub(crate) sums: Sums,
+    pub(crate) flows: Option<FlowSums>,
     pub(crate) dominance: Dominance,
     pub(crate) standing: Option<Standing>,
 }
@@ -63,6 +64,9 @@ impl Tally {
         self.borders_sent += other.borders_sent;
         self.borders_used += other.borders_used;
         self.sums.merge(other.sums);
+        if let Some(theirs) = other.flows {
+            self.flows.get_or_insert_default().merge(theirs);
+        }
         self.dominance.merge(other.dominance);
         if let Some(theirs) = other.standing {
             match &mut self.standing {
@@ -81,6 +85,7 @@ impl Tally {
             rows: sums.rows,
             norm: sums.residual.root(),
             rhs_norm: sums.rhs.root(),
+            outer_flows: self.flows.map(FlowSums::norms),
             rounding_bound: sums.rounding.root(),
             worst_row: sums.worst_row,
             worst_residual: sums.worst_residual,

@@ -2,6 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::Residual;
+
+/// A residual within this factor of its bound on rounding is as small as float64 heads allow.
+const FLOOR: f64 = 2.0;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Norm {
@@ -11,7 +16,8 @@ pub enum Norm {
 }
 
 /// Asks for `‖b − A x‖ ≤ max(relative · ‖b‖, absolute, reduction · ‖b − A x₀‖)`, unless all three factors are 0; and for
-/// `‖x − A⁻¹ b‖∞ ≤ max_error`, if that is given.
+/// `‖x − A⁻¹ b‖∞ ≤ max_error`, if that is given. In a groundwater model the [outer flows](crate::OuterFlows) stand for `b`
+/// in `relative · ‖b‖`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tolerance {
     pub relative: f64,
@@ -19,6 +25,8 @@ pub struct Tolerance {
     pub reduction: f64,
     pub norm: Norm,
     pub max_error: Option<f64>,
+    /// The relative tolerance is the usual one, which the user did not name, and so [gives way to rounding](Self::settled_by).
+    pub is_default: bool,
 }
 
 impl Tolerance {
@@ -34,9 +42,10 @@ impl Tolerance {
         norm: Option<Norm>,
         max_error: Option<f64>,
     ) -> Self {
+        let is_default = relative.or(reduction).or(max_error).is_none();
         let relative = relative.unwrap_or(if reduction.or(max_error).is_some() { 0.0 } else { 1e-8 });
         let (absolute, reduction) = (absolute.unwrap_or(0.0), reduction.unwrap_or(0.0));
-        Self { relative, absolute, reduction, norm: norm.unwrap_or_default(), max_error }
+        Self { relative, absolute, reduction, norm: norm.unwrap_or_default(), max_error, is_default }
     }
 
     pub fn validate(self) -> Result<Self, String> {
@@ -60,8 +69,19 @@ impl Tolerance {
         self.relative > 0.0 || self.absolute > 0.0 || self.reduction > 0.0
     }
 
-    /// The largest residual that meets it, given the norms of `b` and of the starting residual.
-    pub fn limit(self, rhs: f64, start: f64) -> f64 {
-        (self.relative * rhs).max(self.absolute).max(self.reduction * start)
+    /// What it comes to for a vector with this residual.
+    ///
+    /// An aquifer at rest has no flows to be relative to, and one that lies high above its datum may have too few. So
+    /// where none was named, an absolute tolerance at float64's floor is added, which the certificate then shows.
+    /// It is at most `relative · ‖b‖`, since a vector that has run away has a floor as high as you like.
+    pub fn settled_by(self, residual: &Residual) -> Self {
+        let floor = (FLOOR * residual.size(self.norm).rounding).min(self.relative * residual.rhs_size(self.norm));
+        let gives_way = self.is_default && floor > self.relative * residual.scale(self.norm);
+        Self { absolute: if gives_way { floor.max(self.absolute) } else { self.absolute }, is_default: false, ..self }
+    }
+
+    /// The largest residual that meets it, given the residual's [scale](Residual::scale) and the starting residual.
+    pub fn limit(self, scale: f64, start: f64) -> f64 {
+        (self.relative * scale).max(self.absolute).max(self.reduction * start)
     }
 }

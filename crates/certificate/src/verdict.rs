@@ -47,12 +47,13 @@ impl From<Tolerance> for Criterion {
 impl Criterion {
     pub fn certify(self, residual: Residual) -> Option<Certificate> {
         let passes = self.tolerance.validate().is_ok() && self.demands(&residual).all(|demand| residual.meets(demand));
-        passes.then_some(Certificate { residual, criterion: self })
+        let criterion = Self { tolerance: self.tolerance.settled_by(&residual), ..self };
+        passes.then_some(Certificate { residual, criterion })
     }
 
     pub fn demands(&self, residual: &Residual) -> impl Iterator<Item = Demand> + use<> {
-        let Self { tolerance: tolerance @ Tolerance { norm, max_error, .. }, start, .. } = *self;
-        let limit = tolerance.limit(residual.rhs_size(norm), start.unwrap_or(0.0));
+        let tolerance @ Tolerance { norm, max_error, .. } = self.tolerance.settled_by(residual);
+        let limit = tolerance.limit(residual.scale(norm), self.start.unwrap_or(0.0));
         let on_residual = Demand { on: Quantity::Residual(norm), size: residual.size(norm), limit };
         let on_error = max_error.map(|limit| Demand { on: Quantity::Error, size: self.error(residual), limit });
         tolerance.limits_residual().then_some(on_residual).into_iter().chain(on_error)

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Grid, Hash, Result, SiteShare, Tile,
     error::{ensure, invalid},
-    kind::Nonlinear,
+    kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
 
 /// A block of unknowns. It keeps its id when it moves to another machine.
@@ -122,6 +122,11 @@ impl Layout {
         self.sites != other.sites
             && self.sites.len() == other.sites.len()
             && *self == Self { sites: self.sites.clone(), ..other.clone() }
+    }
+
+    /// Whether each row is known to be a cell's balance of water, so that a relative tolerance is of the outer flows.
+    pub fn is_water_balance(&self) -> bool {
+        self.origin.is_some() || self.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.kind == Groundwater.name())
     }
 
     /// Whether the blocks are as large and lie at the same sites, as those of a model and of its edits do.

@@ -41,6 +41,7 @@ class Balance:
         self._exchanges: dict[str, list[Vector]] = defaultdict(list)
         self.residual = np.zeros(wet.size)
         """The net flow into each cell whose head is free."""
+        self._outer = np.zeros(wet.size)
 
         self._cross_faces(*walls)
         for boundary in stresses.boundaries:
@@ -57,8 +58,8 @@ class Balance:
         return {kind: Flow(float(q[q > 0].sum()), float(abs(q[q < 0]).sum())) for kind, q in flows.items()}
 
     def exchange_norm(self) -> float:
-        """The 2-norm of all flows into and out of the aquifer, against which the residual is measured."""
-        return float(np.sqrt(sum(q @ q for flows in self._exchanges.values() for q in flows)))
+        """The 2-norm of the cells' outer flows, against which the residual is measured."""
+        return float(np.linalg.norm(self._outer))
 
     def _cross_faces(self, wall_resistance: Vector, wall_factor: Vector) -> None:
         aquifer, faces, heads = self._aquifer, self._aquifer.faces, self._heads
@@ -77,11 +78,13 @@ class Balance:
         direction = self._free[second].astype(float) - self._free[first]
         if direction.any():
             self._exchanges["fixed heads"].append((flow * direction)[direction != 0])
+            self._outer += self._sum(np.where(direction > 0, second, first), flow * direction)
 
     def _exchange(self, kind: str, cells: Cells, flow: Vector) -> None:
         acts = self._free[cells]
         self._exchanges[kind].append(flow[acts])
-        self.residual += self._sum(cells[acts], flow[acts])
+        self.residual += (gains := self._sum(cells[acts], flow[acts]))
+        self._outer += gains
 
     def _sum(self, cells: Cells, values: Vector) -> Vector:
         return np.bincount(cells, values, self._free.size).astype(np.float64, copy=False)

@@ -74,9 +74,9 @@ impl Reader {
     async fn check(&self, block: BlockId, borders: Option<Borders>) -> Result<(BlockId, Checked)> {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
-        let territory = Territory::of(&self.layout, block);
-        let check =
-            postcard::to_stdvec(&Check { territory, rows, rhs, values, borders }).expect("a check has a binary form");
+        let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
+        let check = postcard::to_stdvec(&Check { territory, is_water_balance, rows, rhs, values, borders })
+            .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))
     }

@@ -112,7 +112,7 @@ impl JobState {
 impl Job {
     pub fn criterion(&self) -> Criterion {
         let Self { rtol: relative, atol: absolute, reduction, norm, max_error, .. } = *self;
-        let tolerance = Tolerance { relative, absolute, reduction, norm, max_error };
+        let tolerance = Tolerance { relative, absolute, reduction, norm, max_error, is_default: false };
         Criterion {
             tolerance,
             start: self.starting_residual,
@@ -124,8 +124,7 @@ impl Job {
     /// The largest residual that meets the tolerance, in its norm, for a right-hand side like that of `residual`.
     pub fn limit(&self, residual: &Residual) -> Option<f64> {
         let Criterion { tolerance, start, .. } = self.criterion();
-        let rhs = if self.norm == Norm::Max { residual.largest_rhs } else { residual.rhs_norm };
-        tolerance.limits_residual().then(|| tolerance.limit(rhs, start.unwrap_or(0.0)))
+        tolerance.limits_residual().then(|| tolerance.limit(residual.scale(self.norm), start.unwrap_or(0.0)))
     }
 
     /// For a progress bar: about the relative residual at which the job will end, going by its latest report.
@@ -146,7 +145,8 @@ impl From<&JobRecord> for Job {
             relative_residual,
         };
         let event = |event: &protocol::Event| Event { elapsed_s: event.elapsed_s, text: event.text.clone() };
-        let Tolerance { relative: rtol, absolute: atol, reduction, norm, max_error } = record.options.tolerance;
+        let Tolerance { relative: rtol, absolute: atol, reduction, norm, max_error, .. } =
+            record.certificate.map_or(record.options.tolerance, |certificate| certificate.criterion.tolerance);
         let job = Self {
             id: record.id.0,
             version: record.version,

@@ -33,9 +33,13 @@ pub struct Residual {
     pub unknowns: u64,
     /// `‖b − A x‖₂`.
     pub absolute_residual: f64,
-    /// `‖b − A x‖₂ / ‖b‖₂`, or the absolute residual if `b` is 0.
+    /// That over `outer_flows` if it is present, and otherwise over `rhs_norm`. The absolute residual if the divisor is 0.
     pub relative_residual: f64,
     pub rhs_norm: f64,
+    /// In a groundwater model, the 2-norm of the cells' net gains from wells, recharge, boundaries and storage.
+    pub outer_flows: Option<f64>,
+    /// The largest of those gains or losses.
+    pub largest_outer_flow: Option<f64>,
     /// How far the exact absolute residual, or one computed in float64 in any order, can be from ours.
     pub rounding_bound: f64,
     pub worst_row: u64,
@@ -66,6 +70,16 @@ pub struct Verification {
     /// The largest residual that meets the job's tolerance, in its norm, if it has one for the residual.
     pub limit: Option<f64>,
     pub error_bound: Option<f64>,
+}
+
+impl Residual {
+    /// What a relative tolerance in this norm is relative to.
+    pub fn scale(&self, norm: certificate::Norm) -> f64 {
+        match norm {
+            certificate::Norm::Two => self.outer_flows.unwrap_or(self.rhs_norm),
+            certificate::Norm::Max => self.largest_outer_flow.unwrap_or(self.largest_rhs),
+        }
+    }
 }
 
 impl From<protocol::Report> for Report {
@@ -101,6 +115,8 @@ impl From<certificate::Residual> for Residual {
             absolute_residual: residual.norm,
             relative_residual: residual.relative(),
             rhs_norm: residual.rhs_norm,
+            outer_flows: residual.outer_flows.map(|flows| flows.norm),
+            largest_outer_flow: residual.outer_flows.map(|flows| flows.largest),
             rounding_bound: residual.rounding_bound,
             worst_row: residual.worst_row,
             worst_residual: residual.worst_residual,

@@ -194,6 +194,7 @@ pub struct GetIds {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Check {
     pub territory: Territory,
+    pub is_water_balance: bool,
     pub rows: BlobName,
     pub rhs: BlobName,
     pub values: BlobName,

@@ -141,7 +141,11 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
         let vector = |bytes, len| Slab::<f64>::from_bytes(bytes).filter(|it| it.len() == len).ok_or_else(misfit);
         let (rhs, values) = (vector(rhs, patch.stored_rows())?, vector(values, patch.own_rows())?);
-        let frozen = Frozen::new(Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash), values);
+        let frozen = Frozen::new(
+            Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
+                .balancing_water(check.is_water_balance),
+            values,
+        );
         let checked = match check.borders {
             None => Checked::Borders(frozen.borders().map(|(to, border)| (to, border.bytes().clone())).collect()),
             Some(borders) => {

@@ -72,14 +72,15 @@ fn error(job: &Job, bound: Option<f64>) -> Option<(&'static str, String)> {
 
 /// The tolerance is shown beside the norm that it is of.
 fn residual(job: &Job, residual: &Residual) -> [(&'static str, String); 4] {
-    let Residual { absolute_residual, rounding_bound, rhs_norm, worst_row, worst_residual, budget_error, .. } =
-        residual;
+    let Residual { absolute_residual, rounding_bound, worst_row, worst_residual, budget_error, .. } = residual;
     let mut relative = style(format!("{:.3e}", residual.relative_residual)).bold().to_string();
     let mut place = format!("row {} of {}", count(*worst_row), count(residual.unknowns));
     match (job.limit(residual), job.norm) {
         (Some(limit), Norm::Two) => {
-            let tolerance = if *rhs_norm > 0.0 { limit / rhs_norm } else { limit };
-            relative += &format!("  {}", aside(format!("tolerance {tolerance:.1e}")));
+            let scale = residual.scale(Norm::Two);
+            let tolerance = if scale > 0.0 { limit / scale } else { limit };
+            let of = if scale > 0.0 && residual.outer_flows.is_some() { "of the outer flows, " } else { "" };
+            relative += &format!("  {}", aside(format!("{of}tolerance {tolerance:.1e}")));
         }
         (Some(limit), Norm::Max) => place += &format!(", tolerance {limit:.1e}"),
         (None, _) => {}

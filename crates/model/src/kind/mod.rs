@@ -45,6 +45,12 @@ pub trait Kind: Sync {
     /// `fᵢ(x)`. Computing it with [`Rounded`] numbers is all that it takes to bound its rounding.
     fn value(&self, row: Row, x: &[f64]) -> Rounded;
 
+    /// In a [water balance](crate::Layout::is_water_balance), the part of `fᵢ(x)` that flows to no other unknown's cell.
+    /// It may depend only on the own unknown. A relative tolerance relies on it.
+    fn outer_loss(&self, _row: Row, _x: &[f64]) -> Rounded {
+        Rounded::exact(0.0)
+    }
+
     /// Sets `∂fᵢ/∂xⱼ` for each entry, or something near it. They come as zeros, and the own one must not stay so.
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]);
 
@@ -81,11 +87,17 @@ pub trait Kind: Sync {
         room.fill(0.0);
         self.slopes(row, x, room);
         let (from, residual) = (x[row.own], rhs - self.value(row, x).value());
-        (self.restrain(row, from, from + residual / room[row.own]), residual)
+        let to = self.restrain(row, from, from + residual / room[row.own]);
+        // A step across a kink may overshoot, and then swing to and fro for ever. The secant stays between the two.
+        room.copy_from_slice(x);
+        room[row.own] = to;
+        let left = rhs - self.value(row, room).value();
+        let overshoots = left.signum() != residual.signum() && left.abs() > 0.5 * residual.abs();
+        (if overshoots { from + (to - from) * (residual / (residual - left)) } else { to }, residual)
     }
 }
 
-/// What a layout says of a nonlinear system. It guides the choice of method, and no certificate reads it.
+/// What a layout says of a nonlinear system. It guides the choice of method, and a certificate reads only the kind.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Nonlinear {
     /// The kind's name.

@@ -61,7 +61,7 @@ impl Patch {
         Some((all.kind, Row { entries, own, terms }))
     }
 
-    /// `fᵢ(0)`, which is 0 in a linear row. A relative tolerance is relative to `b − f(0)`, the residual of zero.
+    /// `fᵢ(0)`, which is 0 in a linear row. The residual of zero, `b − f(0)`, takes the place of `b` in a report.
     #[inline]
     pub fn value_at_zero(&self, point: usize, room: &mut Vec<f64>) -> Rounded {
         let Some((kind, row)) = self.nonlinear_row(point) else { return Rounded::exact(0.0) };

@@ -72,7 +72,7 @@ impl Diagnosis {
     /// What to tell the user of a job on which every method has failed.
     pub fn likely_cause(&self, best: Option<Residual>) -> String {
         if let Some(best) =
-            best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative() < 1e-2)
+            best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative_to_rhs() < 1e-2)
         {
             let least = 2.0 * (best.relative() * (1.0 + best.rounding_bound / best.norm.max(f64::MIN_POSITIVE)));
             return format!(

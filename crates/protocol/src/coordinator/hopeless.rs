@@ -34,8 +34,8 @@ pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
     let demand = demands.iter().find(is_beyond)?;
     let least = 2.0 * demand.size.rounding;
     let advice = match demand.on {
-        Quantity::Residual(norm) if residual.rhs_size(norm) > 0.0 => {
-            format!("a relative tolerance of {:.0e} or more can be certified", least / residual.rhs_size(norm))
+        Quantity::Residual(norm) if residual.scale(norm) > least => {
+            format!("a relative tolerance of {:.0e} or more can be certified", least / residual.scale(norm))
         }
         Quantity::Residual(_) => format!("an absolute tolerance of {least:.0e} or more can be certified"),
         Quantity::Error => format!("an error of {least:.0e} or more can be certified"),
@@ -46,7 +46,9 @@ pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
 
 /// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.
 pub(super) fn has_met_the_floor(residual: &Residual) -> bool {
-    residual.is_finite() && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound && residual.relative() < 1e-6
+    residual.is_finite()
+        && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound
+        && residual.relative_to_rhs() < 1e-6
 }
 
 pub(super) fn has_left_the_floor(residual: &Residual) -> bool {

@@ -31,11 +31,14 @@ impl Target {
 impl Run {
     pub fn target(&self, Criterion { tolerance, start, amplification, .. }: Criterion) -> Target {
         let (rhs_norm, start) = (self.progress.rhs_squared.sqrt(), start.unwrap_or(0.0));
+        let limit = tolerance.limit(self.progress.scale_squared.sqrt(), start);
         let first_look = match (self.order.aim, tolerance.max_error, tolerance.norm) {
             (Aim::Solution, None, Norm::Two) => {
-                return Target { norm: tolerance.limit(rhs_norm, start), is_known: true };
+                // Live flows are only an estimate, and say nothing of a floor that rounding may set.
+                let shown = self.job.shown_target.filter(|_| self.layout.is_water_balance());
+                return shown.unwrap_or(Target { norm: limit, is_known: true });
             }
-            (Aim::Solution, None, Norm::Max) => tolerance.limit(rhs_norm, start) * (self.layout.unknowns as f64).sqrt(),
+            (Aim::Solution, None, Norm::Max) => limit * (self.layout.unknowns as f64).sqrt(),
             (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() => {
                 let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
                 return self.job.shown_target.unwrap_or(usual);

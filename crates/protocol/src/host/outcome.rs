@@ -49,6 +49,10 @@ impl Host {
                     self.rest.handle_sweep(now, took, self.residents.len());
                 }
             }
+            (Done::Gauged(unit, flows_squared), Some(resident)) => {
+                resident.unit = Some(unit);
+                resident.handle_flows(flows_squared);
+            }
             (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
                 resident.unit = Some(unit);
                 resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
@@ -75,7 +79,7 @@ impl Host {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
-            Done::Begun(_) | Done::Checked(..) => {}
+            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) => {}
         }
         self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
     }

@@ -11,12 +11,18 @@ use freewheel_certificate::Equations;
 use freewheel_iteration::{Channel, Claim, Payload, Readiness, Step, Unit, UnitId, Update};
 use freewheel_model::Trimmer;
 
-use super::{cut::Cut, task::Begun};
+use super::{
+    cut::Cut,
+    task::{Begun, Work},
+};
 use crate::{
     BlockView, RunId, SetupId, SnapshotNumber, Time,
     notice::{Ample, Duty, Progress},
     post::{Lane, Letter, Mailbox, Stamp},
 };
+
+/// A block's outer flows cost a fraction of a sweep, so it gauges them only when its residual has fallen by this factor.
+const GAUGING_GAIN: f64 = 1e-4;
 
 pub(super) struct Resident {
     pub id: UnitId,
@@ -41,6 +47,9 @@ pub(super) struct Resident {
     /// The run that it could not begin, and why.
     pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
+    /// Its outer flows when they were last gauged, and its residual then. Both are `b` at first, as for heads of zero.
+    scale_squared: f64,
+    gauged_at_squared: f64,
     /// When it began the step that completed its latest round.
     round_at: Time,
     /// Whether each live source has been heard from in this round.
@@ -79,6 +88,8 @@ impl Resident {
             disturbance: OnceCell::new(),
             failure: None,
             rhs_squared: 0.0,
+            scale_squared: 0.0,
+            gauged_at_squared: 0.0,
             round_at: Time::ZERO,
             sources: BTreeMap::new(),
             letters_written: 0,
@@ -104,6 +115,7 @@ impl Resident {
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.aside, self.progress) = (begun.aside, Progress::of(begun.run));
+        (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         self.has_just_swept = false;
         self.sources.clear();
         self.said_once.clear();
@@ -172,6 +184,22 @@ impl Resident {
         Claim { rounds_waited: (turn - self.turn) as f64 / units as f64, residual_squared }
     }
 
+    /// A step, unless it is time to gauge the flows that the tolerance is relative to.
+    pub fn take_turn(&mut self) -> Option<Work> {
+        let is_due =
+            self.has_just_swept && self.progress.residual_squared < GAUGING_GAIN.powi(2) * self.gauged_at_squared;
+        let judged_by = self.aside.as_ref().or(self.equations.as_ref());
+        Some(match judged_by.filter(|equations| is_due && equations.is_water_balance()) {
+            Some(equations) => Work::GaugeFlows(self.unit.take()?, equations.clone()),
+            None => Work::Step(self.unit.take()?),
+        })
+    }
+
+    pub fn handle_flows(&mut self, flows_squared: f64) {
+        (self.scale_squared, self.progress.scale_squared) = (flows_squared, flows_squared);
+        self.gauged_at_squared = self.progress.residual_squared;
+    }
+
     pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
         for Update { peer, channel, payload } in updates {
             if matches!(channel, Channel::Start(_)) {
@@ -184,7 +212,8 @@ impl Resident {
         match step {
             Step::Swept { residual_squared } if self.id.block().is_some() => {
                 let progress = &mut self.progress;
-                (progress.blocks, progress.rhs_squared) = (1, self.rhs_squared);
+                (progress.blocks, progress.rhs_squared, progress.scale_squared) =
+                    (1, self.rhs_squared, self.scale_squared);
                 (progress.residual_squared, progress.sweep_s) = (residual_squared, took.as_secs_f64());
                 progress.sweeps += 1;
                 if self.sources.values().all(|&heard| heard) {

@@ -158,7 +158,7 @@ impl Host {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);
-        Some((resident.id, Work::Step(resident.unit.take()?)))
+        Some((resident.id, resident.take_turn()?))
     }
 
     /// When to choose again, if there is nothing to do now and no news comes.

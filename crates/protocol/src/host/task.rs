@@ -27,6 +27,7 @@ pub(super) enum Work {
     Check(BlobName, Bytes, Arc<Layout>),
     Begin(Box<Beginning>),
     Step(Box<dyn Unit>),
+    GaugeFlows(Box<dyn Unit>, Equations),
     Freeze(Freezing),
     FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
     Weigh(Equations, SnapshotNumber),
@@ -38,6 +39,7 @@ pub(super) enum Done {
     Checked(BlobName, Option<Arc<Patch>>),
     Begun(Result<Begun, String>),
     Stepped(Box<dyn Unit>, Step, Vec<Update>),
+    Gauged(Box<dyn Unit>, f64),
     Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
@@ -93,6 +95,10 @@ impl Task {
                 let step = unit.step(&mut updates);
                 Done::Stepped(unit, step, updates)
             }
+            Work::GaugeFlows(mut unit, equations) => {
+                let flows_squared = equations.outer_flows_squared(&unit.values());
+                Done::Gauged(unit, flows_squared)
+            }
             Work::Freeze(freezing) => freezing.freeze(),
             Work::FreezeGuess(guess, equations, snapshot) => Done::Held(Held::guess(equations, guess), snapshot),
             Work::Weigh(equations, snapshot) => Done::Held(Held::matrix(equations), snapshot),
@@ -111,6 +117,7 @@ impl Done {
             Self::Begun(_) => "began".into(),
             Self::Stepped(_, Step::Swept { .. }, _) => format!("swept tier {tier}"),
             Self::Stepped(..) => format!("prepared tier {tier}"),
+            Self::Gauged(..) => "gauged the flows".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
         }
@@ -144,7 +151,8 @@ impl Beginning {
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
         let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
         let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
-        let equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash);
+        let equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
+            .balancing_water(layout.is_water_balance());
         let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
 
         let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, Some(patch.clone())));

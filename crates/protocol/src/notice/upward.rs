@@ -54,11 +54,13 @@ pub(crate) struct Pulse {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Progress {
     pub run: RunId,
-    /// How many have swept. The next five fields cover only those.
+    /// How many have swept. The next six fields cover only those.
     pub blocks: u32,
     pub sweeps: u64,
     pub residual_squared: f64,
     pub rhs_squared: f64,
+    /// What a relative tolerance is relative to: the same, or the outer flows of a groundwater model.
+    pub scale_squared: f64,
     /// The fewest rounds that any has made. A block makes a round by sweeping with news from all of its sources.
     pub rounds: u64,
     /// The longest that any worker takes to sweep each of its blocks once.
@@ -92,6 +94,7 @@ impl Progress {
         self.blocks = self.blocks.saturating_add(other.blocks);
         self.residual_squared += other.residual_squared;
         self.rhs_squared += other.rhs_squared;
+        self.scale_squared += other.scale_squared;
         self.sweep_s = self.sweep_s.max(other.sweep_s);
         self.snapshot_s = self.snapshot_s.max(other.snapshot_s);
         self.snapshot_link_s = self.snapshot_link_s.max(other.snapshot_link_s);

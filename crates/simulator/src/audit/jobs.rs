@@ -80,15 +80,15 @@ impl Auditor {
     }
 
     fn judge_tolerance(&mut self, id: JobId, x: &[f64], order: &Order) -> Result<(), Breach> {
-        let Tolerance { relative, absolute, reduction, norm, max_error } = order.options.tolerance;
+        let Tolerance { relative, absolute, reduction, norm, max_error, .. } = order.options.tolerance;
         let (equations, zero) = (Equations::of(order), vec![0.0; x.len()]);
         let guess = match &order.guess {
             Source::File(guess) => guess,
             Source::ResultOf(earlier) => &self.results[earlier],
             _ => &zero,
         };
-        let [found, of_zero, of_guess] = [x, &zero, guess].map(|x| equations.residual(x).norm(norm));
-        let limit = absolute.max(relative * of_zero).max(reduction * of_guess);
+        let [found, of_guess] = [x, guess].map(|x| equations.residual(x).norm(norm));
+        let limit = absolute.max(relative * equations.scale(x).norm(norm)).max(reduction * of_guess);
         let is_waived = [relative, absolute, reduction] == [0.0; 3] && max_error.is_some();
         require!(Certified, found <= limit || is_waived, "job {id} converged at {found:e}, over {limit:e}");
         if reduction > 0.0 {

@@ -44,6 +44,22 @@ impl<'a> Equations<'a> {
         Recomputed { rows, rounding: roundings.into_iter().fold(0.0, f64::hypot) }
     }
 
+    /// What a relative tolerance is relative to: the residual of zero, or in a groundwater model each cell's outer flow.
+    pub fn scale(&self, x: &[f64]) -> Recomputed {
+        let Some(terms) = self.problem.terms.as_ref().filter(|terms| terms.kind.name() == "groundwater") else {
+            return self.residual(&vec![0.0; x.len()]);
+        };
+        let flow = |(row, entries): (usize, &Vec<(u64, f64)>)| {
+            let own = entries.iter().position(|&(j, _)| j == row as u64).expect("every row has a diagonal");
+            let (entries, level) = (&Vec::from_iter(entries.iter().map(|it| it.1)), vec![x[row]; entries.len()]);
+            match terms.of(row) {
+                [] => self.b[row] - entries.iter().sum::<f64>() * x[row],
+                numbers => self.b[row] - terms.kind.outer_loss(Row { entries, own, terms: numbers }, &level).value(),
+            }
+        };
+        Recomputed { rows: self.problem.matrix.iter().enumerate().map(flow).collect(), rounding: 0.0 }
+    }
+
     /// One row's residual, and a bound on its rounding.
     pub fn row_residual(&self, row: usize, x: &[f64]) -> (f64, f64) {
         let (entries, b) = (&self.problem.matrix[row], self.b[row]);

@@ -21,6 +21,15 @@ impl Equation<'_> {
         }
     }
 
+    /// What a cell loses, other than to the cells of other unknowns.
+    pub fn outer_loss(&self) -> RBig {
+        if self.terms.is_empty() {
+            return sum(self.entries.iter().map(|&entry| entry * self.x[self.own]));
+        }
+        let is_outer = |term: &&[f64; 8]| !matches!(term[0], 2.0 | 3.0) || term[1] < 0.0;
+        sum(self.terms.as_chunks().0.iter().filter(is_outer).map(|term| self.loss(term)))
+    }
+
     fn best_worth(&self) -> RBig {
         let (mut actions, mut worths) = (&self.terms[1..], Vec::new());
         while let [reward, count, rest @ ..] = actions {

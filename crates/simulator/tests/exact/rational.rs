@@ -28,7 +28,7 @@ impl Exact {
     }
 
     pub fn judge(&self, x: &[f64], guess: &[f64], tolerance: Tolerance) -> Result<(), Breach> {
-        let Tolerance { relative, absolute, reduction, norm, max_error } = tolerance;
+        let Tolerance { relative, absolute, reduction, norm, max_error, .. } = tolerance;
         let squared = |vector: &[RBig]| {
             let squares = vector.iter().map(RBig::sqr);
             match norm {
@@ -36,9 +36,8 @@ impl Exact {
                 Norm::Max => squares.fold(RBig::ZERO, RBig::max),
             }
         };
-        let [residual, of_zero, of_guess] =
-            [x, &vec![0.0; x.len()], guess].map(|x| squared(&self.residual(&all_exactly(x))));
-        let limits = [(relative, of_zero), (absolute, RBig::ONE), (reduction, of_guess)];
+        let [residual, of_guess] = [x, guess].map(|x| squared(&self.residual(&all_exactly(x))));
+        let limits = [(relative, squared(&self.scale(&all_exactly(x)))), (absolute, RBig::ONE), (reduction, of_guess)];
         let is_met = limits.iter().any(|(factor, size)| residual <= exactly(*factor).sqr() * size);
         let is_asked = relative > 0.0 || absolute > 0.0 || reduction > 0.0;
         if is_asked && !is_met {
@@ -90,11 +89,27 @@ impl Exact {
         self.rhs.iter().enumerate().map(|(row, b)| b - self.value(row, x)).collect()
     }
 
+    /// What a relative tolerance is relative to: the residual of zero, or in a groundwater model each cell's outer flow.
+    fn scale(&self, x: &[RBig]) -> Vec<RBig> {
+        if self.kind() != "groundwater" {
+            return self.residual(&vec![RBig::ZERO; x.len()]);
+        }
+        self.rhs.iter().enumerate().map(|(row, b)| b - self.equation(row, x).outer_loss()).collect()
+    }
+
     fn value(&self, row: usize, x: &[RBig]) -> RBig {
-        let (kind, terms) = self.terms.as_ref().map_or(("linear", &[][..]), |terms| (terms.kind.name(), terms.of(row)));
+        self.equation(row, x).value(self.kind())
+    }
+
+    fn kind(&self) -> &str {
+        self.terms.as_ref().map_or("linear", |terms| terms.kind.name())
+    }
+
+    fn equation<'a>(&'a self, row: usize, x: &'a [RBig]) -> Equation<'a> {
+        let terms = self.terms.as_ref().map_or(&[][..], |terms| terms.of(row));
         let own = self.matrix[row].iter().position(|(column, _)| *column == row).expect("a row has a diagonal");
         let (entries, x) = self.matrix[row].iter().map(|(column, entry)| (entry, &x[*column])).unzip();
-        Equation { terms, entries, x, own }.value(kind)
+        Equation { terms, entries, x, own }
     }
 }
 

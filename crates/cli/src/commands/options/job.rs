@@ -12,6 +12,8 @@ use crate::exit::{Failure, Result};
 #[derive(clap::Args)]
 pub struct JobOptions {
     /// Certify ‖b − Ax‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − Ax₀‖) [default: 1e-8, or 0 with --reduction or --max-error]
+    ///
+    /// In a groundwater model, rtol is of the flows through wells, recharge, boundaries and storage, and not of b.
     #[arg(long, value_name = "R", allow_hyphen_values = true)]
     rtol: Option<f64>,
     /// The absolute tolerance [default: 0]

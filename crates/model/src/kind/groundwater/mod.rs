@@ -180,6 +180,11 @@ impl Kind for Groundwater {
         flows(row, x).map(|flow| flow.out).sum()
     }
 
+    fn outer_loss(&self, row: Row, x: &[f64]) -> Rounded {
+        let outer = Term::all(row).filter(|term| !matches!(term.beyond(), Some(Beyond::Entry(_))));
+        outer.map(|term| term.flow(row, x).out).sum()
+    }
+
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]) {
         for flow in flows(row, x) {
             slopes[row.own] += flow.own_slope;
