@@ -15,7 +15,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let system = System::open(path, None, workers)?;
     let opened = start.elapsed();
     let sites = SiteShare::equal(["a", "b", "c"]);
-    let input = &system.cut(&Cutting { sites, blocks, overlap: None, workers, threads: workers })?;
+    let input = &system.cut(&Cutting { sites, blocks, workers, threads: workers, ..Cutting::default() })?;
     let partitioned = start.elapsed();
     let layout = input.layout();
     let share = |worker| layout.block_ids().skip(worker).step_by(workers).map(|block| measure(input, block)).collect();

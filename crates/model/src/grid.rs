@@ -5,7 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 /// Cell (row, column, layer) is unknown `(row * columns + column) * layers + layer`, and is coupled only to the six
-/// cells that share a face with it. An inactive cell has a row with nothing but a diagonal.
+/// cells that share a face with it. An inactive cell keeps its number, but no block has a row for it, and it reads as 0.
+/// Above and below a cell are the nearest active cells of its column, so a coupling may pass through inactive ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grid {
     pub rows: u32,
@@ -98,10 +99,20 @@ impl Tile {
         (row - self.rows.start) as usize * self.columns.len() + (column - self.columns.start) as usize
     }
 
+    pub fn contains(&self, row: u32, column: u32) -> bool {
+        self.rows.contains(&row) && self.columns.contains(&column)
+    }
+
     /// The larger of the distances in rows and in columns. Zero inside.
     pub fn distance(&self, row: u32, column: u32) -> u32 {
         let gap = |range: &Range<u32>, at: u32| range.start.saturating_sub(at).max((at + 1).saturating_sub(range.end));
         gap(&self.rows, row).max(gap(&self.columns, column))
+    }
+
+    /// The least tile that holds both.
+    pub fn hull(&self, other: &Tile) -> Tile {
+        let joint = |a: &Range<u32>, b: &Range<u32>| a.start.min(b.start)..a.end.max(b.end);
+        Tile { rows: joint(&self.rows, &other.rows), columns: joint(&self.columns, &other.columns) }
     }
 
     /// The places in both, which may be none.

@@ -32,8 +32,9 @@ impl fmt::Display for BlockId {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Layout {
+    /// The length of a whole vector. On a grid that counts the inactive cells too: see [`active`](Self::active).
     pub unknowns: u64,
-    /// For a gallery model with inactive cells or a mesh, an upper bound.
+    /// For a grid with inactive cells, or a gallery's mesh, an upper bound.
     pub nonzeros: u64,
     /// Whether A equals its transpose, to rounding, once it is scaled by any [`Remedy`](crate::Remedy).
     pub symmetric: bool,
@@ -47,7 +48,8 @@ pub struct Layout {
     pub damping: Option<f64>,
     /// Present if some rows have [`Terms`](crate::kind::Terms).
     pub nonlinear: Option<Nonlinear>,
-    /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it.
+    /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it. The tiles are disjoint,
+    /// and hold all the active cells.
     pub grid: Option<Grid>,
     /// Present if the grid was read from Zarr, which has its coordinates and its kinds of boundary.
     pub origin: Option<Origin>,
@@ -67,6 +69,8 @@ pub struct BlockInfo {
     pub site: u16,
     /// How many rows the block owns. Never zero.
     pub rows: u32,
+    /// What a sweep of it costs, as a number of rows. It is `rows`, unless inactive cells make some rows dearer than others.
+    pub cost: u32,
     /// A range of row numbers that holds them all: the shortest, unless they are scattered over the whole system.
     pub span: Range<u64>,
     pub tile: Option<Tile>,
@@ -83,6 +87,18 @@ pub struct Origin {
     pub after: Option<u64>,
 }
 
+impl BlockInfo {
+    pub(crate) fn new(site: u16, rows: u32, span: Range<u64>) -> Self {
+        Self { site, rows, cost: rows, span, tile: None }
+    }
+
+    /// A tile with so many active cells. Too many for a block are left for [`Layout::validate`] to refuse.
+    pub(crate) fn of_tile(site: u16, cells: u64, grid: Grid, tile: Tile) -> Self {
+        let block = Self::new(site, u32::try_from(cells).unwrap_or(u32::MAX), grid.span(&tile));
+        Self { tile: Some(tile), ..block }
+    }
+}
+
 impl Layout {
     pub const MAX_OVERLAP: u32 = 64;
     pub const MAX_BLOCKS: u32 = 1 << 20;
@@ -92,6 +108,26 @@ impl Layout {
 
     pub fn block(&self, id: BlockId) -> &BlockInfo {
         &self.blocks[id.index()]
+    }
+
+    /// The grid and a block's tile of it, if the unknowns are the cells of one.
+    pub fn tile(&self, id: BlockId) -> Option<(Grid, &Tile)> {
+        self.grid.zip(self.block(id).tile.as_ref())
+    }
+
+    /// How many unknowns have a row: all but a grid's inactive cells.
+    pub fn active(&self) -> u64 {
+        self.blocks.iter().map(|block| u64::from(block.rows)).sum()
+    }
+
+    /// Whether it is of a grid that has inactive cells.
+    pub fn has_holes(&self) -> bool {
+        self.active() < self.unknowns
+    }
+
+    /// Whether a block is a tile in which every cell is active, so that its own rows follow from the layout.
+    pub fn is_full_tile(&self, id: BlockId) -> bool {
+        self.tile(id).is_some_and(|(grid, tile)| tile.area() * u64::from(grid.layers) == self.block(id).rows.into())
     }
 
     pub fn block_ids(&self) -> impl Iterator<Item = BlockId> + use<> {
@@ -164,7 +200,7 @@ impl Layout {
         for (id, block) in self.blocks.iter().enumerate() {
             let (rows, span) = (u64::from(block.rows), &block.span);
             ensure!(usize::from(block.site) < self.sites.len(), "block {id} is at a site that the layout lacks");
-            ensure!(rows > 0, "block {id} has no rows");
+            ensure!(rows > 0 && block.cost > 0, "block {id} has no rows");
             ensure!(rows <= Self::MAX_POINTS, "block {id} has {rows} rows, which is too many; use more blocks");
             ensure!(
                 span.end <= unknowns && span.end.saturating_sub(span.start) >= rows,
@@ -172,28 +208,23 @@ impl Layout {
             );
             ensure!(block.tile.is_none() || grid.is_some(), "block {id} is a tile, but there is no grid");
         }
-        let rows: u64 = self.blocks.iter().map(|block| u64::from(block.rows)).sum();
-        ensure!(rows == unknowns, "the blocks have {rows} rows in all, but the system has {unknowns}");
+        let rows = self.active();
+        let may_have_holes = self.grid.is_some() && rows > 0;
+        ensure!(
+            rows == unknowns || may_have_holes,
+            "the blocks have {rows} rows in all, but the system has {unknowns}"
+        );
         grid.map_or(Ok(()), |grid| self.validate_tiles(grid))
     }
 
     fn validate_tiles(&self, grid: Grid) -> Result<()> {
         ensure!(grid.cells() == self.unknowns, "{grid:?} does not have {} cells", self.unknowns);
-        // Rectangles cover another exactly once if, and only if, their signed corners add up to its own.
-        let mut corners = BTreeMap::<_, i64>::new();
-        let mut count_corners = |Tile { rows, columns }: &Tile, sign: i64| {
-            for (row, sign) in [(rows.start, sign), (rows.end, -sign)] {
-                *corners.entry((row, columns.start)).or_default() += sign;
-                *corners.entry((row, columns.end)).or_default() -= sign;
-            }
-        };
-        count_corners(&grid.whole(), -1);
         for (id, block) in self.blocks.iter().enumerate() {
             let tile = block.tile.as_ref().ok_or_else(|| invalid!("block {id} of a grid has no tile"))?;
             let layers = u64::from(grid.layers);
             ensure!(
                 tile.intersection(&grid.whole()) == *tile
-                    && tile.area() * layers == u64::from(block.rows)
+                    && tile.area() * layers >= u64::from(block.rows)
                     && (self.by_layers.is_some() || grid.span(tile) == block.span),
                 "block {id}'s tile does not match its rows"
             );
@@ -201,9 +232,24 @@ impl Layout {
                 grid.around(tile, self.overlap + 1).area() * layers <= Self::MAX_POINTS,
                 "block {id} is too large with its overlap; use more blocks"
             );
-            count_corners(tile, 1);
         }
-        ensure!(corners.values().all(|&sum| sum == 0), "the tiles do not cover the grid exactly once");
+        ensure!(are_disjoint(self.blocks.iter().filter_map(|block| block.tile.as_ref())), "two tiles share a cell");
         Ok(())
     }
+}
+
+/// Sweeps down the rows, keeping the columns of the tiles that the current row meets. No tile may be empty.
+fn are_disjoint<'a>(tiles: impl Iterator<Item = &'a Tile>) -> bool {
+    let mut edges =
+        Vec::from_iter(tiles.flat_map(|tile| [(tile.rows.start, true, tile), (tile.rows.end, false, tile)]));
+    edges.sort_unstable_by_key(|&(row, begins, _)| (row, begins));
+    let mut met = BTreeMap::new();
+    edges.into_iter().all(|(_, begins, Tile { columns, .. })| {
+        if !begins {
+            return met.remove(&columns.start).is_some();
+        }
+        let is_clear = met.range(..columns.end).next_back().is_none_or(|(_, &end)| end <= columns.start);
+        met.insert(columns.start, columns.end);
+        is_clear
+    })
 }

@@ -160,7 +160,7 @@ impl<'a> Editor<'a> {
 
     /// The edits that may touch a block's stored rows. Thousands of wells cost each block only its own.
     fn near(&self, block: BlockId) -> Vec<&(Bounds, Change)> {
-        let tile = self.layout.grid.zip(self.layout.block(block).tile.as_ref());
+        let tile = self.layout.tile(block);
         let stored = tile.map(|(grid, tile)| grid.around(tile, self.layout.overlap));
         self.edits.iter().filter(|(bounds, _)| bounds.may_meet(stored.as_ref())).collect()
     }

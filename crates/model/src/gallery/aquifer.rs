@@ -1,19 +1,25 @@
 //! Steady groundwater flow on a layered grid, by finite volumes with harmonic means at the faces, as in MODFLOW.
 
 use super::Source;
-use crate::{BlockId, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, patch::TilePoints};
+use crate::{BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, patch::TilePoints};
 
 pub(super) const CELL_AREA: f64 = 100.0 * 100.0;
 
 /// The ground, and what flows into it. Windows list their cells in order of row number.
-pub(super) trait Aquifer {
+pub(super) trait Aquifer: Sync {
+    const HAS_INACTIVE_CELLS: bool = false;
+
     fn grid(&self) -> Grid;
     fn cells(&self, window: &Tile) -> Vec<Cell>;
     /// The right-hand side.
     fn inflows(&self, window: &Tile) -> Vec<f64>;
+    /// How many layers are active under each place, from the top.
+    fn depths(&self, window: &Tile) -> Vec<u32> {
+        vec![self.grid().layers; window.area() as usize]
+    }
 }
 
-/// A cell's conductances. With none at all it is inactive.
+/// A cell's conductances. An inactive one has none.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Cell {
     pub across: f64,
@@ -33,6 +39,13 @@ pub(super) fn series(a: f64, b: f64) -> f64 {
     if a == 0.0 { 0.0 } else { 2.0 * a * b / (a + b) }
 }
 
+fn points_of<'a>(aquifer: &impl Aquifer, layout: &'a Layout, block: BlockId) -> TilePoints<'a> {
+    let (grid, tile) = layout.tile(block).expect("the layout fits");
+    let window = grid.around(tile, layout.overlap + 1);
+    let depths = aquifer.depths(&window);
+    TilePoints::of_active(layout, block, |row, column, layer| layer < depths[window.index(row, column)])
+}
+
 impl<A: Aquifer> Source for A {
     fn unknowns(&self) -> u64 {
         self.grid().cells()
@@ -42,13 +55,22 @@ impl<A: Aquifer> Source for A {
         Layout::of_grid(self.grid(), sites, blocks)
     }
 
+    fn census(&self, threads: usize) -> Result<Option<Census>> {
+        let grid = self.grid();
+        let count = |window: &Tile| {
+            let depths = self.depths(window);
+            Ok(Census::count(grid, window, |row, column, layer| layer < depths[window.index(row, column)]))
+        };
+        A::HAS_INACTIVE_CELLS.then(|| Census::take(grid, threads, count)).transpose()
+    }
+
     fn fits(&self, layout: &Layout) -> Result<()> {
         ensure!(layout.grid == Some(self.grid()), "its grid has another shape");
         Ok(())
     }
 
     fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
-        let points = TilePoints::new(layout, block);
+        let points = points_of(self, layout, block);
         let grid = self.grid();
         let window = grid.around(&points.stored(), 1);
         let cells = self.cells(&window);
@@ -76,7 +98,7 @@ impl<A: Aquifer> Source for A {
     }
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
-        let points = TilePoints::new(layout, block);
+        let points = points_of(self, layout, block);
         points.in_order(&self.inflows(&points.stored()))
     }
 }

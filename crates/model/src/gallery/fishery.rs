@@ -65,7 +65,7 @@ impl Source for Fishery {
         let window = points.stored();
         let [southward, eastward] = [40, 41].map(|stream| self.noise.field(stream, &window, &[17, 67, 263]));
         let terms = Terms::tabulate(&Decision, patch.stored_rows(), |point, terms| {
-            let (row, column) = points.stored_places()[point];
+            let (row, column, _) = grid.cell(patch.ids[point]);
             let (faces, here) = (grid.faces(row, column, 0), window.index(row, column));
             // A boat that makes for the shore stays where it is.
             let entry = |heading: usize| {

@@ -189,7 +189,7 @@ impl Source for Mesh {
         let unknowns = self.unknowns();
         let block = |(site, tile): (u16, Tile)| {
             let rows = u32::try_from(tile.area() * u64::from(self.parcels.layers)).unwrap_or(u32::MAX);
-            BlockInfo { site, rows, span: 0..unknowns, tile: None }
+            BlockInfo::new(site, rows, 0..unknowns)
         };
         let layout = Layout {
             unknowns,

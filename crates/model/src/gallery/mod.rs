@@ -25,7 +25,7 @@ use self::{
     basin::Basin, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
     transport::Transport, wetland::Wetland,
 };
-use crate::{BlockId, Layout, Parts, Patch, Result, SiteShare, Slab, default_blocks, error::ensure};
+use crate::{BlockId, Census, Cutting, Layout, Parts, Patch, Result, SiteShare, Slab, error::ensure};
 
 /// A model problem, written like `basin:side=1732,seed=1,climate=arid,night=0`. Only the side must be given.
 ///
@@ -36,7 +36,7 @@ use crate::{BlockId, Layout, Parts, Patch, Result, SiteShare, Slab, default_bloc
 pub enum Gallery {
     /// Eight layers of aquifers and clays, with gravel channels, faults, rivers and wells. 8 side² unknowns.
     Basin { side: u32, seed: u64, climate: Climate, night: u32 },
-    /// The basin with a ragged outline, inactive cells and layers that pinch out. 8 side² unknowns.
+    /// The basin with a ragged outline, inactive cells and layers that pinch out. 8 side² cells, about half of them active.
     Ragged { side: u32, seed: u64, night: u32 },
     /// Eight layers of gravel bodies in a clay that is a million times tighter. 8 side² unknowns.
     Contrast { side: u32, seed: u64, night: u32 },
@@ -56,6 +56,10 @@ pub enum Gallery {
 trait Source {
     fn unknowns(&self) -> u64;
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout>;
+    /// For a grid with inactive cells, which is cut by this instead.
+    fn census(&self, _threads: usize) -> Result<Option<Census>> {
+        Ok(None)
+    }
     fn fits(&self, layout: &Layout) -> Result<()>;
     fn patch(&self, layout: &Layout, block: BlockId) -> Patch;
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64>;
@@ -102,15 +106,26 @@ impl Gallery {
 
     /// Cuts the model into so many blocks, or into a number that suits its size, without making any of them.
     pub fn layout(&self, sites: &[SiteShare], blocks: Option<u32>) -> Result<Layout> {
+        self.cut(&Cutting { sites: sites.into(), blocks, workers: sites.len(), ..Cutting::default() })
+    }
+
+    /// The same, with every choice.
+    pub fn cut(&self, cutting: &Cutting) -> Result<Layout> {
         self.validate()?;
-        let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), sites.len()));
-        let layout = self.source().layout(sites, blocks)?;
+        let source = self.source();
+        let layout = match source.census(cutting.threads)? {
+            Some(census) => Layout::of_census(&census, cutting)?,
+            None => source.layout(&cutting.sites, cutting.blocks_for(self.unknowns()))?,
+        };
+        let layout = Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout };
         layout.validate().map(|()| layout)
     }
 
     /// Checks that a valid layout is one that [`patch`](Self::patch) and [`rhs`](Self::rhs) can follow.
     pub fn fits(&self, layout: &Layout) -> Result<()> {
         self.validate()?;
+        let may_have_holes = matches!(self, Self::Ragged { .. });
+        ensure!(may_have_holes || !layout.has_holes(), "the stored model is not {self}: it has inactive cells");
         self.source().fits(layout).map_err(|error| error.within(format_args!("the stored model is not {self}")))
     }
 

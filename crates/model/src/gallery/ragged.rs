@@ -42,8 +42,14 @@ impl Ragged {
 }
 
 impl Aquifer for Ragged {
+    const HAS_INACTIVE_CELLS: bool = true;
+
     fn grid(&self) -> Grid {
         self.0.grid()
+    }
+
+    fn depths(&self, window: &Tile) -> Vec<u32> {
+        self.ground(window).into_iter().map(|ground| ground.depth as u32).collect()
     }
 
     fn cells(&self, window: &Tile) -> Vec<Cell> {
@@ -66,7 +72,6 @@ impl Aquifer for Ragged {
     fn inflows(&self, window: &Tile) -> Vec<f64> {
         let mut inflows = self.0.inflows(window);
         for (column, ground) in inflows.chunks_exact_mut(DEPTH).zip(self.ground(window)) {
-            column[ground.depth..].fill(0.0);
             column[0] += if ground.on_shore { RIVER_BED * SHORE_HEAD } else { 0.0 };
         }
         inflows

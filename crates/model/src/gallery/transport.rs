@@ -134,10 +134,7 @@ impl Source for Transport {
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {
         let (points, tonight) = (TilePoints::new(layout, block), (u64::from(self.night) + 1) << 32);
-        let column = |&(row, column): &(u32, u32)| {
-            let spill = (1.0 - self.noise.uniform(tonight, row, column) / SPILLS).max(0.0);
-            (0..LAYERS).map(move |layer| if layer == 0 { spill } else { 0.0 })
-        };
-        points.stored_places().iter().flat_map(column).collect()
+        let spill = |row, column| (1.0 - self.noise.uniform(tonight, row, column) / SPILLS).max(0.0);
+        points.stored_cells().map(|(row, column, layer)| if layer == 0 { spill(row, column) } else { 0.0 }).collect()
     }
 }

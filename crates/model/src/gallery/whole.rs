@@ -7,6 +7,8 @@ use crate::{Cutting, Layout, Result, System, Vector, kind::Terms, matrix::Matrix
 
 impl Gallery {
     /// Assembles the whole model, in temporary files if it is large. [`System::save`] then writes `A.npz` and `b.npy`.
+    ///
+    /// An inactive cell gets the equation `x = 0`, so that the unknowns keep their numbers.
     pub fn system(&self, threads: usize) -> Result<System> {
         let layout = Layout { overlap: 0, ..self.layout(&Cutting::default().sites, None)? };
         let rows = Matrix::check_shape(layout.unknowns, layout.unknowns, layout.nonzeros as usize)?;
@@ -21,9 +23,12 @@ impl Gallery {
                 (lengths[id as usize], rhs[id as usize]) = (patch.row(point).0.len() as u64, value);
             }
         });
-        (0..rows).for_each(|row| starts[row + 1] += starts[row]);
+        (0..rows).for_each(|row| starts[row + 1] = starts[row] + starts[row + 1].max(1));
 
         let (mut columns, mut values) = (Scratch::new(starts[rows] as usize)?, Scratch::new(starts[rows] as usize)?);
+        for row in (0..rows).filter(|&row| starts[row + 1] == starts[row] + 1) {
+            (columns[starts[row] as usize], values[starts[row] as usize]) = (row as u32, 1.0);
+        }
         let outputs = Mutex::new((&mut columns[..], &mut values[..]));
         parallel::map(threads, layout.block_ids(), |block| {
             let patch = self.patch(&layout, block);

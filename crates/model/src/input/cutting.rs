@@ -4,7 +4,7 @@ use std::sync::OnceLock;
 
 use super::{Blocks, Input, Irregular};
 use crate::{
-    BlockInfo, Cutting, Layout, Result, SiteShare, System, default_blocks,
+    BlockInfo, Cutting, Layout, Result, SiteShare, System,
     error::ensure,
     matrix::Matrix,
     parallel,
@@ -16,8 +16,8 @@ use crate::{
 impl System {
     /// Cuts the system into tiles if it is a grid, into runs of rows if it is a small world, and else by its graph.
     pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
-        let &Cutting { ref sites, blocks, overlap, workers, threads } = cutting;
-        let blocks = blocks.unwrap_or_else(|| default_blocks(self.unknowns(), workers)).min(self.unknowns() as u32);
+        let &Cutting { ref sites, overlap, workers, threads, .. } = cutting;
+        let blocks = cutting.blocks_for(self.unknowns()).min(self.unknowns() as u32);
         match self.survey.grid.map(|grid| GridCut::choose(grid, blocks)) {
             Some(Some(cut)) => self.cut_into_tiles(cut, sites, blocks, overlap),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
@@ -85,7 +85,7 @@ impl System {
         let ranges = Ranges::new(&self.matrix, site_of_block.len(), threads);
         let info = |(block, site)| {
             let rows = ranges.rows(block);
-            BlockInfo { site, rows: rows.len() as u32, span: rows.start.into()..rows.end.into(), tile: None }
+            BlockInfo::new(site, rows.len() as u32, rows.start.into()..rows.end.into())
         };
         let blocks = site_of_block.into_iter().enumerate().map(info).collect();
         let (layout, prescription) =
@@ -106,7 +106,7 @@ impl System {
         let info = |(block, &site)| {
             let rows = blocks.rows(block);
             let span = rows.first().zip(rows.last()).map_or(0..0, |(&first, &last)| first.into()..u64::from(last) + 1);
-            BlockInfo { site, rows: rows.len() as u32, span, tile: None }
+            BlockInfo::new(site, rows.len() as u32, span)
         };
         let (layout, prescription) = self.describe(Layout {
             unknowns: self.unknowns(),

@@ -119,15 +119,10 @@ impl Input {
 
     fn stored_ids(&self, block: BlockId) -> Vec<u64> {
         match &self.blocks {
-            Blocks::Tiles => {
-                let points = TilePoints::new(&self.layout, block);
-                let mut ids = points.ids();
-                ids.truncate(points.within()[self.layout.overlap as usize] as usize);
-                ids
-            }
+            Blocks::Tiles => TilePoints::new(&self.layout, block).stored_ids().to_vec(),
             Blocks::TurnedTiles(upright) => {
                 let points = TilePoints::new(upright, block);
-                let (ids, within) = (points.ids(), points.within());
+                let (ids, within) = (&points.ids, &points.within);
                 let stored = layer_by_layer(&within[..within.len() - 1], points.grid);
                 stored.into_iter().map(|point| points.grid.by_layers(ids[point as usize])).collect()
             }

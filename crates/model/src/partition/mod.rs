@@ -1,8 +1,10 @@
 //! Deciding which block owns each unknown, and which site holds each block.
 //!
-//! A grid is cut into tiles through its shortest axis. A small world is cut into runs of rows. Anything else goes to
+//! A grid is cut into tiles through its shortest axis, by a census of its active cells if it has any others. A small world is cut into runs of rows. Anything else goes to
 //! the graph partitioner.
 
+mod bisection;
+mod census;
 mod clusters;
 mod graph;
 mod groups;
@@ -11,7 +13,9 @@ mod seams;
 mod shares;
 mod small_world;
 mod tiles;
+mod trimmed;
 
+pub use census::{Census, Count};
 pub(crate) use groups::Groups;
 pub use overlap::DEFAULT_OVERLAP;
 pub(crate) use seams::seams;
@@ -28,6 +32,8 @@ pub struct Cutting {
     pub sites: Vec<SiteShare>,
     /// Fewer are made if there are not rows enough.
     pub blocks: Option<u32>,
+    /// The most blocks that may be chosen.
+    pub most_blocks: u32,
     pub overlap: Option<u32>,
     /// How many workers will share the blocks. Used only to choose their number.
     pub workers: usize,
@@ -40,10 +46,18 @@ impl Default for Cutting {
         Self {
             sites: SiteShare::equal(["local"]),
             blocks: None,
+            most_blocks: Layout::MAX_BLOCKS,
             overlap: None,
             workers: 1,
             threads: parallel::all_cores(),
         }
+    }
+}
+
+impl Cutting {
+    /// How many blocks are wanted of a system with so many rows.
+    pub fn blocks_for(&self, rows: u64) -> u32 {
+        self.blocks.unwrap_or_else(|| default_blocks(rows, self.workers).min(self.most_blocks))
     }
 }
 

@@ -15,13 +15,14 @@ fn budget(entries: u64, blocks: usize) -> u64 {
 
 /// The overlap for a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid.
 pub(crate) fn for_tiles(layout: &Layout) -> u32 {
+    let tiles = || layout.block_ids().filter_map(|block| layout.tile(block));
     let entries = |overlap| -> u64 {
-        let tiles = layout.blocks.iter().filter_map(|block| layout.grid.zip(block.tile.as_ref()));
-        tiles.map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
+        tiles().map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
     };
     let affordable =
         (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
-    let coarse_cell = layout.grid.filter(|_| layout.symmetric).map(|grid| alignment(grid, layout.blocks.len()));
+    let coarse_cell =
+        layout.symmetric.then(|| alignment(tiles().map(|(_, tile)| tile.area()).sum(), layout.blocks.len()));
     affordable.max(coarse_cell).unwrap_or(1)
 }
 

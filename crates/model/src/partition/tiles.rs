@@ -1,4 +1,4 @@
-//! Cutting a grid into tiles of whole columns, in time proportional to the number of tiles.
+//! Cutting a full grid into tiles of whole columns, in time proportional to the number of tiles.
 //!
 //! Each site gets a band of grid rows, so it borders at most two others along one straight line each. A band is cut
 //! into strips and a strip into tiles. A strip with one tile more is that much taller, so any number of tiles come
@@ -17,29 +17,16 @@ impl Layout {
         let unknowns = grid.cells();
         ensure!((1..=Self::MAX_UNKNOWNS).contains(&unknowns), "a grid cannot have {unknowns} cells");
         let (sites, tiles) = tiles(grid, sites, blocks, true)?;
-        let block = |(site, tile): (u16, Tile)| {
-            let rows = u32::try_from(tile.area() * u64::from(grid.layers)).unwrap_or(u32::MAX);
-            BlockInfo { site, rows, span: grid.span(&tile), tile: Some(tile) }
-        };
-        let blocks = tiles.into_iter().map(block).collect();
-        let nonzeros = grid.full_nonzeros();
-        let layout = Self {
-            unknowns,
-            nonzeros,
-            symmetric: true,
-            closed: false,
-            advective: false,
-            has_dense_rows: false,
-            damping: None,
-            nonlinear: None,
-            grid: Some(grid),
-            origin: None,
-            by_layers: None,
-            overlap,
-            sites,
-            blocks,
-        };
-        layout.validate().map(|()| layout)
+        let block =
+            |(site, tile): SitedTile| BlockInfo::of_tile(site, tile.area() * u64::from(grid.layers), grid, tile);
+        Self::of_tiles(grid, sites, tiles.into_iter().map(block).collect(), overlap)
+    }
+
+    pub(super) fn of_tiles(grid: Grid, sites: Vec<String>, blocks: Vec<BlockInfo>, overlap: u32) -> Result<Self> {
+        let unknowns = grid.cells();
+        let layout = Self { unknowns, symmetric: true, grid: Some(grid), overlap, sites, blocks, ..Self::default() };
+        let nonzeros = grid.full_nonzeros().min(7 * layout.active());
+        layout.validate().map(|()| Self { nonzeros, ..layout })
     }
 
     /// The same, with the overlap that suits the tiles.
@@ -48,6 +35,8 @@ impl Layout {
         Ok(Self { overlap: super::overlap::for_tiles(&layout), ..layout })
     }
 }
+
+pub(super) const WIDEST_ALIGNMENT: u32 = 16;
 
 type SitedTile = (u16, Tile);
 
@@ -76,7 +65,7 @@ pub(crate) fn tiles(
         blocks -= 1;
     };
 
-    let step = if aligned { alignment(grid, blocks as usize) } else { 1 };
+    let step = if aligned { alignment(grid.whole().area(), blocks as usize) } else { 1 };
     let mut tiles = Vec::new();
     for (site, (rows, &count)) in divide(grid.rows, &bands, step).zip(&counts).enumerate() {
         let band = Tile { rows, columns: 0..grid.columns };
@@ -89,9 +78,9 @@ pub(crate) fn tiles(
 
 /// Tiles' edges lie at multiples of this, so that they can be the lines of a coarse grid. That moves an edge by at most
 /// a sixteenth of a tile's side, or an eighth if tiles are tiny.
-pub(super) fn alignment(grid: Grid, blocks: usize) -> u32 {
-    let side = (grid.whole().area() / blocks as u64).isqrt();
-    1 << (side / 8).clamp(4, 16).min(side / 4).max(1).ilog2()
+pub(super) fn alignment(area: u64, blocks: usize) -> u32 {
+    let side = (area / blocks as u64).isqrt();
+    1 << (side / 8).clamp(4, WIDEST_ALIGNMENT.into()).min(side / 4).max(1).ilog2()
 }
 
 fn cut_band(band: &Tile, count: u32, step: u32) -> Vec<Tile> {
@@ -111,7 +100,7 @@ fn cut_band(band: &Tile, count: u32, step: u32) -> Vec<Tile> {
 }
 
 /// The band is seen as a row of squares, each filled by a Hilbert curve that ends where the next begins.
-fn position_along_curve(band: &Tile, tile: &Tile) -> u64 {
+pub(super) fn position_along_curve(band: &Tile, tile: &Tile) -> u64 {
     const SIDE: u64 = 1 << 12;
     let axis = |band: &Range<u32>, tile: &Range<u32>| {
         let length = band.len() as f64;

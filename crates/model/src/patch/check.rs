@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::TilePoints;
-use crate::{Layout, Neighbour, Patch, Remedy, Result, error::ensure};
+use crate::{Grid, Layout, Neighbour, Patch, Remedy, Result, error::ensure};
 
 impl Patch {
     /// Checks that a decoded patch is one of this valid layout's.
@@ -30,33 +30,22 @@ impl Patch {
     /// Only its outline is checked. Rows that are no grid's would make a method diverge, but not fail.
     fn is_turned_tile_of(&self, upright: &Layout) -> bool {
         let is_same_block = |(ours, theirs): (&Neighbour, Neighbour)| ours.block == theirs.block;
-        self.tile_points(upright).is_some_and(|points| {
+        // Compared first, so that a layout cannot make us build more than the patch itself holds.
+        let points = self.fills_its_box(upright).then(|| TilePoints::new(upright, self.block));
+        points.filter(|points| self.within == points.within).is_some_and(|points| {
             let neighbours = points.neighbours();
             self.neighbours.len() == neighbours.len() && self.neighbours.iter().zip(neighbours).all(is_same_block)
         })
     }
 
-    /// `None` unless the patch has as many points at each distance as its tile.
-    fn tile_points<'a>(&self, layout: &'a Layout) -> Option<TilePoints<'a>> {
-        // Compared first, so that a layout cannot make us build more than the patch itself holds.
-        let (grid, tile) = layout.grid.zip(layout.block(self.block).tile.as_ref())?;
-        let fits = grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers) == self.ids.len() as u64;
-        fits.then(|| TilePoints::new(layout, self.block)).filter(|points| self.within == points.within())
+    fn fills_its_box(&self, layout: &Layout) -> bool {
+        let cells = |(grid, tile): (Grid, _)| grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers);
+        layout.tile(self.block).map(cells) == Some(self.ids.len() as u64)
     }
 
     fn is_tile_of(&self, layout: &Layout) -> bool {
-        let Some(points) = self.tile_points(layout) else { return false };
-        if *self.ids != points.ids() || self.neighbours != points.neighbours() {
-            return false;
-        }
-        let (ids, columns) = (&*self.ids, &*self.columns);
-        let mut rows = self.starts.windows(2);
-        points.stored_places().iter().all(|&(row, column)| {
-            (0..points.grid.layers).zip(&mut rows).all(|(layer, ends)| {
-                let mut faces = points.grid.faces(row, column, layer).into_iter();
-                columns[ends[0] as usize..ends[1] as usize].iter().all(|&at| faces.any(|face| face == ids[at as usize]))
-            })
-        })
+        let is_sound = |points: TilePoints| self.neighbours == points.neighbours() && points.has_only_faces(self);
+        (self.fills_its_box(layout) || layout.has_holes()) && TilePoints::of_patch(layout, self).is_some_and(is_sound)
     }
 
     pub(super) fn check(&self) -> Result<()> {

@@ -11,7 +11,7 @@ mod turned;
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
-pub(crate) use tiled::TilePoints;
+pub use tiled::TilePoints;
 pub(crate) use turned::layer_by_layer;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};
@@ -22,7 +22,7 @@ use crate::{BlockId, Remedy, Slab, kind::Terms};
 /// Distances 1 to `overlap` have their rows stored too. Distance `overlap + 1` appears only as columns.
 ///
 /// Distance counts steps in the graph of A + Aᵀ. On a grid it is the larger of the distances in rows and in columns,
-/// so that the points within any distance form a tile. In a small world it counts steps in the graph of A alone, so a
+/// so that the points within any distance are the active cells of a tile. In a small world it counts steps in the graph of A alone, so a
 /// block may export to a neighbour from which it imports nothing.
 ///
 /// A block's right-hand side has a value for each stored row. Its guess and its result have one for each own row.
@@ -37,7 +37,8 @@ pub struct Patch {
     pub starts: Slab<u32>,
     pub columns: Slab<u32>,
     pub values: Slab<f64>,
-    /// Every block that owns one of the points, in order of id. The relation is mutual.
+    /// Every block that owns one of the points, and on a grid every other tile as near, in order of id. The relation is
+    /// mutual.
     pub neighbours: Vec<Neighbour>,
     /// Present in all of a system's patches, or in none.
     pub remedy: Option<Remedy>,

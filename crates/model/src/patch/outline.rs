@@ -18,10 +18,13 @@ impl Outline {
         Self::new(&patch.ids, &patch.within, &patch.neighbours)
     }
 
-    /// On a grid, a block's outline follows from the layout alone.
+    /// On a grid with no inactive cells, a block's outline follows from the layout alone.
     pub fn of_tile(layout: &Layout, block: BlockId) -> Option<Self> {
-        let points = layout.grid.map(|_| TilePoints::new(layout, block))?;
-        Some(Self::new(&points.ids(), &points.within(), &points.neighbours()))
+        (layout.grid.is_some() && !layout.has_holes()).then(|| Self::of_points(&TilePoints::new(layout, block)))
+    }
+
+    pub fn of_points(points: &TilePoints) -> Self {
+        Self::new(&points.ids, &points.within, &points.neighbours())
     }
 
     fn new(ids: &[u64], within: &[u32], neighbours: &[Neighbour]) -> Self {

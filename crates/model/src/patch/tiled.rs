@@ -1,126 +1,165 @@
-//! Patches of a grid. Their points and neighbours follow from the layout alone.
+//! Patches of a grid. Their points and neighbours follow from the layout and from which cells are active.
+
+use std::ops::Range;
 
 use crate::{BlockId, Grid, Layout, Neighbour, Patch, Slab, Tile, grid::Stencil};
 
-/// The numbering of one tile's points. The cells under one place are consecutive points.
-pub(crate) struct TilePoints<'a> {
+/// The numbering of one tile's points. The active cells under one place are consecutive points, from the top down.
+pub struct TilePoints<'a> {
     layout: &'a Layout,
     block: BlockId,
-    pub grid: Grid,
+    pub(crate) grid: Grid,
     own: &'a Tile,
-    /// Every (row, column) of the patch, in order of points.
-    places: Vec<(u32, u32)>,
-    /// How many places lie within each distance.
-    within: Vec<usize>,
-    /// The tile of all the points, and the point of the top cell at each of its places.
-    all: Tile,
-    tops: Vec<u32>,
+    /// Every place that has a point, in order of points.
+    places: Vec<Place>,
+    /// As in a [`Patch`].
+    pub(crate) within: Vec<u32>,
+    pub(crate) ids: Slab<u64>,
 }
 
-impl Patch {
-    /// A block of a grid. `stencil` is called with each stored (row, column, layer), in order of points.
+struct Place {
+    row: u32,
+    column: u32,
+    points: Range<u32>,
+}
+
+/// In place of a point, for a cell that is inactive or outside the grid.
+const ABSENT: u32 = u32::MAX;
+
+impl<'a> TilePoints<'a> {
+    /// The points of a tile in which, and around which, every cell is active.
     ///
     /// # Panics
     /// If the layout has no grid.
-    pub fn of_tile(layout: &Layout, block: BlockId, stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Self {
-        TilePoints::new(layout, block).patch(stencil)
+    pub fn new(layout: &'a Layout, block: BlockId) -> Self {
+        Self::of_active(layout, block, |_, _, _| true)
     }
-}
 
-impl<'a> TilePoints<'a> {
+    /// `is_active` is asked about each (row, column, layer) that lies within the overlap of the tile, or next to that.
+    ///
     /// # Panics
     /// If the layout has no grid.
-    pub fn new(layout: &'a Layout, block: BlockId) -> Self {
-        let (grid, own) = layout.grid.zip(layout.block(block).tile.as_ref()).expect("the layout is of a grid");
-        let all = grid.around(own, layout.overlap + 1);
-        let within: Vec<_> =
-            (0..layout.overlap + 2).map(|distance| grid.around(own, distance).area() as usize).collect();
-        let mut next = [&[0], &within[..]].concat();
-        let mut places = vec![(0, 0); all.area() as usize];
-        let number = |(row, column)| {
-            let next = &mut next[own.distance(row, column) as usize];
-            places[*next] = (row, column);
-            *next += 1;
-            (*next as u32 - 1) * grid.layers
-        };
-        let tops = all.places().map(number).collect();
-        Self { layout, block, grid, own, places, within, all, tops }
+    pub fn of_active(layout: &'a Layout, block: BlockId, is_active: impl Fn(u32, u32, u32) -> bool) -> Self {
+        let (grid, own) = layout.tile(block).expect("the layout is of a grid");
+        let mut shells = vec![Vec::new(); layout.overlap as usize + 2];
+        for (row, column) in grid.around(own, layout.overlap + 1).places() {
+            shells[own.distance(row, column) as usize].push((row, column));
+        }
+        let (mut places, mut within, mut ids) = (Vec::new(), Vec::new(), Vec::new());
+        for shell in shells {
+            for (row, column) in shell {
+                let (first, top) = (ids.len() as u32, grid.top(row, column));
+                let active = (0..grid.layers).filter(|&layer| is_active(row, column, layer));
+                ids.extend(active.map(|layer| top + u64::from(layer)));
+                if first < ids.len() as u32 {
+                    places.push(Place { row, column, points: first..ids.len() as u32 });
+                }
+            }
+            within.push(ids.len() as u32);
+        }
+        Self { layout, block, grid, own, places, within, ids: ids.into() }
+    }
+
+    /// The points of a checked patch, or `None` if one of them is not at its distance from the patch's tile.
+    pub(super) fn of_patch(layout: &'a Layout, patch: &Patch) -> Option<Self> {
+        let (block, (grid, own)) = (patch.block, layout.tile(patch.block)?);
+        let (ids, mut places) = (&*patch.ids, Vec::new());
+        for distance in 0..patch.within.len() {
+            let mut shell = patch.shell(distance);
+            while !shell.is_empty() {
+                let (row, column, _) = grid.cell(ids[shell.start as usize]);
+                (own.distance(row, column) as usize == distance).then_some(())?;
+                let next_place = grid.top(row, column + 1);
+                let end = shell.clone().find(|&point| ids[point as usize] >= next_place).unwrap_or(shell.end);
+                places.push(Place { row, column, points: std::mem::replace(&mut shell.start, end)..end });
+            }
+        }
+        Some(Self { layout, block, grid, own, places, within: patch.within.clone(), ids: patch.ids.clone() })
     }
 
     /// The tile whose rows are stored.
-    pub fn stored(&self) -> Tile {
+    pub(crate) fn stored(&self) -> Tile {
         self.grid.around(self.own, self.layout.overlap)
     }
 
-    /// The places whose rows are stored, in order of points.
-    pub fn stored_places(&self) -> &[(u32, u32)] {
-        &self.places[..self.within[self.layout.overlap as usize]]
+    pub fn own_rows(&self) -> usize {
+        self.within[0] as usize
     }
 
-    /// A value for each stored row, from those of the stored tile in order of row number.
-    pub fn in_order(&self, values: &[f64]) -> Slab<f64> {
+    /// The row number of each stored row.
+    pub(crate) fn stored_ids(&self) -> &[u64] {
+        &self.ids[..self.within[self.layout.overlap as usize] as usize]
+    }
+
+    /// The row, column and layer of each stored row, the block's own first.
+    pub fn stored_cells(&self) -> impl Iterator<Item = (u32, u32, u32)> {
+        self.stored_places().flat_map(|place| self.layers(place).map(|layer| (place.row, place.column, layer)))
+    }
+
+    /// A value for each stored row, from those of all the stored tile's cells in order of row number.
+    pub(crate) fn in_order(&self, values: &[f64]) -> Slab<f64> {
         let (window, layers) = (self.stored(), self.grid.layers as usize);
-        let mut ordered = Vec::with_capacity(values.len());
-        for &(row, column) in self.stored_places() {
-            ordered.extend_from_slice(&values[window.index(row, column) * layers..][..layers]);
+        let mut ordered = Vec::with_capacity(self.stored_ids().len());
+        for place in self.stored_places() {
+            let under = &values[window.index(place.row, place.column) * layers..][..layers];
+            ordered.extend(self.layers(place).map(|layer| under[layer as usize]));
         }
         ordered.into()
     }
 
-    pub fn within(&self) -> Vec<u32> {
-        self.within.iter().map(|&places| places as u32 * self.grid.layers).collect()
-    }
-
-    pub fn ids(&self) -> Vec<u64> {
-        let mut ids = Vec::with_capacity(self.places.len() * self.grid.layers as usize);
-        for &(row, column) in &self.places {
-            ids.extend(self.grid.top(row, column)..self.grid.top(row, column + 1));
-        }
-        ids
-    }
-
-    pub fn neighbours(&self) -> Vec<Neighbour> {
+    /// Every tile within reach, even if no active cell of either is near the other.
+    pub(super) fn neighbours(&self) -> Vec<Neighbour> {
         let reach = self.layout.overlap + 1;
-        let others = self.layout.block_ids().filter(|&block| block != self.block);
-        others
-            .filter_map(|block| {
-                let theirs = self.layout.block(block).tile.as_ref()?;
-                let imported = theirs.intersection(&self.all);
-                (imported.area() > 0).then(|| Neighbour {
-                    block,
-                    imports: self.by_distance(&imported, self.own),
-                    exports: self.by_distance(&self.own.intersection(&self.grid.around(theirs, reach)), theirs),
-                })
+        let all = self.grid.around(self.own, reach);
+        let (own, others) = self.places.split_at(self.places.partition_point(|it| it.points.start < self.within[0]));
+        let neighbour = |block| {
+            let (_, theirs) = self.layout.tile(block)?;
+            (block != self.block && theirs.intersection(&all).area() > 0).then(|| Neighbour {
+                block,
+                imports: self.by_distance(others, theirs, self.own),
+                exports: self.by_distance(own, &self.grid.around(theirs, reach), theirs),
             })
-            .collect()
+        };
+        self.layout.block_ids().filter_map(neighbour).collect()
     }
 
-    /// Builds the patch from the stencil of each (row, column, layer), which must be zero towards the grid's outside.
+    /// Builds the patch. `stencil` is called with each stored (row, column, layer), in order of points.
+    ///
+    /// # Panics
+    /// If a stencil leads to a cell that is inactive or outside the grid.
     pub fn patch(&self, mut stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Patch {
-        let rows = self.stored_places().len() * self.grid.layers as usize;
+        let rows = self.stored_ids().len();
         let mut starts = Vec::with_capacity(rows + 1);
         let (mut columns, mut values) = (Vec::with_capacity(7 * rows), Vec::with_capacity(7 * rows));
         starts.push(0);
-        for &(row, column) in self.stored_places() {
-            let here = self.all.index(row, column);
-            // Beyond the grid's edge these are arbitrary, and never used.
-            let top = |step: isize| self.tops.get(here.wrapping_add_signed(step)).copied().unwrap_or(0);
-            let width = self.all.columns.len() as isize;
-            let faces = [top(-width), top(-1), top(0).wrapping_sub(1), top(0), top(0) + 1, top(1), top(width)];
-            for layer in 0..self.grid.layers {
-                for (face, value) in faces.into_iter().zip(stencil(row, column, layer)) {
-                    if value != 0.0 {
-                        columns.push(face.wrapping_add(layer));
-                        values.push(value);
-                    }
+        let (all, points) = self.point_of_each_cell();
+        let (east, south) = (self.grid.layers as usize, all.columns.len() * self.grid.layers as usize);
+        for place @ &Place { row, column, .. } in self.stored_places() {
+            for (point, layer) in place.points.clone().zip(self.layers(place)) {
+                let here = all.index(row, column) * east + layer as usize;
+                let beside = |inside: bool, cell: usize| if inside { points[cell] } else { ABSENT };
+                let in_line = |point: u32| if place.points.contains(&point) { point } else { ABSENT };
+                let faces = [
+                    beside(row > 0, here.wrapping_sub(south)),
+                    beside(column > 0, here.wrapping_sub(east)),
+                    in_line(point.wrapping_sub(1)),
+                    point,
+                    in_line(point + 1),
+                    beside(column + 1 < self.grid.columns, here + east),
+                    beside(row + 1 < self.grid.rows, here + south),
+                ];
+                for (face, value) in faces.into_iter().zip(stencil(row, column, layer)).filter(|it| it.1 != 0.0) {
+                    assert!(face != ABSENT, "a cell is coupled only to active cells");
+                    columns.push(face);
+                    values.push(value);
                 }
                 starts.push(columns.len() as u32);
             }
         }
         Patch {
             block: self.block,
-            within: self.within(),
-            ids: self.ids().into(),
+            within: self.within.clone(),
+            ids: self.ids.clone(),
             starts: starts.into(),
             columns: columns.into(),
             values: values.into(),
@@ -130,12 +169,47 @@ impl<'a> TilePoints<'a> {
         }
     }
 
-    /// The points of `part`, grouped by their distance from a tile that they lie outside.
-    fn by_distance(&self, part: &Tile, from: &Tile) -> Vec<Slab<u32>> {
+    /// Whether each entry of a patch with these points is one that a [`Stencil`] has.
+    pub(super) fn has_only_faces(&self, patch: &Patch) -> bool {
+        let (ids, mut rows) = (&*self.ids, patch.rows());
+        self.stored_places().all(|place| {
+            place.points.clone().zip(self.layers(place)).zip(&mut rows).all(|((point, layer), (columns, _))| {
+                let [north, west, .., east, south] = self.grid.faces(place.row, place.column, layer);
+                let is_in_line = |other: u32| other.abs_diff(point) <= 1 && place.points.contains(&other);
+                columns
+                    .iter()
+                    .all(|&other| is_in_line(other) || [north, west, east, south].contains(&ids[other as usize]))
+            })
+        })
+    }
+
+    fn stored_places(&self) -> impl Iterator<Item = &Place> {
+        let rows = self.stored_ids().len() as u32;
+        self.places.iter().take_while(move |place| place.points.start < rows)
+    }
+
+    /// The layer of each of a place's points.
+    fn layers(&self, Place { row, column, points }: &Place) -> impl Iterator<Item = u32> {
+        let top = self.grid.top(*row, *column);
+        self.ids[points.start as usize..points.end as usize].iter().map(move |id| (id - top) as u32)
+    }
+
+    /// The tile of all the points, and the point of each of its cells in order of row number.
+    fn point_of_each_cell(&self) -> (Tile, Vec<u32>) {
+        let (all, layers) = (self.grid.around(self.own, self.layout.overlap + 1), self.grid.layers as usize);
+        let mut points = vec![ABSENT; all.area() as usize * layers];
+        for place in &self.places {
+            let under = &mut points[all.index(place.row, place.column) * layers..][..layers];
+            place.points.clone().zip(self.layers(place)).for_each(|(point, layer)| under[layer as usize] = point);
+        }
+        (all, points)
+    }
+
+    /// The points of those places that lie in `part`, grouped by their distance from a tile that they lie outside.
+    fn by_distance(&self, places: &[Place], part: &Tile, from: &Tile) -> Vec<Slab<u32>> {
         let mut shells = vec![Vec::new(); self.layout.overlap as usize + 1];
-        for (row, column) in part.places() {
-            let top = self.tops[self.all.index(row, column)];
-            shells[from.distance(row, column) as usize - 1].extend(top..top + self.grid.layers);
+        for place in places.iter().filter(|place| part.contains(place.row, place.column)) {
+            shells[from.distance(place.row, place.column) as usize - 1].extend(place.points.clone());
         }
         shells.into_iter().map(Slab::from).collect()
     }
