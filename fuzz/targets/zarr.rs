@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 
 use freewheel_fuzz::{edited, evaluate};
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{Patch, Result, SiteShare};
+use freewheel_model::{Cutting, Patch, Result};
 
 /// Each one's name, the dimension that it varies along, and its values.
 const VARIABLES: [(&str, &str, &[f64]); 15] = [
@@ -15,7 +15,7 @@ const VARIABLES: [(&str, &str, &[f64]); 15] = [
     ("top", "x", &[9.0, 8.0, 7.0]),
     ("bottom", "layer", &[0.0, -5.0]),
     ("k", "y", &[1.0, 2.0]),
-    ("active", "x", &[1.0, 1.0, 1.0]),
+    ("active", "x", &[1.0, 1.0, 0.0]),
     ("convertible", "layer", &[1.0, 0.0]),
     ("fixed_head", "x", &[5.0, f64::NAN, f64::NAN]),
     ("drain_elevation", "x", &[f64::NAN, f64::NAN, 4.0]),
@@ -63,8 +63,8 @@ fn write(folder: &Path, dimension: &str, [length, chunk]: [u64; 2], values: &[f6
 
 fn assemble(store: &str) -> Result<()> {
     let aquifer = Aquifer::open(store)?;
-    let summary = aquifer.summary()?;
-    let layout = summary.layout(summary.origin(store.into()), &SiteShare::equal(["a"]), 2)?;
+    let (summary, cutting) = (aquifer.summary()?, Cutting { blocks: Some(2), ..Cutting::default() });
+    let layout = summary.layout(summary.origin(store.into()), Some(&aquifer.census(1)?), &cutting)?;
     for block in layout.block_ids() {
         let (patch, rhs) = Window::read(&aquifer, &layout, block, None)?.assemble()?;
         assert_eq!(rhs.len(), patch.stored_rows());

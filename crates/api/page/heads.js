@@ -48,14 +48,16 @@ export class HeadMap {
 function paint({ rows, columns, stride, values }) {
   const frame = new MapFrame(byId("heads"), columns / rows, (x, y) => {
     const [row, column] = [Math.floor(Math.max(y, 0) * rows), Math.floor(Math.max(x, 0) * columns)];
-    return `${values[row * columns + column]?.toPrecision(6)} at row ${count(row * stride)}, column ${count(column * stride)}.`;
+    return `${values[row * columns + column]?.toPrecision(6) ?? "Inactive"} at row ${count(row * stride)}, column ${count(column * stride)}.`;
   });
   const [low, high] = spread(values);
   const share = (at) => (values[at] - low) / (high - low || 1);
   const band = (at) => Math.floor(Math.min(Math.max(share(at), 0), 0.999) * CONTOURS);
   const image = new ImageData(columns, rows);
-  values.forEach((_, at) => {
-    const onContour = rows > 150 && ((at % columns > 0 && band(at - 1) !== band(at)) || (at >= columns && band(at - columns) !== band(at)));
+  values.forEach((value, at) => {
+    if (value === null) return;
+    const differs = (other) => values[other] !== null && band(other) !== band(at);
+    const onContour = rows > 150 && ((at % columns > 0 && differs(at - 1)) || (at >= columns && differs(at - columns)));
     image.data.set([...colour(WATER, share(at)).map((part) => (onContour ? 0.84 * part : part)), 255], 4 * at);
   });
   Object.assign(frame.canvas, { width: columns, height: rows }).getContext("2d").putImageData(image, 0, 0);

@@ -13,8 +13,6 @@
 //! **Halos.** A block adds the row numbers that it imports from a neighbour, and the neighbour subtracts those that it
 //! exports, which are its own. The sum is zero if every pair agrees.
 
-use std::collections::BTreeMap;
-
 use freewheel_model::{BlockId, Grid, Layout, Patch, Tile};
 use serde::{Deserialize, Serialize};
 
@@ -110,23 +108,8 @@ fn lie_in(ascending: &[u64], grid: &Grid, Tile { rows, columns }: &Tile) -> bool
 
 /// The sum that the blocks of a grid must have, unless two of their tiles share a place.
 fn disjoint_tiles(layout: &Layout, grid: &Grid) -> Option<Checksum> {
-    let (mut sum, mut edges) = (Checksum::default(), Vec::new());
-    for block in layout.block_ids() {
-        let tile = layout.block(block).tile.as_ref().filter(|tile| tile.area() > 0)?;
-        sum += Checksum::of_tile(block, grid, tile);
-        edges.extend([(tile.rows.start, true), (tile.rows.end, false)].map(|edge| (edge, &tile.columns)));
-    }
-    // Sweeps from north to south, and keeps the ranges of columns that are taken. Tiles end before others begin.
-    edges.sort_unstable_by_key(|&(edge, _)| edge);
-    let mut taken = BTreeMap::new();
-    for ((_, begins), columns) in edges {
-        if !begins {
-            taken.remove(&columns.start);
-        } else if taken.range(..columns.end).next_back().is_some_and(|(_, &end)| end > columns.start) {
-            return None;
-        } else {
-            taken.insert(columns.start, columns.end);
-        }
-    }
-    Some(sum)
+    let tiles: Vec<_> = layout.blocks.iter().map(|block| block.tile.as_ref()).collect::<Option<_>>()?;
+    let mut sum = Checksum::default();
+    layout.block_ids().zip(&tiles).for_each(|(block, tile)| sum += Checksum::of_tile(block, grid, tile));
+    Tile::are_disjoint(tiles).then_some(sum)
 }

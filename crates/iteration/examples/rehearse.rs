@@ -94,7 +94,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let mut rehearsal = Rehearsal::new(&parts, method, fleet);
     println!(
         "{method}: {} unknowns, {} blocks, {} units",
-        parts.layout.unknowns,
+        parts.layout.active(),
         parts.patches.len(),
         rehearsal.members.len()
     );

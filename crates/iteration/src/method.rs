@@ -82,7 +82,7 @@ impl Method {
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
-        let is_large_flow = layout.advective && layout.unknowns > LARGE_FLOW;
+        let is_large_flow = layout.advective && layout.active() > LARGE_FLOW;
         let flow = (is_large_flow && layout.overlap > 0 && !contracts(layout)).then_some(Method::FlowTiers);
         let mut bolder = [algebraic, Some(Method::Plain)];
         // Relaxing a contraction as it is beats setting up for every step of Newton's method, unless it is very slow.
@@ -114,7 +114,7 @@ impl Method {
         let role = |id| {
             let (unit, block) = (UnitId::from(id), layout.block(id));
             let parent = tree.as_ref().and_then(|tree| tree.parent(unit));
-            Role { unit, site: block.site, weight: block.rows.into(), parent }
+            Role { unit, site: block.site, weight: block.cost.into(), parent }
         };
         let upper = tree.as_ref().map(|tree| tree.roles(layout));
         layout.block_ids().map(role).chain(upper.into_iter().flatten()).collect()

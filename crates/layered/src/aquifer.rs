@@ -6,7 +6,7 @@ use std::{
 };
 
 use freewheel_model::{
-    Error, Grid, Hash, Layout, Origin, Result, SiteShare, Tile,
+    Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Tile,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
 use serde::{Deserialize, Serialize};
@@ -62,6 +62,8 @@ pub struct Summary {
     pub times: Vec<f64>,
     /// Whether it has a water table, drains or rivers.
     pub nonlinear: bool,
+    /// Whether it has the variable `active`, and so is cut by a census.
+    pub has_mask: bool,
     /// The hash of each variable, if the store is sealed.
     pub seals: BTreeMap<String, Hash>,
     /// If it is not: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -111,7 +113,7 @@ impl Aquifer {
             gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));
         }
         let (grid, times, seals) = (self.grid(), self.times.clone(), self.seals());
-        Ok(Summary { grid, times, nonlinear: has_water_table || switches, seals, gaps })
+        Ok(Summary { grid, times, nonlinear: has_water_table || switches, has_mask: self.has("active"), seals, gaps })
     }
 
     /// Refuses a store that is not the sealed one from which a model's layout was made.
@@ -138,15 +140,6 @@ impl Aquifer {
     /// The rows, columns and layers whose coordinates lie between these ends, which may come in either order.
     pub fn between(&self, [y, x, layer]: [[f64; 2]; 3]) -> [Range<u32>; 3] {
         [between(&self.y.centres, y), between(&self.x.centres, x), between(&self.layers, layer)]
-    }
-
-    /// Whether each cell in these rows, columns and layers takes part, in order of unknown.
-    pub fn active(&self, [rows, columns, layers]: [Range<u32>; 3]) -> Result<Vec<bool>> {
-        let (width, tile) = (columns.len(), Tile { rows, columns });
-        let field = &self.field("active", &tile, 0)?.unwrap_or(Field::constant(1.0));
-        let under =
-            |at: usize| layers.clone().map(move |layer| field.at([at / width, at % width, layer as usize, 0]) > 0.0);
-        Ok((0..tile.area() as usize).flat_map(under).collect())
     }
 
     pub(crate) fn has(&self, name: &str) -> bool {
@@ -222,9 +215,14 @@ impl Summary {
         Origin { store, seals: self.seals.clone(), step: None, after: None }
     }
 
-    pub fn layout(&self, origin: Origin, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
+    /// `census` is needed if the model has a mask.
+    pub fn layout(&self, origin: Origin, census: Option<&Census>, cutting: &Cutting) -> Result<Layout> {
+        let tiled = match census {
+            Some(census) => Layout::of_census(census, cutting)?,
+            None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,
+        };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
-        Ok(Layout { nonlinear, origin: Some(origin), ..Layout::of_grid(self.grid, sites, blocks)? })
+        Ok(Layout { nonlinear, origin: Some(origin), overlap: cutting.overlap.unwrap_or(tiled.overlap), ..tiled })
     }
 }
 

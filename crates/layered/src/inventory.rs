@@ -1,7 +1,7 @@
 //! Comparing the sites' copies of a store before they are made into one model.
 //!
 //! Sealed copies are compared by their seals. Others are compared file by file, so each site's workers share the
-//! hashing of its copy. A site need not have the chunks that lie away from its blocks.
+//! hashing of its copy. A site need not have the chunks that lie away from its blocks, but for those of `active`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +28,10 @@ impl Inventory {
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal)]);
             if seal.is_none() {
                 let mut files = files_under(&folder)?;
+                // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
+                if name == "active" {
+                    files.extend(variable.chunks(&[])?.map(|it| it.file));
+                }
                 for tile in tiles {
                     files.extend(
                         variable.chunks(&[("y", wide(&tile.rows)), ("x", wide(&tile.columns))])?.map(|it| it.file),

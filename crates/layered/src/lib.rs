@@ -6,6 +6,7 @@
 //!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
 
+mod active;
 mod aquifer;
 mod axis;
 mod balance;

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use freewheel_model::{
-    BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile,
+    BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile, TilePoints,
     kind::{Terms, groundwater::Groundwater},
 };
 
-use crate::{Aquifer, balance::Balance, invalid, store::Field};
+use crate::{Aquifer, active, balance::Balance, invalid, store::Field};
 
 /// A row, a column and a layer.
 pub(crate) type Cell = [u32; 3];
@@ -16,7 +16,7 @@ pub struct Window<'a> {
     pub(crate) aquifer: &'a Aquifer,
     pub(crate) grid: Grid,
     layout: &'a Layout,
-    block: BlockId,
+    points: TilePoints<'a>,
     /// The block's stored cells, and those that touch them.
     tile: Tile,
     pub(crate) fields: Fields,
@@ -42,6 +42,7 @@ macro_rules! fields {
 }
 
 const NONE: f64 = f64::NAN;
+const INACTIVE_WELL: &str = "has a well, but is inactive";
 
 fields! {
     top = NONE, bottom = NONE, k = NONE, k_vertical = NONE, active = 1.0, convertible = 0.0,
@@ -56,24 +57,28 @@ impl<'a> Window<'a> {
     /// `past` has a head for each of the block's stored rows, if the layout is of a time step that follows another.
     pub fn read(aquifer: &'a Aquifer, layout: &'a Layout, block: BlockId, past: Option<Vec<f64>>) -> Result<Self> {
         let (grid, step) = (aquifer.grid(), layout.origin.as_ref().and_then(|origin| origin.step));
-        let own = layout.block(block).tile.as_ref().filter(|_| layout.grid == Some(grid));
-        let tile = grid.around(
-            own.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))?,
-            layout.overlap + 1,
-        );
+        let tile = aquifer.window_of(layout, block)?;
         let (duration, step) = (aquifer.duration(step)?, step.unwrap_or(0));
         let mut fields = Fields::read(|name| aquifer.field(name, &tile, step))?;
         if !aquifer.has("k_vertical") {
             fields.k_vertical = fields.k.clone();
         }
         let mut wells = BTreeMap::<_, Vec<_>>::new();
-        for (cell, rate) in aquifer.wells(step)?.into_iter().filter(|&([y, x, _], _)| tile.distance(y, x) == 0) {
+        let all_wells = aquifer.wells(step)?;
+        for &(cell, rate) in all_wells.iter().filter(|&&([y, x, _], _)| tile.contains(y, x)) {
             wells.entry(cell).or_default().push(rate);
         }
-        let window = Self { aquifer, grid, layout, block, tile, fields, wells, duration, past };
+        let points = active::points(layout, block, &fields.active, &tile)?;
+        let window = Self { aquifer, grid, layout, points, tile, fields, wells, duration, past };
         let takes_part = |row, column| (0..grid.layers).any(|layer| window.is_active([row, column, layer]));
         aquifer.check_recharge(&window.tile, step, takes_part)?;
         window.check()?;
+        // A well that lies in no tile would be in nobody's window, so the first block looks for those.
+        if block.index() == 0 && layout.has_holes() {
+            let tiles = Vec::from_iter(layout.blocks.iter().filter_map(|block| block.tile.as_ref()));
+            let stray = all_wells.iter().find(|&&([y, x, _], _)| !tiles.iter().any(|tile| tile.contains(y, x)));
+            stray.map_or(Ok(()), |&(cell, _)| Err(window.refuse(cell, INACTIVE_WELL)))?;
+        }
         Ok(window)
     }
 
@@ -81,7 +86,7 @@ impl<'a> Window<'a> {
     pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
         let (mut balance, mut flaw) = (Balance::default(), Ok(()));
         let (mut rhs, mut starts, mut numbers) = (Vec::new(), vec![0], Vec::new());
-        let patch = Patch::of_tile(self.layout, self.block, |row, column, layer| {
+        let patch = self.points.patch(|row, column, layer| {
             if flaw.is_ok() {
                 flaw = self.balance([row, column, layer], rhs.len(), &mut balance);
             }
@@ -124,7 +129,7 @@ impl<'a> Window<'a> {
 
     /// The block's own cells, in order of unknown.
     pub(crate) fn own_cells(&self) -> impl Iterator<Item = Cell> {
-        cells(self.layout.block(self.block).tile.as_ref().expect("it was checked"), self.grid)
+        self.points.stored_cells().take(self.points.own_rows()).map(Cell::from)
     }
 
     pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
@@ -137,7 +142,7 @@ impl<'a> Window<'a> {
     fn check(&self) -> Result<()> {
         let (fields, is_positive) = (&self.fields, |number: f64| number > 0.0 && number.is_finite());
         if let Some(&cell) = self.wells.keys().find(|&&cell| !self.is_active(cell)) {
-            return Err(self.refuse(cell, "has a well, but is inactive"));
+            return Err(self.refuse(cell, INACTIVE_WELL));
         }
         for cell in cells(&self.tile, self.grid).filter(|&cell| self.is_active(cell)) {
             let at = |field| self.at(field, cell);

@@ -1,6 +1,6 @@
 //! Layered grids, and the rectangles that they are cut into.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +107,23 @@ impl Tile {
     pub fn distance(&self, row: u32, column: u32) -> u32 {
         let gap = |range: &Range<u32>, at: u32| range.start.saturating_sub(at).max((at + 1).saturating_sub(range.end));
         gap(&self.rows, row).max(gap(&self.columns, column))
+    }
+
+    /// Whether no two of some tiles share a place, and none is empty.
+    pub fn are_disjoint<'a>(tiles: impl IntoIterator<Item = &'a Tile>) -> bool {
+        let edges = |tile: &'a Tile| [(tile.rows.start, true, tile), (tile.rows.end, false, tile)];
+        let mut edges = Vec::from_iter(tiles.into_iter().flat_map(edges));
+        // Sweeps from north to south, and keeps the ranges of columns that are taken. Tiles end before others begin.
+        edges.sort_unstable_by_key(|&(row, begins, _)| (row, begins));
+        let mut taken = BTreeMap::new();
+        edges.into_iter().all(|(_, begins, tile @ Tile { columns, .. })| {
+            if !begins {
+                return taken.remove(&columns.start).is_some();
+            }
+            let is_clear = taken.range(..columns.end).next_back().is_none_or(|(_, &end)| end <= columns.start);
+            taken.insert(columns.start, columns.end);
+            is_clear && tile.area() > 0
+        })
     }
 
     /// The least tile that holds both.

@@ -125,11 +125,6 @@ impl Layout {
         self.active() < self.unknowns
     }
 
-    /// Whether a block is a tile in which every cell is active, so that its own rows follow from the layout.
-    pub fn is_full_tile(&self, id: BlockId) -> bool {
-        self.tile(id).is_some_and(|(grid, tile)| tile.area() * u64::from(grid.layers) == self.block(id).rows.into())
-    }
-
     pub fn block_ids(&self) -> impl Iterator<Item = BlockId> + use<> {
         (0..self.blocks.len() as u32).map(BlockId)
     }
@@ -233,23 +228,10 @@ impl Layout {
                 "block {id} is too large with its overlap; use more blocks"
             );
         }
-        ensure!(are_disjoint(self.blocks.iter().filter_map(|block| block.tile.as_ref())), "two tiles share a cell");
+        ensure!(
+            Tile::are_disjoint(self.blocks.iter().filter_map(|block| block.tile.as_ref())),
+            "two tiles share a cell"
+        );
         Ok(())
     }
-}
-
-/// Sweeps down the rows, keeping the columns of the tiles that the current row meets. No tile may be empty.
-fn are_disjoint<'a>(tiles: impl Iterator<Item = &'a Tile>) -> bool {
-    let mut edges =
-        Vec::from_iter(tiles.flat_map(|tile| [(tile.rows.start, true, tile), (tile.rows.end, false, tile)]));
-    edges.sort_unstable_by_key(|&(row, begins, _)| (row, begins));
-    let mut met = BTreeMap::new();
-    edges.into_iter().all(|(_, begins, Tile { columns, .. })| {
-        if !begins {
-            return met.remove(&columns.start).is_some();
-        }
-        let is_clear = met.range(..columns.end).next_back().is_none_or(|(_, &end)| end <= columns.start);
-        met.insert(columns.start, columns.end);
-        is_clear
-    })
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{BlockId, Layout, Origin, Outline};
+use freewheel_model::{BlockId, Layout, Origin};
 
 use super::{Client, Reader};
 use crate::{Error, Result, blocking};
@@ -40,7 +40,9 @@ impl Assembly {
     ) -> Result<T> {
         let past = match &self.past {
             Some(past) => {
-                Some(past.on_patch(block, &Outline::of_tile(&self.layout, block).expect("it is a grid")).await?)
+                let this = self.clone();
+                let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
+                Some(past.on_patch(block, &outline).await?)
             }
             None => None,
         };

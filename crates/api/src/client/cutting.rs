@@ -1,7 +1,6 @@
 //! Deciding how a model is cut: as it was before, or else to suit the sites' speeds.
 
-use freewheel_layered::Summary;
-use freewheel_model::{Cutting, Gallery, Layout, Origin, SiteShare, default_blocks};
+use freewheel_model::{Cutting, Layout, SiteShare};
 use freewheel_protocol::MAX_BLOCKS;
 
 use super::{Client, Transport};
@@ -16,12 +15,7 @@ pub struct Cut {
 
 impl Client {
     /// How to cut, and whether that was chosen afresh because the cluster had no model of this name.
-    pub(super) async fn cutting(
-        &self,
-        name: &str,
-        Cut { blocks, overlap }: Cut,
-        unknowns: u64,
-    ) -> Result<(Cutting, bool)> {
+    pub(super) async fn cutting(&self, name: &str, Cut { blocks, overlap }: Cut) -> Result<(Cutting, bool)> {
         let (sites, workers) = match &self.shared.transport {
             Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
             Transport::Tls { .. } => match self.model(name).await {
@@ -34,10 +28,8 @@ impl Client {
                 Err(error) => return Err(error),
             },
         };
-        let too_many = default_blocks(unknowns, workers) as usize > MAX_BLOCKS;
-        let blocks = blocks.or(too_many.then_some(MAX_BLOCKS as u32));
         let is_new = matches!(self.shared.transport, Transport::Tls { .. });
-        Ok((Cutting { sites, blocks, overlap, workers, ..Cutting::default() }, is_new))
+        Ok((Cutting { sites, blocks, most_blocks: MAX_BLOCKS as u32, overlap, workers, ..Cutting::default() }, is_new))
     }
 
     /// A stored model's shares, with those of absent sites given to others. A site that has just fallen silent is waited for.
@@ -94,20 +86,10 @@ fn as_before(layout: &Layout) -> Cutting {
     Cutting { sites: layout.shares(), blocks, overlap, ..Cutting::default() }
 }
 
-pub(super) fn gallery_layout(gallery: &Gallery, cutting: &Cutting) -> Result<Layout> {
-    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(gallery.unknowns(), cutting.workers));
-    let layout = gallery.layout(&cutting.sites, Some(blocks))?;
-    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
-}
-
-pub(super) fn layered_layout(summary: &Summary, origin: Origin, cutting: &Cutting) -> Result<Layout> {
-    let blocks = cutting.blocks.unwrap_or_else(|| default_blocks(summary.grid.cells(), cutting.workers));
-    let layout = summary.layout(origin, &cutting.sites, blocks)?;
-    Ok(Layout { overlap: cutting.overlap.unwrap_or(layout.overlap), ..layout })
-}
-
 #[cfg(test)]
 mod tests {
+    use freewheel_model::Gallery;
+
     use super::*;
 
     #[test]
@@ -119,8 +101,8 @@ mod tests {
             let system = gallery.system(1).unwrap();
             for blocks in [None, Some(2), Some(7), Some(23)] {
                 let cutting = Cutting { sites: sites.clone(), blocks, workers: 5, ..Cutting::default() };
-                let layout = gallery_layout(&gallery, &cutting).unwrap();
-                assert_eq!(gallery_layout(&gallery, &as_before(&layout)).unwrap(), layout, "{name}");
+                let layout = gallery.cut(&cutting).unwrap();
+                assert_eq!(gallery.cut(&as_before(&layout)).unwrap(), layout, "{name}");
                 let input = system.cut(&cutting).unwrap();
                 assert_eq!(system.cut(&as_before(input.layout())).unwrap().layout(), input.layout(), "{name}");
             }

@@ -8,7 +8,7 @@ use std::{
 
 use axum::http::Method;
 use bytes::Bytes;
-use freewheel_model::{BlockId, Hash, Layout, Slab};
+use freewheel_model::{BlockId, Grid, Hash, Layout, Slab, Tile};
 
 use super::{Call, Client, escaped};
 use crate::{
@@ -68,7 +68,7 @@ impl Holders {
     /// The row numbers of a block, if this dataset is a model's rows.
     pub async fn ids(&self, block: BlockId, extent: Extent) -> Result<Slab<u64>> {
         let (layout, info) = (self.layout.clone(), self.layout.block(block).clone());
-        if let (Some(grid), Some(tile), Extent::Own) = (layout.grid, info.tile, extent) {
+        if let (Some((grid, tile)), Extent::Own) = (self.full_tile(block), extent) {
             let line = move |row| grid.top(row, tile.columns.start)..grid.top(row, tile.columns.end);
             return blocking(move || Ok(tile.rows.flat_map(line).collect())).await;
         }
@@ -79,9 +79,9 @@ impl Holders {
 
     /// Where these unknowns come among a block's own rows, if this dataset is a model's rows.
     pub async fn positions(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<Option<u32>>> {
-        if let Some((grid, tile)) = self.layout.grid.zip(self.layout.block(block).tile.as_ref()) {
+        if let Some((grid, tile)) = self.full_tile(block) {
             let position = |(row, column, layer)| {
-                (tile.distance(row, column) == 0).then(|| tile.index(row, column) as u32 * grid.layers + layer)
+                tile.contains(row, column).then(|| tile.index(row, column) as u32 * grid.layers + layer)
             };
             return Ok(unknowns.iter().map(|&unknown| position(grid.cell(unknown))).collect());
         }
@@ -91,6 +91,12 @@ impl Holders {
         let wanted = unknowns.len();
         let found = self.ask(block, &call, move |bytes| Slab::<u32>::from_bytes(bytes).filter(|it| it.len() == wanted));
         Ok(found.await?.iter().map(|&position| (position != u32::MAX).then_some(position)).collect())
+    }
+
+    /// The block's tile, if all its cells are active.
+    fn full_tile(&self, block: BlockId) -> Option<(Grid, Tile)> {
+        let (grid, tile) = self.layout.tile(block)?;
+        (tile.area() * u64::from(grid.layers) == u64::from(self.layout.block(block).rows)).then(|| (grid, tile.clone()))
     }
 
     /// Makes a call of the block's holders until one gives an answer that is accepted.

@@ -11,11 +11,7 @@ use freewheel_model::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{
-    Call, Client, Cut, Layered, Progress, Source, blocks_at_once,
-    cutting::{gallery_layout, layered_layout},
-    holders::Holders,
-};
+use super::{Call, Client, Cut, Layered, Progress, Source, blocks_at_once, holders::Holders};
 use crate::{
     Error, Result, blocking,
     json::{Hashed, Inspection, Pinned},
@@ -50,7 +46,7 @@ impl Source {
         let cutting = Cutting { blocks, overlap, workers, ..Cutting::default() };
         let (layout, patches): (Layout, Patches) = blocking(move || match self {
             Self::Gallery(gallery) => {
-                let layout = gallery_layout(&gallery, &cutting)?;
+                let layout = gallery.cut(&cutting)?;
                 Ok((layout.clone(), Arc::new(move |block| Ok(gallery.patch(&layout, block))) as Patches))
             }
             Self::System(system) => {
@@ -60,7 +56,7 @@ impl Source {
             Self::Layered(Layered { origin, summary, .. }) => {
                 let aquifer = Aquifer::open(&origin.store)?;
                 let first = Origin { step: summary.times.first().map(|_| 0), ..origin };
-                let layout = layered_layout(&summary, first, &cutting)?;
+                let layout = summary.layout(first, Some(&aquifer.census(cutting.threads)?), &cutting)?;
                 let cut = layout.clone();
                 Ok((
                     layout,

@@ -8,7 +8,6 @@ use serde_json::json;
 
 use super::{
     Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy,
-    cutting::{gallery_layout, layered_layout},
     upload::{Contents, Reservation},
 };
 use crate::{
@@ -27,6 +26,7 @@ pub enum Source {
 }
 
 impl Source {
+    /// The length of a whole vector, which counts a grid's inactive cells too.
     pub fn unknowns(&self) -> u64 {
         match self {
             Self::Gallery(gallery) => gallery.unknowns(),
@@ -64,7 +64,7 @@ impl Client {
     pub async fn load(&self, name: &str, source: Source, cut: Cut, progress: &Progress) -> Result<Model> {
         let mut restarts = None;
         loop {
-            let (cutting, is_new) = self.cutting(name, cut, source.unknowns()).await?;
+            let (cutting, is_new) = self.cutting(name, cut).await?;
             match self.load_as_cut(name, source.clone(), cutting, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
@@ -79,7 +79,7 @@ impl Client {
         match source {
             Source::Gallery(gallery) => {
                 let named = Some(gallery.to_string());
-                let layout = blocking(move || gallery_layout(&gallery, &cutting)).await?;
+                let layout = blocking(move || Ok(gallery.cut(&cutting)?)).await?;
                 self.store(BeginLoad { name: name.into(), layout, gallery: named }, None, progress).await
             }
             Source::System(system) => {
@@ -87,11 +87,12 @@ impl Client {
                 let begin = BeginLoad { name: name.into(), layout: input.layout().clone(), gallery: None };
                 self.store(begin, Some(Sent::Matrix(input)), progress).await
             }
-            Source::Layered(Layered { origin, summary, read_by }) => {
-                if origin.step.is_none() && !summary.times.is_empty() {
+            Source::Layered(model) => {
+                let read_by = model.read_by;
+                if model.origin.step.is_none() && !model.summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }
-                let layout = layered_layout(&summary, origin, &cutting)?;
+                let layout = self.cut_layered(model, cutting).await?;
                 if read_by == ReadBy::Workers {
                     self.compare_copies(&layout).await?;
                 }

@@ -17,13 +17,13 @@ impl Reader {
         }
         let stride = grid.rows.max(grid.columns).div_ceil(side.max(1));
         let (rows, columns) = (grid.rows.div_ceil(stride), grid.columns.div_ceil(stride));
-        let mut map = Map { layer, stride, rows, columns, values: vec![f64::NAN; rows as usize * columns as usize] };
+        let mut map = Map { layer, stride, rows, columns, values: vec![None; rows as usize * columns as usize] };
 
         let samples: Vec<_> = self.layout.block_ids().map(|block| self.sample(block, grid, layer, stride)).collect();
         let mut samples = stream::iter(samples).buffer_unordered(blocks_at_once());
         while let Some(sample) = samples.next().await {
             for ((row, column), value) in sample? {
-                map.values[(row / stride) as usize * columns as usize + (column / stride) as usize] = value;
+                map.values[(row / stride) as usize * columns as usize + (column / stride) as usize] = Some(value);
             }
         }
         Ok(map)
@@ -33,11 +33,7 @@ impl Reader {
         let tile = self.layout.block(block).tile.as_ref().expect("a valid grid is cut into tiles");
         let taken = |range: &Range<u32>| (range.start.next_multiple_of(stride)..range.end).step_by(stride as usize);
         let places: Vec<_> = taken(&tile.rows).flat_map(|row| taken(&tile.columns).map(move |at| (row, at))).collect();
-        if places.is_empty() {
-            return Ok(Vec::new());
-        }
-        let position = |&(row, column): &(u32, u32)| tile.index(row, column) as u32 * grid.layers + layer;
-        let values = self.values.pick(block, places.iter().map(position).collect()).await?;
-        Ok(places.into_iter().zip(values.iter().copied()).collect())
+        let cells = Vec::from_iter(places.iter().map(|&(row, column)| grid.top(row, column) + u64::from(layer)));
+        Ok(self.owned(block, &cells).await?.into_iter().map(|(at, value)| (places[at], value)).collect())
     }
 }

@@ -3,6 +3,7 @@
 mod access;
 mod assembly;
 mod call;
+mod census;
 mod commission;
 mod copies;
 mod cutting;

@@ -29,7 +29,12 @@ fn foreign(job: u64) -> Error {
 
 impl Reader {
     /// The values in each zone in turn, in order of unknown: on a grid by row, then column, then layer.
+    /// An inactive cell is 0.
     pub async fn zones(&self, zones: &[Zone]) -> Result<Vec<f64>> {
+        Ok(self.zones_where_active(zones).await?.into_iter().map(|value| value.unwrap_or(0.0)).collect())
+    }
+
+    pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
         let mut unknowns = Vec::new();
         for zone in zones {
             unknowns.extend(zone.within(&self.layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));
@@ -49,9 +54,12 @@ impl Reader {
         };
         let searches: Vec<_> = self.layout.block_ids().map(search).collect();
         let mut searches = stream::iter(searches).buffer_unordered(blocks_at_once());
-        let mut values = vec![f64::NAN; order.len()];
+        let mut values = vec![None; order.len()];
         while let Some((first, found)) = searches.try_next().await? {
-            found.into_iter().for_each(|(at, value)| values[order[first + at]] = value);
+            found.into_iter().for_each(|(at, value)| values[order[first + at]] = Some(value));
+        }
+        if values.contains(&None) && !self.layout.has_holes() {
+            return Err(Error::conflict("the model's blocks do not have all of those rows"));
         }
         Ok(values)
     }
@@ -77,10 +85,17 @@ impl Reader {
     }
 
     /// Those of these unknowns that the block owns: where each is in the list, and its value.
-    async fn owned(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
+    pub(super) async fn owned(&self, block: BlockId, unknowns: &[u64]) -> Result<Vec<(usize, f64)>> {
+        let is_in_tile = |&at: &usize| {
+            self.layout.tile(block).is_none_or(|(grid, tile)| {
+                let (row, column, _) = grid.cell(unknowns[at]);
+                tile.contains(row, column)
+            })
+        };
         let mut found = Vec::new();
-        for (chunk, unknowns) in unknowns.chunks(MOST_PICKS).enumerate() {
-            let positions = (chunk * MOST_PICKS..).zip(self.rows.positions(block, unknowns).await?);
+        for places in Vec::from_iter((0..unknowns.len()).filter(is_in_tile)).chunks(MOST_PICKS) {
+            let asked = Vec::from_iter(places.iter().map(|&at| unknowns[at]));
+            let positions = places.iter().copied().zip(self.rows.positions(block, &asked).await?);
             let (places, positions): (Vec<_>, Vec<_>) = positions.filter_map(|(at, it)| Some((at, it?))).unzip();
             if !places.is_empty() {
                 found.extend(places.into_iter().zip(self.values.pick(block, positions.into()).await?.to_vec()));

@@ -71,10 +71,10 @@ impl Reader {
         if fits { Ok(()) } else { Err(Error::invalid(format!("rows {range:?} are not within 0..{unknowns}"))) }
     }
 
-    /// Reads a range that fits in memory. [`Self::save`] takes any.
+    /// Reads a range that fits in memory. [`Self::save`] takes any. In both, a grid's inactive cells are 0.
     pub async fn values(&self, range: Range<u64>) -> Result<Vec<f64>> {
         self.check_range(&range)?;
-        let window = Arc::new(Mutex::new(vec![f64::NAN; (range.end - range.start) as usize]));
+        let window = Arc::new(Mutex::new(vec![0.0; (range.end - range.start) as usize]));
         let shared = window.clone();
         let sink = move |positions: &[u64], values: &[f64]| {
             let mut window = shared.lock().expect("no holder of the lock panics");
@@ -108,7 +108,10 @@ impl Reader {
             (done, rows) = (done + 1, rows + read?);
             progress.0(done, blocks.len());
         }
-        if rows != range.end - range.start {
+        // Only the blocks know how many of a range's cells are active, unless it is the whole vector.
+        let is_whole = range == (0..self.layout.unknowns);
+        let wanted = if is_whole { self.layout.active() } else { range.end - range.start };
+        if rows != wanted && (is_whole || !self.layout.has_holes()) {
             return Err(Error::conflict(format!("the model's blocks do not cover rows {range:?} exactly once")));
         }
         Ok(())

@@ -13,7 +13,7 @@ use super::{
     transport::parse,
 };
 use crate::{
-    Error, Result, blocking,
+    Error, Result,
     json::{BlockBudget, Heads, Selection},
 };
 
@@ -66,7 +66,7 @@ impl Reader {
 
     /// To be called where the store can be read.
     pub(crate) async fn heads(&self, selection: Selection) -> Result<Heads> {
-        let aquifer = Arc::new(open(&origin(&self.layout)?.store).await?);
+        let aquifer = open(&origin(&self.layout)?.store).await?;
         if self.layout.grid != Some(aquifer.grid()) {
             return Err(Error::conflict("the model's grid has changed since it was loaded"));
         }
@@ -78,21 +78,16 @@ impl Reader {
             layer: span(layers),
             unknown: None,
         };
-        let values = self.zones(&Vec::from_iter(windows.iter().map(zone))).await?;
-        blocking(move || {
-            let (mut heads, mut values) = (Heads::default(), values.into_iter());
-            for window in windows {
-                let coordinates = [&aquifer.y.centres, &aquifer.x.centres, &aquifer.layers];
-                for ((found, all), range) in
-                    [&mut heads.y, &mut heads.x, &mut heads.layer].into_iter().zip(coordinates).zip(&window)
-                {
-                    found.extend(&all[range.start as usize..range.end as usize]);
-                }
-                let active = aquifer.active(window)?.into_iter();
-                heads.head.extend(active.zip(&mut values).map(|(is_active, head)| is_active.then_some(head)));
+        let head = self.zones_where_active(&Vec::from_iter(windows.iter().map(zone))).await?;
+        let mut heads = Heads { head, ..Heads::default() };
+        for window in windows {
+            let coordinates = [&aquifer.y.centres, &aquifer.x.centres, &aquifer.layers];
+            for ((found, all), range) in
+                [&mut heads.y, &mut heads.x, &mut heads.layer].into_iter().zip(coordinates).zip(window)
+            {
+                found.extend(&all[range.start as usize..range.end as usize]);
             }
-            Ok(heads)
-        })
-        .await
+        }
+        Ok(heads)
     }
 }

@@ -84,7 +84,7 @@ impl Inspection {
         let loose = findings.singular_parts().filter(|_| layout.nonlinear.is_none()).unwrap_or_default();
         let (holds, convergence, error_bound) = prospects(layout, findings, proved);
         Self {
-            unknowns: layout.unknowns,
+            unknowns: layout.active(),
             nonzeros: findings.signs.nonzeros,
             blocks: layout.blocks.len() as u32,
             grid: layout.grid.map(|grid| [grid.rows, grid.columns, grid.layers]),

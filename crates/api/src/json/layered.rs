@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use freewheel_layered::Aquifer;
-use freewheel_model::{BlockId, Tile};
+use freewheel_model::{BlockId, Origin, Tile};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,6 +23,13 @@ pub struct TakeInventory {
     pub tiles: Vec<Tile>,
     /// Which part of the files, and of how many.
     pub part: [u32; 2],
+}
+
+/// One window of a census.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CountCells {
+    pub origin: Origin,
+    pub window: Tile,
 }
 
 /// A window, in the model's coordinates with both ends included, or else some wells.

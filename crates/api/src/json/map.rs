@@ -10,6 +10,6 @@ pub struct Map {
     pub stride: u32,
     pub rows: u32,
     pub columns: u32,
-    /// Row by row.
-    pub values: Vec<f64>,
+    /// Row by row. Null where a cell is inactive.
+    pub values: Vec<Option<f64>>,
 }

@@ -11,6 +11,7 @@ use utoipa::ToSchema;
 pub struct Model {
     pub id: u64,
     pub name: String,
+    /// The length of a vector. On a grid it counts the inactive cells too.
     pub unknowns: u64,
     pub nonzeros: u64,
     pub blocks: u32,

@@ -11,13 +11,14 @@ use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Progress, ReadBy, Result, blocking,
     client::Assembly,
-    json::{BlockBudget, Heads, Selection, Store, TakeInventory, Which},
+    json::{BlockBudget, CountCells, Heads, Selection, Store, TakeInventory, Which},
 };
 
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(store))
         .routes(routes!(inventory))
+        .routes(routes!(census))
         .routes(routes!(heads))
         .routes(routes!(budget))
         .routes(routes!(block_budget))
@@ -36,6 +37,20 @@ async fn store(State(gateway): Worker, Json(Store { path }): Json<Store>) -> Res
 async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> Result<Json<Inventory>> {
     let inventory = blocking(move || Ok(Inventory::take(&take.path, &take.tiles, take.part)?)).await;
     inventory.map(Json).map_err(|error| gateway.locate(error))
+}
+
+/// Counts the active cells in one window of a Zarr store. The answer is binary, and private to a release of Freewheel.
+#[utoipa::path(post, path = "/v1/censuses", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn census(State(gateway): Worker, Json(CountCells { origin, window }): Json<CountCells>) -> Result<Vec<u8>> {
+    let _turn = gateway.makings.acquire().await;
+    let count = move || {
+        let aquifer = Aquifer::open(&origin.store)?;
+        aquifer.check_origin(&origin)?;
+        postcard::to_stdvec(&aquifer.count(&window)?).map_err(Error::invalid)
+    };
+    blocking(count).await.map_err(|error| gateway.locate(error))
 }
 
 impl Gateway {

@@ -7,7 +7,7 @@ use freewheel_model::{BlockId, BlockInfo, Layout, mix};
 
 #[test]
 fn two_blocks_that_own_the_same_row_have_no_residual() {
-    let info = BlockInfo { site: 0, rows: 1, span: 0..1, tile: None };
+    let info = BlockInfo { site: 0, rows: 1, cost: 1, span: 0..1, tile: None };
     let layout = Layout { unknowns: 2, sites: vec!["a".into()], blocks: vec![info; 2], ..Layout::default() };
     let patches = [0, 1].map(|block| trial::diagonal(BlockId(block), vec![0]));
     assert!(layout.validate().is_ok() && patches.iter().all(|patch| patch.fits(&layout).is_ok()));

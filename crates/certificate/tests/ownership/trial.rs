@@ -75,7 +75,7 @@ pub fn of_a_grid(bytes: &[u8]) -> Option<Result<(), Miscut>> {
         }
         is_sound &= ids.iter().all(|id| cells.contains(id)) && tile.places().all(|place| taken.insert(place));
         let span = *ids.first()?..*ids.last()? + 1;
-        layout.blocks.push(BlockInfo { site: 0, rows: ids.len() as u32, span, tile: Some(tile) });
+        layout.blocks.push(BlockInfo { site: 0, rows: ids.len() as u32, cost: 1, span, tile: Some(tile) });
         patches.push(diagonal(BlockId(block), Vec::from_iter(ids)));
     }
     Some(compare(&layout, &patches, if is_sound { Ok(()) } else { Err(Miscut::Rows) }))

@@ -47,7 +47,7 @@ enum Phase {
 
 impl KrylovBlock {
     pub(crate) fn new(layout: &Layout, patch: Arc<Patch>, parent: UnitId) -> Self {
-        let capacity = (DIRECTION_VALUES / layout.unknowns).clamp(DIRECTIONS[0], DIRECTIONS[1]) as usize;
+        let capacity = (DIRECTION_VALUES / layout.active()).clamp(DIRECTIONS[0], DIRECTIONS[1]) as usize;
         Self { preconditioner: Preconditioner::new(Arc::clone(&patch)), patch, parent, capacity, run: Run::default() }
     }
 

@@ -94,7 +94,7 @@ impl Tree {
 
     fn weight(&self, layout: &Layout, unit: UnitId) -> f64 {
         if let Some(block) = unit.block() {
-            return layout.block(block).rows.into();
+            return layout.block(block).cost.into();
         }
         let below: f64 = self.children(unit).iter().map(|&child| self.weight(layout, child)).sum();
         below * if unit.tier == 1 { COST_OVER_BLOCKS } else { COST_OVER_MIDDLES }

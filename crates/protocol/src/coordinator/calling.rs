@@ -26,7 +26,7 @@ impl Coordinator {
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
         let target = run.target(criterion);
         if target.is_known && run.order.method.lets_blocks_rest() {
-            run.timing.aim_at(target.norm, run.layout.unknowns);
+            run.timing.aim_at(target.norm, run.layout.active());
         }
         let is_in_doubt = run.job.has_failed || run.supervisor.is_at_the_floor();
         let status_share = options.status_share.or(is_in_doubt.then_some(TROUBLED_STATUS_SHARE));
@@ -84,6 +84,6 @@ impl Run {
     fn noise(&self, tolerance: Tolerance, limit: f64) -> f64 {
         let is_plain = self.order.aim == Aim::Solution && tolerance.norm == Norm::Two && tolerance.max_error.is_none();
         let is_known = is_plain && self.layout.symmetric && self.layout.nonlinear.is_none();
-        if is_known { self.timing.noise(limit) / (self.layout.unknowns as f64).sqrt() } else { 0.0 }
+        if is_known { self.timing.noise(limit) / (self.layout.active() as f64).sqrt() } else { 0.0 }
     }
 }

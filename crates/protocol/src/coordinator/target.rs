@@ -38,7 +38,7 @@ impl Run {
                 let shown = self.job.shown_target.filter(|_| self.layout.is_water_balance());
                 return shown.unwrap_or(Target { norm: limit, is_known: true });
             }
-            (Aim::Solution, None, Norm::Max) => limit * (self.layout.unknowns as f64).sqrt(),
+            (Aim::Solution, None, Norm::Max) => limit * (self.layout.active() as f64).sqrt(),
             (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() => {
                 let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
                 return self.job.shown_target.unwrap_or(usual);

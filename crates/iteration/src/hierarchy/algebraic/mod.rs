@@ -33,7 +33,7 @@ const FEWEST_COARSE_POINTS: f64 = 20.0;
 
 pub fn set_up(layout: &Layout, patch: Arc<Patch>) -> Box<dyn SetUp> {
     let blocks = layout.blocks.len() as f64;
-    let ratio = (RATIO_FOR_EACH_BLOCK * blocks).min(layout.unknowns as f64 / blocks / FEWEST_COARSE_POINTS);
+    let ratio = (RATIO_FOR_EACH_BLOCK * blocks).min(layout.active() as f64 / blocks / FEWEST_COARSE_POINTS);
     Box::new(Stage::Start { patch, is_symmetric: layout.symmetric, ratio: ratio.min(LARGEST_RATIO) })
 }
 

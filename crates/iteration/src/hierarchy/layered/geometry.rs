@@ -25,7 +25,8 @@ pub(super) struct Geometry<'a> {
 
 impl<'a> Geometry<'a> {
     pub fn of(layout: &'a Layout) -> Option<Self> {
-        let grid = layout.grid.filter(|grid| layout.symmetric && grid.columns >= FEWEST_COLUMNS)?;
+        let grid =
+            layout.grid.filter(|grid| layout.symmetric && !layout.has_holes() && grid.columns >= FEWEST_COLUMNS)?;
         let mut bits = WIDEST_SPACING | 1 << layout.overlap.checked_ilog2()?;
         for block in &layout.blocks {
             let tile = block.tile.as_ref()?;
