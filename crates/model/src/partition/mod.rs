@@ -9,6 +9,7 @@ mod clusters;
 mod graph;
 mod groups;
 pub(crate) mod overlap;
+mod profile;
 mod seams;
 mod shares;
 mod small_world;

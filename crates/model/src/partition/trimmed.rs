@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use super::{
-    Census, Cutting, DEFAULT_OVERLAP, SiteShare,
+    Census, Cutting, DEFAULT_OVERLAP,
     bisection::{Piece, bisect},
     overlap,
     shares::blocks_by_site,
@@ -25,7 +25,7 @@ impl Layout {
             return Self::of_grid(grid, &cutting.sites, blocks);
         }
         loop {
-            let (step, sites, tiles) = trimmed_tiles(census, &cutting.sites, blocks)?;
+            let (step, sites, tiles) = trimmed_tiles(census, cutting, blocks)?;
             let mut areas = tiles.iter().filter_map(|block| block.tile.as_ref()).map(Tile::area);
             let may_have_more =
                 cutting.blocks.is_none() && tiles.len() == blocks as usize && 2 * blocks <= cutting.most_blocks;
@@ -41,11 +41,11 @@ impl Layout {
 }
 
 /// The number that the tiles' edges are multiples of, the sites that get a tile, and the blocks.
-fn trimmed_tiles(census: &Census, sites: &[SiteShare], blocks: u32) -> Result<(u32, Vec<String>, Vec<BlockInfo>)> {
+fn trimmed_tiles(census: &Census, cutting: &Cutting, blocks: u32) -> Result<(u32, Vec<String>, Vec<BlockInfo>)> {
     let blocks = u64::from(blocks).min(census.occupied()) as u32;
-    let (sites, counts) = blocks_by_site(sites, blocks)?;
+    let (sites, counts) = blocks_by_site(&cutting.sites, blocks)?;
     let census = aligned(census, blocks);
-    let mut pieces = bisect(&census, &counts);
+    let mut pieces = bisect(&census, &counts, cutting.threads);
     let rows_for_a_cost = census.active_cells() as f64 / pieces.iter().map(|piece| piece.cost).sum::<f64>();
 
     let (mut rest, mut tiles) = (&mut pieces[..], Vec::new());
