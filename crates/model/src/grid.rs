@@ -99,6 +99,12 @@ impl Tile {
         (row - self.rows.start) as usize * self.columns.len() + (column - self.columns.start) as usize
     }
 
+    /// Where each row of a part of this tile comes in its [`places`](Self::places).
+    pub(crate) fn lines(&self, part: &Tile) -> impl Iterator<Item = Range<usize>> + use<> {
+        let (all, columns) = (self.clone(), part.columns.clone());
+        part.rows.clone().map(move |row| all.index(row, columns.start)..all.index(row, columns.end))
+    }
+
     pub fn contains(&self, row: u32, column: u32) -> bool {
         self.rows.contains(&row) && self.columns.contains(&column)
     }

@@ -15,6 +15,7 @@ mod shares;
 mod small_world;
 mod tiles;
 mod trimmed;
+mod weights;
 
 pub use census::{Census, Count};
 pub(crate) use groups::Groups;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::Census;
+use super::weights::Weights;
 use crate::Tile;
 
 /// Running sums over a region's rows of squares, or its columns, from the first that is occupied to the last.
@@ -28,13 +28,12 @@ pub(super) struct Half {
 
 impl Profile {
     /// By rows and by columns, of some squares that are not all empty.
-    pub fn both(census: &Census, squares: &Tile) -> [Self; 2] {
+    pub fn both(weights: &Weights, squares: &Tile) -> [Self; 2] {
         let (mut rows, mut columns) = (Vec::new(), vec![Load::default(); squares.columns.len()]);
-        let area = u64::from(census.step).pow(2);
-        for line in census.lines(squares) {
+        for line in weights.lines(squares) {
             let mut row = Load::default();
-            for (count, column) in line.iter().zip(&mut columns) {
-                let square = Load { weight: count.cost(area), occupied: (count.cells > 0).into() };
+            for (&weight, column) in line.iter().zip(&mut columns) {
+                let square = Load { weight: weight.into(), occupied: (weight > 0.0).into() };
                 (row, *column) = (row.and(square), column.and(square));
             }
             rows.push(row);

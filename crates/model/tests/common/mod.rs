@@ -36,7 +36,10 @@ pub fn assert_faithful(parts: &Parts, system: &System) {
             assert_eq!(owners[id as usize].replace(patch.block), None, "row {id} has one owner");
         }
     }
-    assert!(!owners.contains(&None), "every row has an owner");
+    for row in (0..system.unknowns()).filter(|&row| owners[row as usize].is_none()) {
+        let is_inactive = system.row(row).eq([(row, 1.0)]) && system.rhs().window(row..row + 1) == [0.0];
+        assert!(layout.has_holes() && is_inactive, "row {row} has an owner");
+    }
 
     let distances: Vec<_> = patches.iter().map(|patch| distances(layout, patch, system)).collect();
     for (patch, rhs) in patches.iter().zip(rhs) {
@@ -44,7 +47,8 @@ pub fn assert_faithful(parts: &Parts, system: &System) {
         patch.fits(layout).unwrap();
         let ids = |points: &[u32]| Vec::from_iter(points.iter().map(|&point| patch.ids[point as usize]));
         let at = |from: usize, distance: usize, owner: Option<_>| -> Vec<u64> {
-            let wanted = |row: usize| distances[from][row] == distance && (owner.is_none() || owners[row] == owner);
+            let is_owned = |row: usize| owners[row].is_some() && (owner.is_none() || owners[row] == owner);
+            let wanted = |row: usize| distances[from][row] == distance && is_owned(row);
             (0..system.unknowns()).filter(|&row| wanted(row as usize)).collect()
         };
 
