@@ -51,6 +51,15 @@ def test_a_certified_job_shows_its_certificate_and_its_heads(cluster, page):
     assert cluster.token not in page.url
 
 
+def test_inactive_cells_are_left_blank(cluster, page):
+    cluster.run("load", "ragged:side=96", "--name", "ragged", "--blocks", 12).json()
+    job = cluster.run("submit", "ragged", "--wait").json()
+    page.goto(cluster.run("page").json()["url"] + f"&job={job['id']}")
+    opacity = "(canvas, at) => canvas.getContext('2d').getImageData(at, at, 1, 1).data[3]"
+    assert [page.locator("#heads canvas").evaluate(opacity, at) for at in (0, 48)] == [0, 255]
+    page.screenshot(path="/tmp/tiles/page.png", full_page=True)
+
+
 def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, page):
     page.goto(cluster.apis[0] + f"/#token={cluster.token}")
     job = cluster.run("submit", "<b>basin</b>", "--method", "gauss-seidel").json()

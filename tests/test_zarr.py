@@ -104,6 +104,47 @@ def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_p
             cluster.client("load", store)
 
 
+def archipelago(side):
+    """The plain, with a strait across it and open sea in the south-east. The lake holds the level of both parts."""
+    model = plain(side)
+    is_land = (abs(model.x - model.x[side // 2]) > 700) & ((model.x < model.x[side // 2]) | (model.y > 40 * side))
+    return model.assign(
+        active=model.active & is_land,
+        recharge=model.recharge * is_land,
+        general_head=model.general_head.where(is_land),
+    )
+
+
+def test_inactive_cells_are_not_stored_and_whole_vectors_still_have_a_place_for_them(connected, tmp_path):
+    model = archipelago(96)
+    active = model.active.transpose(*layered.AXES).values
+    stored = connected._run("load", write(model, tmp_path / "isles.zarr"), blocks=9)
+    job = connected.watch(connected.submit("isles"))
+    assert (stored["unknowns"], connected._run("verify", job.id)["unknowns"]) == (active.size, active.sum())
+
+    x = connected.fetch(job).reshape(active.shape)
+    assert (x[~active] == 0).all()
+    assert imbalance(model, xr.DataArray(x, {axis: model[axis] for axis in layered.AXES})) <= 1.001e-8
+    connected._run("fetch", job.id, range="20000:26000", out=tmp_path / "part.npy")
+    assert (np.load(tmp_path / "part.npy") == x.ravel()[20000:26000]).all()
+    window = connected.fetch_zones(job, [{"row": [40, 90], "column": [30, 70], "layer": 0}])
+    assert (window == x[40:90, 30:70, 0].ravel()).all()
+
+    # What is given for an inactive cell is ignored.
+    guessed = connected.watch(connected.submit("isles", x0=np.where(active, x, 1e30).ravel()))
+    assert connected.fetch(guessed) == pytest.approx(x.ravel(), rel=1e-5)
+    rhs = [np.where(active, 1.0, junk).ravel() for junk in (0.0, 1e30)]
+    hashes = {connected._run("verify", connected.watch(connected.submit("isles", b=b)).id)["rhs_hash"] for b in rhs}
+    assert len(hashes) == 1
+
+
+def test_a_well_in_the_open_sea_is_refused(tmp_path):
+    model = archipelago(96)
+    far = {"well_x": ("well", [400, float(model.x[-1])]), "well_y": ("well", [160, 0])}
+    with pytest.raises(BadInput, match="has a well, but is inactive"):
+        layered.solve(model.assign(far))
+
+
 def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_edits(connected, tmp_path):
     model = plain(60)
     (state,) = layered.simulate(write(model, tmp_path / "windows.zarr"), connected)

@@ -17,7 +17,7 @@ pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use freewheel_layered::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobState, Milestone, News};
-pub(crate) use layered::{BlockBudget, Store, TakeInventory};
+pub(crate) use layered::{BlockBudget, CountCells, Store, TakeInventory};
 pub use layered::{Heads, Selection, Well};
 pub use loss::Loss;
 pub use map::Map;
