@@ -137,7 +137,8 @@ impl Options {
         let folder = Path::new(&self.system);
         if folder.is_dir() {
             let system = System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
-            let cutting = Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, workers: 1, threads: 4 };
+            let cutting =
+                Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
             return Ok(system.cut(&cutting)?.parts()?);
         }
         let gallery: Gallery = self.system.parse()?;
