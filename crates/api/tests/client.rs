@@ -100,7 +100,7 @@ async fn a_map_is_every_so_many_cells_of_one_layer() {
     let map = client.reader(job.id, Which::default()).await.unwrap().map(2, 5).await.unwrap();
     let cell = |at: usize| (at / 5 * 5 * 24 + at % 5 * 5) * 8 + 2;
     assert_eq!((map.stride, map.rows, map.columns), (5, 5, 5));
-    assert_eq!(map.values, (0..25).map(|at| x[cell(at)]).collect::<Vec<_>>());
+    assert_eq!(map.values, (0..25).map(|at| Some(x[cell(at)])).collect::<Vec<_>>());
 }
 
 #[tokio::test]
