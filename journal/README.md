@@ -29,6 +29,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [pagerank-again.md](pagerank-again.md) | Reading a huge ring once, the sum of the scores, and letters that are not copied |
 | [krylov.md](krylov.md) | A step down for indefinite systems |
 | [partitioning.md](partitioning.md) | Reading a matrix and cutting it into blocks |
+| [inactive-cells.md](inactive-cells.md) | Tiles that hold only active cells, cut by a census |
 
 | The protocol | |
 | --- | --- |

@@ -57,7 +57,6 @@ def test_inactive_cells_are_left_blank(cluster, page):
     page.goto(cluster.run("page").json()["url"] + f"&job={job['id']}")
     opacity = "(canvas, at) => canvas.getContext('2d').getImageData(at, at, 1, 1).data[3]"
     assert [page.locator("#heads canvas").evaluate(opacity, at) for at in (0, 48)] == [0, 255]
-    page.screenshot(path="/tmp/tiles/page.png", full_page=True)
 
 
 def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, page):

@@ -78,12 +78,13 @@ def test_each_site_reads_only_its_own_windows_and_the_client_reads_nothing(tmp_p
         # Now each site loses the chunks that lie away from its blocks, and the same model is made again.
         layout = json.loads(cluster.client.request("GET", f"/v1/models/{loaded['id']}/layout")[1])
         for number, site in enumerate(layout["sites"]):
-            rows = [block["tile"]["rows"] for block in layout["blocks"] if block["site"] == number]
-            first, last = min(it["start"] for it in rows) - 5, max(it["end"] for it in rows) + 4
-            far = [chunk for chunk in range(120 // CHUNK) if not first // CHUNK <= chunk <= last // CHUNK]
-            assert len(far) >= 3
-            for chunk in far:
-                shutil.rmtree(tmp_path / site / f"plain.zarr/k/c/0/{chunk}")
+            is_needed = np.zeros((120 // CHUNK,) * 2, bool)
+            for tile in (block["tile"] for block in layout["blocks"] if block["site"] == number):
+                ends = [(max(tile[axis]["start"] - 5, 0), tile[axis]["end"] + 4) for axis in ("rows", "columns")]
+                is_needed[tuple(slice(first // CHUNK, last // CHUNK + 1) for first, last in ends)] = True
+            assert (~is_needed).sum() >= 30
+            for row, column in np.argwhere(~is_needed):
+                (tmp_path / site / f"plain.zarr/k/c/0/{row}/{column}").unlink()
         assert cluster.client("load", store)["matrix_hash"] == loaded["matrix_hash"]
 
         job = cluster.client("submit", "plain", "--wait")["id"]
@@ -120,7 +121,8 @@ def test_inactive_cells_are_not_stored_and_whole_vectors_still_have_a_place_for_
     active = model.active.transpose(*layered.AXES).values
     stored = connected._run("load", write(model, tmp_path / "isles.zarr"), blocks=9)
     job = connected.watch(connected.submit("isles"))
-    assert (stored["unknowns"], connected._run("verify", job.id)["unknowns"]) == (active.size, active.sum())
+    assert connected._run("verify", job.id)["verified"]
+    assert (stored["unknowns"], stored["active"]) == (active.size, active.sum())
 
     x = connected.fetch(job).reshape(active.shape)
     assert (x[~active] == 0).all()
@@ -134,7 +136,10 @@ def test_inactive_cells_are_not_stored_and_whole_vectors_still_have_a_place_for_
     guessed = connected.watch(connected.submit("isles", x0=np.where(active, x, 1e30).ravel()))
     assert connected.fetch(guessed) == pytest.approx(x.ravel(), rel=1e-5)
     rhs = [np.where(active, 1.0, junk).ravel() for junk in (0.0, 1e30)]
-    hashes = {connected._run("verify", connected.watch(connected.submit("isles", b=b)).id)["rhs_hash"] for b in rhs}
+    hashes = {
+        connected._run("verify", connected.watch(connected.submit("isles", b=b)).id)["residual"]["rhs_hash"]
+        for b in rhs
+    }
     assert len(hashes) == 1
 
 

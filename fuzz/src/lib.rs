@@ -13,8 +13,7 @@ pub fn read_and_cut(file: Vec<u8>) {
 }
 
 pub fn cut_and_evaluate(system: &System) {
-    let cutting =
-        Cutting { sites: SiteShare::equal(["a", "b"]), blocks: Some(3), overlap: None, workers: 1, threads: 1 };
+    let cutting = Cutting { sites: SiteShare::equal(["a", "b"]), blocks: Some(3), threads: 1, ..Cutting::default() };
     let input = system.cut(&cutting).expect("any system can be cut");
     for block in input.layout().block_ids() {
         let patch = input.patch(block).expect("the block is small");

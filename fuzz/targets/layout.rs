@@ -4,7 +4,8 @@
 use freewheel_model::{Gallery, Layout, SiteShare};
 
 libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u16, u8)>)| {
-    let (ragged, mesh) = (Gallery::Ragged { side: 9, seed: 1, night: 0 }, Gallery::Mesh { side: 17, seed: 1, night: 0 });
+    let (ragged, mesh) =
+        (Gallery::Ragged { side: 9, seed: 1, night: 0 }, Gallery::Mesh { side: 17, seed: 1, night: 0 });
     let model = &[Gallery::basin(5, 1), ragged, mesh][usize::from(input.0) % 3];
     let valid = postcard::to_stdvec(&model.layout(&SiteShare::equal(["a", "b"]), Some(4)).unwrap()).unwrap();
     let Ok(layout) = postcard::from_bytes::<Layout>(&freewheel_fuzz::edited(&valid, &input.1)) else { return };

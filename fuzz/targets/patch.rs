@@ -9,7 +9,8 @@ static VALID: LazyLock<[Parts; 5]> = LazyLock::new(|| {
     let (model, sites) = (Gallery::Cube { side: 3, seed: 1, night: 0 }, SiteShare::equal(["a"]));
     let tiles = model.parts(&Layout { overlap: 1, ..model.layout(&sites, Some(3)).unwrap() });
     let owners: Vec<_> = (0..27).map(|row| row / 7).collect();
-    let others = ["wetland:side=2", "fishery:side=3,horizon=10", "ragged:side=4"].map(|name| name.parse::<Gallery>().unwrap());
+    let others =
+        ["wetland:side=2", "fishery:side=3,horizon=10", "ragged:side=4"].map(|name| name.parse::<Gallery>().unwrap());
     let [wetland, fishery, ragged] = others.map(|model| model.parts(&model.layout(&sites, Some(2)).unwrap()));
     [tiles, model.system(1).unwrap().cut_by(&owners, 1).unwrap().parts().unwrap(), wetland, fishery, ragged]
 });

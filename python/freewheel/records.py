@@ -84,6 +84,8 @@ class Model:
     id: int
     name: str
     unknowns: int
+    """The length of a vector. On a grid it counts the inactive cells too."""
+    active: int
     nonzeros: int
     blocks: int
     matrix_hash: str = field(repr=False)

@@ -80,7 +80,7 @@ export class JobView {
     show(byId("headline"),
       html("b", {}, `Job ${job.id}`),
       html("span", { class: `badge ${job.state}` }, stateName(job)),
-      html("span", { class: "faint" }, model && `${model.name} · ${many(model.unknowns, "unknown")} in ${many(model.blocks, "block")} · `, job.method));
+      html("span", { class: "faint" }, model && `${model.name} · ${many(model.active, "unknown")} in ${many(model.blocks, "block")} · `, job.method));
     show(byId("message"), job.message);
 
     const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"));

@@ -92,7 +92,8 @@ impl<'a> Window<'a> {
             }
             rhs.push(balance.store(&mut numbers));
             starts.push(numbers.len() as u64);
-            balance.stencil
+            // After a flaw the balance is that of an earlier cell, which may have other neighbours.
+            if flaw.is_ok() { balance.stencil } else { [0.0; 7] }
         });
         flaw?;
         if self.layout.nonlinear.is_none() && !numbers.is_empty() {

@@ -13,6 +13,8 @@ pub struct Model {
     pub name: String,
     /// The length of a vector. On a grid it counts the inactive cells too.
     pub unknowns: u64,
+    /// How many of them are solved for: all but a grid's inactive cells.
+    pub active: u64,
     pub nonzeros: u64,
     pub blocks: u32,
     /// Its name in the gallery, if it came from there.
@@ -86,6 +88,7 @@ impl From<&ModelRecord> for Model {
             id: record.id.0,
             name: record.name.clone(),
             unknowns: record.unknowns,
+            active: record.active,
             nonzeros: record.nonzeros,
             blocks: record.blocks,
             gallery: record.gallery.as_ref().map(ToString::to_string),

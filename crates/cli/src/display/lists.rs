@@ -11,7 +11,7 @@ pub fn models(models: &[Model]) -> String {
     }
     let row = |model: &Model| {
         let source = model.gallery.clone().unwrap_or_else(|| format!("matrix {:.12}", model.matrix_hash));
-        let [unknowns, nonzeros, blocks] = [model.unknowns, model.nonzeros, model.blocks.into()].map(count);
+        let [unknowns, nonzeros, blocks] = [model.active, model.nonzeros, model.blocks.into()].map(count);
         [model.id.to_string(), model.name.clone(), unknowns, nonzeros, blocks, source]
     };
     table([">MODEL", "NAME", ">UNKNOWNS", ">NONZEROS", ">BLOCKS", "SOURCE"], models.iter().map(row))

@@ -29,6 +29,8 @@ pub struct ModelRecord {
     pub id: ModelId,
     pub name: String,
     pub unknowns: u64,
+    /// See [`Layout::active`](freewheel_model::Layout::active).
+    pub active: u64,
     pub nonzeros: u64,
     pub blocks: u32,
     pub rows: Dataset,

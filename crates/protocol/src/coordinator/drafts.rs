@@ -119,6 +119,7 @@ impl Coordinator {
                 id,
                 name,
                 unknowns,
+                active: layout.active(),
                 nonzeros,
                 blocks,
                 rows,

@@ -1,0 +1,50 @@
+# Inactive cells
+
+A real aquifer fills 15 to 60% of its box. We gave every inactive cell a row of the identity, and cut the box into equal tiles. So the province
+(side 2340, 27 million active cells in 44 million) took 680 bytes for each active cell where the basin took 343, some blocks held nothing but sea, and the site
+that had the middle band had the most work.
+
+## Cells keep their numbers, and only the patch knows which are active
+
+We could have numbered the active cells afresh. Then every window, edit, upload and reported row would have had to translate, and the structured multigrid
+would have had to be told each row's cell. Keeping the box's numbers makes an inactive cell merely a number that no block owns.
+
+The mask itself could have gone in the layout, so that a block's points would still follow from the layout alone. A coast at side 21,400 would take some megabytes as runs,
+and a scattered mask hundreds, where a layout must fit in one value of etcd and be sent to every worker. So the layout has only each tile's rectangle and its count of cells.
+The price is that a client asks the workers for the row numbers of a tile that has holes, as it always has for a mesh.
+
+Three things that a full box made safe for nothing now need care:
+
+- A well in the open sea lies in nobody's window, and would have been dropped in silence. The first block looks for such wells.
+- A site whose copy of `active` lacks a chunk would count an island as sea, and no block would ever read that chunk. So one site takes the whole census,
+  and all of `active` is compared among the sites, though they need the other variables only near their blocks.
+- A block refuses to be made if its count of active cells is not the layout's.
+
+## The cut
+
+The census counts cells by squares of 16 places, or finer on a grid of under 4,096 a side: 1.8 million squares at side 21,400. Its windows are shared among the workers.
+It is no part of the solver's set-up, and reads nothing but the mask.
+
+A tile's cost is not the sum of its squares' costs. It pays for its overlap, for columns that are shallower than its deepest, and a little for empty places.
+We tried three ways to bisect recursively. The table has the dearest tile over the mean, and in brackets the cells of the box under tiles and overlap for each active cell.
+*Isles* is a dozen islands that fill 14% of a box of side 4,800, and *valley* one winding band that fills 15%. There are 96 blocks at three sites.
+
+| Each cut is chosen by | Province | Valley | Isles | Time to cut the province |
+| --- | --- | --- | --- | --- |
+| Weights that are corrected over 12 cuts of the whole grid | 1.13 (1.93) | 1.17 (1.80) | 4.4 (3.8) | 6 ms |
+| Rollout: each of some 20 cuts is followed to its end | 1.21 (1.93) | 1.22 (1.75) | 1.63 (2.07) | 80 ms |
+| Both, with 4 corrections | 1.12 (1.92) | 1.10 (1.77) | 1.53 (2.14) | 52 ms |
+| **Both, with the cost as the new multigrid has it** | 1.15 (1.93) | 1.09 (1.78) | 1.27 (2.19) | 65 ms |
+| The same without rollout | 1.13 (1.95) | 1.17 (1.82) | 3.2 (4.3) | 5 ms |
+
+The first two are the commits "Leave inactive cells out of a grid's patches, and cut tiles by a census of the active ones" and "Choose each cut of a ragged grid by
+trying several to their ends". A full box's tiles are even to 1.11, because their edges must lie on coarse lines, so there is little more to gain on one land mass. Placement weighs blocks by their cost in any case.
+Isles at side 21,400 in 8,000 blocks is cut in 0.9 s on a loaded machine, with the sites even to a thousandth.
+
+**A wrong guess: that correcting the weights would be enough.** A cut that passes just inside an island's edge leaves a sliver of it with the next island, and some tile must then span the
+sea between. More weight on that tile's squares only moves the cut, and the sliver turns up elsewhere. Only trying the cut shows it.
+
+**Rollout alone made strips.** It found that tiles which follow the edge of a deep layer waste least. Their long borders would cost sweeps, which the cost does not see, so
+an oblong tile now counts as a little dearer. **And it cheated the sites** when it could move their border to any strait: one got 58% of its share. The border may now move by less than a block's weight.
+
+Three sites meet in a T, and no longer lie in bands, so each link carries a third to a half of the width and not all of it. A full box is still cut into bands and strips, as before.
