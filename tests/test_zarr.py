@@ -174,7 +174,8 @@ def test_rtol_is_the_imbalance_over_the_outer_flows_whatever_the_datum(datum):
     model = plain(40)
     model = model.assign({name: model[name] + datum for name in ("top", "bottom", "general_head")})
     result = layered.solve(model, rtol=1e-4)
-    assert imbalance(model, result["head"]) == pytest.approx(float(result.relative_residual), rel=1e-3)
+    # So small a job may run on to where heads of 3,000 m leave only rounding.
+    assert imbalance(model, result["head"]) == pytest.approx(float(result.relative_residual), rel=1e-3, abs=1e-10)
     assert result.relative_residual <= 1e-4
 
 
