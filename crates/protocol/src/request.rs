@@ -197,6 +197,10 @@ pub struct WorkerView {
     pub sweeps: u64,
     pub blobs: u32,
     pub trouble: Option<String>,
+    /// Why its lead has set it aside.
+    pub aside: Option<String>,
+    /// The peers that it reaches only through a third worker.
+    pub detours: Vec<WorkerId>,
     /// Of those of its blocks that have swept in the present run.
     pub progress: Vec<BlockView>,
 }

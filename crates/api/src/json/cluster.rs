@@ -51,6 +51,10 @@ pub struct Worker {
     pub sweeps: u64,
     pub blobs: u32,
     pub trouble: Option<String>,
+    /// Why it is given no work at present, although it is alive.
+    pub set_aside: Option<String>,
+    /// The ids of the workers that it reaches only through a third one.
+    pub detours: Vec<String>,
     /// Of those of its blocks that have swept in the running job.
     pub progress: Vec<BlockProgress>,
 }
@@ -145,6 +149,8 @@ impl From<WorkerView> for Worker {
             sweeps,
             blobs,
             trouble,
+            set_aside: view.aside,
+            detours: view.detours.iter().map(ToString::to_string).collect(),
             progress: view.progress.into_iter().map(BlockProgress::from).collect(),
         }
     }

@@ -13,7 +13,7 @@ use crate::{
 impl Host {
     pub(super) fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, blobs: self.shelf.on_disk().clone() }));
-        post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead))));
+        post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
         if let Some(tallied) = self.tallied() {
             post.tell(lead.worker, Notice::Tallied(Arc::new(tallied)));
         }
@@ -22,7 +22,7 @@ impl Host {
         }
     }
 
-    fn profile(&self, now: Time, lead: Holder) -> Profile {
+    fn profile(&self, now: Time, lead: Holder, post: &Post) -> Profile {
         let failure = self.residents.values().find_map(|resident| resident.failure.clone());
         Profile {
             term: lead.term,
@@ -31,6 +31,7 @@ impl Host {
             speed: self.speed,
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
+            detours: post.detours(now),
             run: self.briefing.work.run,
             units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
         }

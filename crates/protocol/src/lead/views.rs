@@ -20,6 +20,8 @@ impl Lead {
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 trouble: profile.trouble.clone(),
+                aside: None,
+                detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
             })
         };

@@ -12,7 +12,7 @@ use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Tenure};
-use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term};
+use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term, WorkerId};
 
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub(crate) struct Profile {
     pub draining: bool,
     /// Why it could not write to its disk, lately.
     pub trouble: Option<String>,
+    /// The peers that it reaches only through a third worker.
+    pub detours: Vec<WorkerId>,
     pub run: Option<RunOrder>,
     pub units: Vec<(UnitId, Tenure)>,
 }

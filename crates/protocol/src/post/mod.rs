@@ -4,16 +4,20 @@
 //! slot arrives sooner or later. No queue can therefore grow beyond one message a slot, however fast its producer.
 
 mod bundle;
+mod detour;
 mod letter;
 mod link;
 mod mailbox;
 mod message;
+mod routing;
 mod suspicion;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 pub use bundle::Bundle;
 use bytes::Bytes;
+pub(crate) use detour::Relays;
+use detour::Search;
 pub(crate) use letter::{Lane, Letter, Stamp};
 pub(crate) use link::Office;
 use link::{Frame, Link, Sender};
@@ -46,12 +50,14 @@ pub(crate) struct Post {
     suspicion: Suspicion,
     pub library: Library,
     pub office: Office,
+    pub relays: Relays,
     news: News,
 }
 
 #[derive(Default)]
 struct Peer {
     link: Link,
+    search: Search,
     told: BTreeMap<Topic, Notice>,
     heard: Heard,
     /// How often it has been seen to restart.
@@ -82,6 +88,7 @@ impl Post {
             suspicion: Default::default(),
             library: Default::default(),
             office: Default::default(),
+            relays: Default::default(),
             news: Default::default(),
         }
     }
@@ -146,9 +153,10 @@ impl Post {
         std::mem::take(&mut self.news)
     }
 
-    /// Files the notices in a frame, and returns its letters and errands.
-    pub fn handle_frame(&mut self, now: Time, from: WorkerId, frame: &[u8]) -> Vec<Message> {
-        let Some(frame) = Frame::decode(frame).filter(|_| from != self.me) else { return Vec::new() };
+    fn handle_frame(&mut self, now: Time, from: WorkerId, frame: Frame) -> Vec<Message> {
+        if frame.route.via.is_some_and(|relay| [self.me, from].contains(&relay)) {
+            return Vec::new();
+        }
         let peer = self.peers.entry(from).or_default();
         match peer.link.incarnation() {
             Some(known) if frame.sender.incarnation < known => return Vec::new(),
@@ -176,8 +184,9 @@ impl Post {
         arrival.messages.into_iter().filter_map(file_notice).collect()
     }
 
+    /// On a detour, the direct path is known to fail, and that says nothing of the peer.
     pub fn handle_disconnection(&mut self, from: WorkerId) {
-        if let Some(peer) = self.peers.get_mut(&from) {
+        if let Some(peer) = self.peers.get_mut(&from).filter(|peer| peer.link.route().via.is_none()) {
             peer.link.handle_disconnection();
             self.news.notices = true;
             self.news.plans = true;
@@ -209,15 +218,16 @@ impl Post {
         if beat {
             let owing = |link: &mut Link| link.probe_if_owed(now) || link.owes_acks();
             self.stirred.extend(self.peers.iter_mut().filter_map(|(&id, peer)| owing(&mut peer.link).then_some(id)));
+            self.knock(now, out);
         }
         out.extend(self.bundles.iter_mut().flat_map(std::mem::take).map(|(to, bundle)| Output::Hand { to, bundle }));
         self.next_wake = None;
         let sender = Sender { incarnation: self.incarnation, office: self.office };
         for to in std::mem::take(&mut self.stirred) {
             let link = &mut self.peers.get_mut(&to).expect("a stirred link exists").link;
-            let hold_acks = brisk && !beat && !link.far;
+            let (hold_acks, via) = (brisk && !beat && !link.far, link.route().via);
             let frames = std::iter::from_fn(|| link.poll_frame(now, sender, hold_acks));
-            out.extend(frames.map(|frame| Output::Send { to, frame }));
+            out.extend(frames.map(|frame| routing::send(to, via, frame)));
             if let Some(next) = link.paced_until(now) {
                 self.stirred.insert(to);
                 self.next_wake = Some(self.next_wake.map_or(next, |sooner| sooner.min(next)));

@@ -25,7 +25,7 @@ use crate::{
     keys,
     lead::Lead,
     notice::{Bulletin, Routes},
-    post::{Errand, Letter, Mailbox, Message, Post},
+    post::{Errand, Letter, Mailbox, Message, Post, Relays},
 };
 
 /// Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out the
@@ -149,7 +149,7 @@ impl Running {
     fn handle(&mut self, now: Time, input: Input) {
         match input {
             Input::Frame { from, frame } => {
-                for message in self.post.handle_frame(now, from, &frame) {
+                for message in self.post.handle_packet(now, from, &frame, &mut self.out.list) {
                     match message {
                         Message::Letter(letter) => self.mailbox.deposit(letter, false),
                         Message::Errand(errand) => {
@@ -192,6 +192,9 @@ impl Running {
         }
         self.dispatch_letters(now);
         self.set_beat();
+        if beat {
+            self.post.relays = self.relays();
+        }
         self.post.flush(now, beat, self.is_busy(), &mut self.out.list);
         std::mem::take(&mut self.out.list)
     }
@@ -245,6 +248,15 @@ impl Running {
             if !gap.is_zero() && is_relayed() { gap } else { Duration::ZERO }
         };
         self.letters_due = self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
+    }
+
+    /// Heirs come first, since they are brisk and keep connections to the other sites open.
+    fn relays(&self) -> Relays {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.directory.leads.iter().partition(|(site, _)| **site == self.config.site);
+        let leads = |leads: Vec<(_, &Holder)>| Vec::from_iter(leads.into_iter().map(|(_, lead)| lead.worker));
+        let heirs = self.bulletin.iter().flat_map(|bulletin| bulletin.heirs.iter().copied());
+        Relays { near: heirs.chain(leads(own)).collect(), far: leads(others) }
     }
 
     /// How many workers its site has, as far as it has heard.

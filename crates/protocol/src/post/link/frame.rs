@@ -3,13 +3,36 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Term, Time, post::message::Class};
+use crate::{
+    Incarnation, Term, Time, WorkerId,
+    post::{detour::Route, message::Class},
+};
 
 pub const MAX_FRAME_BYTES: usize = 128 << 10;
+/// A packet may grow by this much at a relay, since one address can be longer than another.
+const RELAY_BYTES: usize = 32;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::post) enum Packet {
+    Frame(Frame),
+    /// Tests a path, and is answered along the same one. Both carry the time at which the knock left.
+    Knock(Time),
+    Answer(Time),
+    /// One of those on the first leg of a [detour](crate::post::detour), and on the second.
+    Onward {
+        to: WorkerId,
+        packet: Bytes,
+    },
+    Relayed {
+        from: WorkerId,
+        packet: Bytes,
+    },
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(in crate::post) struct Frame {
     pub sender: Sender,
+    pub route: Route,
     /// The incarnation that the acknowledgements are meant for.
     pub receiver: Option<Incarnation>,
     pub number: u64,
@@ -54,9 +77,15 @@ pub(in crate::post) struct Piece {
     pub bytes: Bytes,
 }
 
+impl Packet {
+    pub fn decode(bytes: &[u8]) -> Option<Self> {
+        (bytes.len() <= MAX_FRAME_BYTES - RELAY_BYTES).then(|| postcard::from_bytes(bytes).ok())?
+    }
+}
+
 impl Frame {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        (bytes.len() <= MAX_FRAME_BYTES).then(|| postcard::from_bytes(bytes).ok())?
+        if let Packet::Frame(frame) = Packet::decode(bytes)? { Some(frame) } else { None }
     }
 }
 

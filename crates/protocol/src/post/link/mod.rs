@@ -20,14 +20,14 @@ use backlog::Backlog;
 use bytes::Bytes;
 use frame::Ack;
 pub(crate) use frame::Office;
-pub(super) use frame::{Frame, Sender};
+pub(super) use frame::{Frame, Packet, Sender};
 pub use frame::{MAX_FRAME_BYTES, pieces_of};
 pub use freshness::Freshness;
 use inbox::Inbox;
 use outbox::{Outbox, Stub};
 use window::Window;
 
-use super::{Lane, Letter, Message, Slot, encode, message::Class};
+use super::{Lane, Letter, Message, Slot, detour::Route, encode, message::Class};
 use crate::{Incarnation, LinkView, Time};
 
 /// Payload in one frame. Short on the slow link, where whatever follows must wait for it.
@@ -54,6 +54,7 @@ const PROBE_INTERVAL: std::ops::Range<Duration> = Duration::from_millis(100)..Du
 pub(super) struct Link {
     /// It joins two sites.
     pub far: bool,
+    route: Route,
     outbox: Outbox,
     inbox: Inbox,
     window: Window,
@@ -163,7 +164,16 @@ impl Link {
         }
         let (receiver, number) = (self.incarnation(), self.frames_sent);
         let acks = self.acks.drain(..self.acks.len().min(MOST_ACKS)).collect();
-        Some(encode(&Frame { sender, receiver, number, sent_at: now, ping, acks, pieces }))
+        Some(encode(&Packet::Frame(Frame {
+            sender,
+            route: self.route,
+            receiver,
+            number,
+            sent_at: now,
+            ping,
+            acks,
+            pieces,
+        })))
     }
 
     /// Whatever the window says, an update that set out now would be old when it arrived.
@@ -187,6 +197,7 @@ impl Link {
 
     pub fn handle_frame(&mut self, now: Time, me: Incarnation, frame: Frame) -> Arrival {
         let mut arrival = Arrival::default();
+        self.follow(now, frame.route);
         self.heard = (now, self.inbound.measure(now, frame.sent_at, now));
         if self.peer.is_none_or(|(_, newest)| newest < frame.number) {
             self.peer = Some((frame.sender, frame.number));
@@ -247,6 +258,24 @@ impl Link {
 
     pub fn handle_disconnection(&mut self) {
         self.broken = true;
+        self.give_up_on_flights();
+    }
+
+    pub fn route(&self) -> Route {
+        self.route
+    }
+
+    /// Takes a route if it is later than the present one. What is known of the old path says nothing of the new.
+    pub fn follow(&mut self, now: Time, route: Route) {
+        if route > self.route {
+            self.give_up_on_flights();
+            self.window.handle_new_path();
+            (self.route, self.inbound, self.broken) = (route, Backlog::default(), false);
+            (self.ping, self.unanswered_since) = (true, Some(now));
+        }
+    }
+
+    fn give_up_on_flights(&mut self) {
         while let Some(&frame) = self.in_flight.keys().next() {
             self.settle(frame, false);
         }

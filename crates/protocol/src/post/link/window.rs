@@ -120,6 +120,11 @@ impl Window {
         self.next_frame_at = self.next_frame_at.max(now.saturating_sub(PACING_SLACK)) + takes;
     }
 
+    /// A longer path must not be taken for a queue on the old one.
+    pub fn handle_new_path(&mut self) {
+        (self.least_round_trip, self.backlog, self.queue) = Default::default();
+    }
+
     /// Returns how long the frame was on its way.
     pub fn handle_ack(&mut self, now: Time, ack: &Ack, bytes: usize, bytes_in_flight: usize) -> Duration {
         // If the window held nothing back, the delay says nothing about its size.
