@@ -3,6 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 
 use crate::{BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
 
@@ -59,8 +60,21 @@ pub enum Input {
     },
     /// A new measurement of [`Config::speed`].
     Speed(f64),
+    /// Best given just before each poll. A worker that is never given any is taken to be well.
+    Vitals(Vitals),
     /// Hand over all work and data, and then say [`Output::Drained`].
     Drain,
+}
+
+/// How a worker's processor and disk are serving it. Its lead finds sick machines by these.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    /// For how long it has had something to compute or to pass on, since it started.
+    pub busy_s: f64,
+    /// What its processor got done in that time. A second at its [`Config::speed`] adds that speed.
+    pub work: f64,
+    /// How long its disk has been over the oldest read or write that is under way, whoever asked for that.
+    pub disk_wait_s: f64,
 }
 
 pub enum Output {

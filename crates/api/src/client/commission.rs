@@ -6,7 +6,7 @@ use freewheel_model::{BlockId, Hash, Layout};
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
-use super::{Call, Client, Progress, upload::Reservation};
+use super::{Call, Client, Progress, homes::Homes, upload::Reservation};
 use crate::{
     Error, Result,
     json::{BeginLoad, FinishLoad, Loading, Making, Model, Pinned, Place, Recipe},
@@ -20,12 +20,13 @@ pub(super) struct Commission<'a, const N: usize> {
     reservation: &'a Reservation,
     recipe: &'a Recipe,
     datasets: [u64; N],
+    homes: Homes<'a>,
     made: BTreeMap<BlockId, Vec<Hash>>,
 }
 
 impl<'a, const N: usize> Commission<'a, N> {
     pub fn new(reservation: &'a Reservation, recipe: &'a Recipe, datasets: [u64; N]) -> Self {
-        Self { reservation, recipe, datasets, made: BTreeMap::new() }
+        Self { reservation, recipe, datasets, homes: Homes::new(reservation, datasets[0]), made: BTreeMap::new() }
     }
 
     /// Has every block made that the cluster does not have. Called again, it replaces those lost with their worker.
@@ -46,43 +47,48 @@ impl<'a, const N: usize> Commission<'a, N> {
 
     async fn round(&mut self, progress: &Progress) -> Result<()> {
         let Reservation { client, layout, .. } = self.reservation;
-        let places = try_join_all(self.datasets.map(|dataset| self.reservation.places(dataset))).await?;
+        let mut places = try_join_all(self.datasets.map(|dataset| self.reservation.places(dataset))).await?;
+        self.homes.go_round_failures(&mut places[0])?;
         let is_held = |block: BlockId| {
             let holds =
                 |(places, hash): (&Vec<Place>, _)| places[block.index()].copies.iter().any(|it| it.hash == hash);
             self.made.get(&block).is_some_and(|hashes| places.iter().zip(hashes.iter().copied()).all(holds))
         };
-        let (mut homes, mut left) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let (mut batches, mut left) = (BTreeMap::<_, Vec<_>>::new(), 0);
         for block in layout.block_ids().filter(|&block| !is_held(block)) {
             let (Place { home, mirror, .. }, site) = (&places[0][block.index()], layout.site_of(block));
             let homeless = || Error::unavailable(format!("no worker at {site} can take block {block}"));
-            homes.entry(home.clone().ok_or_else(homeless)?).or_default().push((block, *mirror));
+            batches.entry(home.clone().ok_or_else(homeless)?).or_default().push((block, *mirror));
             left += 1;
         }
 
-        let (recipe, datasets) = (self.recipe, self.datasets);
+        let (recipe, datasets, homes) = (self.recipe, self.datasets, &self.homes);
         let order = |(home, blocks): (String, Vec<_>)| async move {
             let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks };
-            let hashes: Vec<Vec<Hash>> = client.json_from(&home, &Call::post("/v1/makings", &making).slow()).await?;
+            let call = Call::post("/v1/makings", &making).slow();
+            let hashes: Vec<Vec<Hash>> = homes.ask(&home, client.json_from(&home, &call)).await?;
             if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
                 return Err(Error::unavailable(format!("{home} made something else")));
             }
             Ok(Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)))
         };
-        let orders: Vec<_> = homes.into_iter().map(order).collect();
+        let orders: Vec<_> = batches.into_iter().map(order).collect();
         let (mut orders, mut outcome) = (stream::iter(orders).buffer_unordered(HOMES_AT_ONCE), Ok(()));
-        while let Some(made) = orders.next().await {
-            match made {
-                Ok(made) => {
-                    left -= made.len();
-                    self.made.extend(made);
+        let round = async {
+            while let Some(made) = orders.next().await {
+                match made {
+                    Ok(made) => {
+                        left -= made.len();
+                        self.made.extend(made);
+                    }
+                    Err(error) if error.is_passing() => outcome = Err(error),
+                    Err(error) => return Err(error),
                 }
-                Err(error) if error.is_passing() => outcome = Err(error),
-                Err(error) => return Err(error),
+                progress.0(layout.blocks.len() - left, layout.blocks.len());
             }
-            progress.0(layout.blocks.len() - left, layout.blocks.len());
-        }
-        outcome
+            outcome
+        };
+        homes.watch_over(&places[0], round).await
     }
 }
 

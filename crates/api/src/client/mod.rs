@@ -10,6 +10,7 @@ mod cutting;
 mod edited;
 mod failover;
 mod holders;
+mod homes;
 mod inspect;
 mod layered;
 mod load;

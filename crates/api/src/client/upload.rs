@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, Mutex},
+    sync::Arc,
 };
 
 use axum::http::Method;
@@ -15,7 +15,7 @@ use futures::{
     stream,
 };
 
-use super::{Call, Client, Progress, blocks_at_once, holders::places_call};
+use super::{Call, Client, Progress, blocks_at_once, holders::places_call, homes::Homes};
 use crate::{
     Error, Result,
     json::{Extent, Hashed, Pinned, Place, PutRows, PutVector},
@@ -33,14 +33,15 @@ pub(super) struct Reservation {
 pub(super) struct Parcel<'a> {
     reservation: &'a Reservation,
     dataset: u64,
+    homes: Homes<'a>,
     contents: Contents,
     make: Box<dyn Fn(BlockId) -> BoxFuture<'static, Result<Bytes>> + Send + Sync>,
     /// The blocks that some worker has taken.
     sent: BTreeMap<BlockId, Hash>,
 }
 
-/// The hash by which each knows the layout, or its failure. One that fails is sent nothing more in that round.
-type Homes = BTreeMap<String, Result<Hashed>>;
+/// The hash by which each home knows the layout, or its failure.
+type Greetings = BTreeMap<String, Result<Hashed>>;
 
 pub(super) enum Contents {
     Rows,
@@ -55,7 +56,7 @@ impl Reservation {
         make: impl Fn(BlockId) -> F + Send + Sync + 'static,
     ) -> Parcel<'_> {
         let make = Box::new(move |block| make(block).boxed());
-        Parcel { reservation: self, dataset, contents, make, sent: BTreeMap::new() }
+        Parcel { reservation: self, dataset, homes: Homes::new(self, dataset), contents, make, sent: BTreeMap::new() }
     }
 
     /// Where each block of a dataset is, or should go.
@@ -90,18 +91,24 @@ impl Parcel<'_> {
     }
 
     async fn round(&mut self, progress: &Progress) -> Result<()> {
-        let (layout, mut places) = (&self.reservation.layout, self.reservation.places(self.dataset).await?);
+        let mut places = self.reservation.places(self.dataset).await?;
+        self.homes.go_round_failures(&mut places)?;
         places.retain(|place| {
             let sent = self.sent.get(&BlockId(place.block));
             !place.copies.iter().any(|copy| Some(&copy.hash) == sent)
         });
-        let homes = Mutex::new(self.greet_homes(&places).await);
         // Neighbouring blocks share a home and a site, so taking them in order would keep only a few workers busy.
         places.sort_by_key(|place| place.block.reverse_bits());
+        let mut sent = Vec::new();
+        let outcome = self.homes.watch_over(&places, self.send_all(&places, &mut sent, progress)).await;
+        self.sent.extend(sent);
+        outcome
+    }
 
-        let (mut sent, mut outcome) = (Vec::new(), Ok(()));
-        let (blocks, to_send) = (layout.blocks.len(), places.len());
-        let sends: Vec<_> = places.iter().map(|place| self.send(place, &homes)).collect();
+    async fn send_all(&self, places: &[Place], sent: &mut Vec<(BlockId, Hash)>, progress: &Progress) -> Result<()> {
+        let (greetings, blocks, mut outcome) =
+            (self.greet_homes(places).await, self.reservation.layout.blocks.len(), Ok(()));
+        let sends: Vec<_> = places.iter().map(|place| self.send(place, &greetings)).collect();
         let mut sends = stream::iter(sends).buffer_unordered(blocks_at_once());
         while let Some(result) = sends.next().await {
             match result {
@@ -109,37 +116,37 @@ impl Parcel<'_> {
                 Err(error) if error.is_passing() => outcome = Err(error),
                 Err(error) => return Err(error),
             }
-            progress.0(blocks - to_send + sent.len(), blocks);
+            progress.0(blocks - places.len() + sent.len(), blocks);
         }
-        drop(sends);
-        self.sent.extend(sent);
         outcome
     }
 
     /// Rows are checked against the layout, so each of their homes is sent it first.
-    async fn greet_homes(&self, places: &[Place]) -> Homes {
+    async fn greet_homes(&self, places: &[Place]) -> Greetings {
         let homes = places.iter().filter(|_| matches!(self.contents, Contents::Rows));
         let homes: BTreeSet<_> = homes.filter_map(|place| place.home.clone()).collect();
         let (client, call) = (&self.reservation.client, Call::post("/v1/layouts", &self.reservation.layout));
-        let offers = join_all(homes.iter().map(|home| client.json_from(home, &call)).collect::<Vec<_>>()).await;
+        let offers = Vec::from_iter(homes.iter().map(|home| self.homes.ask(home, client.json_from(home, &call))));
+        let offers = join_all(offers).await;
         homes.into_iter().zip(offers).collect()
     }
 
-    async fn send(&self, place: &Place, homes: &Mutex<Homes>) -> Result<(BlockId, Hash)> {
+    async fn send(&self, place: &Place, greetings: &Greetings) -> Result<(BlockId, Hash)> {
         let (Reservation { client, layout, .. }, block, mirror) =
             (self.reservation, BlockId(place.block), place.mirror);
         let homeless = || Error::unavailable(format!("no worker at {} can take block {block}", layout.site_of(block)));
-        let (home, homes) = (place.home.as_ref().ok_or_else(homeless)?, || homes.lock().expect("no holder panics"));
-        let offered = homes().get(home).cloned().transpose()?;
+        let home = place.home.as_ref().ok_or_else(homeless)?;
         let put = |kind| Call::new(Method::PUT, format!("/v1/datasets/{}/blocks/{block}/{kind}", self.dataset));
         let call = match self.contents {
-            Contents::Rows => put("rows").query(PutRows { layout: offered.expect("it was greeted").hash, mirror }),
+            Contents::Rows => put("rows").query(PutRows { layout: greetings[home].clone()?.hash, mirror }),
             Contents::Vector { ref rows, extent } => {
                 put("values").query(PutVector { extent, rows: rows.dataset, rows_hash: rows.blob(block).hash, mirror })
             }
         };
-        let receipt = client.json_from(home, &call.bulk((self.make)(block).await?)).await;
-        let Hashed { hash } = receipt.inspect_err(|error| drop(homes().insert(home.clone(), Err(error.clone()))))?;
+        // A block is not made for a home that has failed, and a failure to make it is not the home's.
+        self.homes.ask(home, async { Ok(()) }).await?;
+        let call = call.bulk((self.make)(block).await?);
+        let Hashed { hash } = self.homes.ask(home, client.json_from(home, &call)).await?;
         Ok((block, hash))
     }
 }

@@ -1,12 +1,19 @@
 //! The one thread on which a worker's numerics run, so that no sweep ever delays a heartbeat.
 
-use std::{sync::mpsc, thread};
+use std::{
+    sync::{Arc, Mutex, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
 
 use freewheel_protocol::{Computed, Task};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use super::speed;
 use crate::{Result, error::Context};
+
+/// How often the processor's rate is measured again between tasks. That takes under a thousandth of the time.
+const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum Work {
     Task(Task),
@@ -23,13 +30,18 @@ pub enum Finished {
 pub struct ComputeThread {
     work: mpsc::Sender<Work>,
     finished: UnboundedReceiver<Finished>,
-    busy: bool,
+    /// When the outstanding task was handed over, and how long all earlier ones took.
+    busy_since: Option<Instant>,
+    busy_before: Duration,
+    rate: Arc<Mutex<f64>>,
 }
 
 impl ComputeThread {
     /// `prepare` runs first, on the new thread.
     pub fn spawn(prepare: impl FnOnce() + Send + 'static) -> Result<Self> {
         let ((work, to_do), (report, finished)) = (mpsc::channel(), unbounded_channel());
+        let rate = Arc::new(Mutex::new(speed::rate()));
+        let (latest_rate, mut rated_at) = (rate.clone(), Instant::now());
         let thread = thread::Builder::new().name("compute".into()).spawn(move || {
             prepare();
             let mut next = None;
@@ -43,14 +55,17 @@ impl ComputeThread {
                     .map(Finished::Probe),
                 };
                 finished.map(|finished| report.send(finished).ok());
+                if rated_at.elapsed() >= RATE_INTERVAL {
+                    (*latest_rate.lock().unwrap(), rated_at) = (speed::rate(), Instant::now());
+                }
             }
         });
         thread.trying_to("start a thread")?;
-        Ok(Self { work, finished, busy: false })
+        Ok(Self { work, finished, busy_since: None, busy_before: Duration::ZERO, rate })
     }
 
     pub fn run(&mut self, task: Task) {
-        self.busy = true;
+        self.busy_since = Some(Instant::now());
         self.work.send(Work::Task(task)).ok();
     }
 
@@ -60,7 +75,17 @@ impl ComputeThread {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.busy
+        self.busy_since.is_some()
+    }
+
+    /// For how long it has had a task, in all.
+    pub fn busy_time(&self) -> Duration {
+        self.busy_before + self.busy_since.map(|since| since.elapsed()).unwrap_or_default()
+    }
+
+    /// The processor's [rate](speed::rate), when it last computed.
+    pub fn rate(&self) -> f64 {
+        *self.rate.lock().unwrap()
     }
 
     pub async fn finished(&mut self) -> Finished {
@@ -73,7 +98,9 @@ impl ComputeThread {
     }
 
     fn note(&mut self, finished: Finished) -> Finished {
-        self.busy &= !matches!(finished, Finished::Task(_));
+        if matches!(finished, Finished::Task(_)) {
+            (self.busy_before, self.busy_since) = (self.busy_time(), None);
+        }
         finished
     }
 }

@@ -15,6 +15,7 @@ use super::{
     pigeonhole::Pigeonhole,
     services::Services,
     speed::Speedometer,
+    vitals::Gauge,
 };
 use crate::Error;
 
@@ -100,7 +101,11 @@ struct Driver {
 
 impl Driver {
     async fn run(mut self) {
+        let mut gauge = self.speedometer.as_ref().map(|_| Gauge::new(&self.compute));
         while !matches!(*self.life.borrow(), Life::Failed(_)) {
+            if let Some(vitals) = gauge.as_mut().and_then(|gauge| gauge.poll(&self.compute, &self.services.shelf)) {
+                self.handle(Input::Vitals(vitals));
+            }
             for output in self.worker.poll(self.started.elapsed()) {
                 self.carry_out(output);
             }

@@ -13,8 +13,8 @@ use super::{
 };
 use crate::{Error, Result, error::Context, storage};
 
-/// Enough for the syncs of one result to share a commit of the file system's journal.
-const DISK_THREADS: usize = 16;
+/// For packing and checking blobs, even while every thread of the disk's is stuck.
+const SPARE_THREADS: usize = 4;
 
 /// Waiting for the mirror keeps a client from filling memory with offers. One that is paused must not hold it up.
 const MIRROR_PATIENCE: Duration = Duration::from_millis(500);
@@ -55,6 +55,7 @@ impl Handle {
 
     /// Returns once the blob is synced here. That says nothing of the mirror, to which it has only been offered.
     pub async fn save(&self, name: BlobName, bytes: Bytes, mirror: Option<WorkerId>) -> Result<(), Refusal> {
+        let mirror = mirror.filter(|&mirror| mirror != self.config().id);
         self.with_services(|services| async move {
             let bytes = storage::verified(name, services.shelf.pack(bytes).await).await?;
             let (sender, offered) = (services.clone(), Some(bytes.clone()));
@@ -113,7 +114,7 @@ pub(super) struct ProtocolThread {
 impl ProtocolThread {
     pub fn spawn() -> Result<Self> {
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder.enable_all().max_blocking_threads(DISK_THREADS).thread_name("disk");
+        builder.enable_all().max_blocking_threads(storage::DISK_THREADS + SPARE_THREADS).thread_name("disk");
         let runtime = builder.build().trying_to("start a worker's runtime")?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name("protocol".into()).spawn(move || {

@@ -12,6 +12,7 @@ mod pigeonhole;
 mod scheduling;
 mod services;
 mod speed;
+mod vitals;
 
 pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;

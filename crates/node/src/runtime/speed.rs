@@ -1,14 +1,17 @@
 //! How fast this worker could compute: the processor's rate, times the share of the processor that it is given.
 //!
 //! The rate is measured once. The share changes with quotas and with neighbours, and is probed now and then while the
-//! worker is idle. How fast it is at work, its lead sees from its sweeps.
+//! worker is idle. How fast it is at work, its lead sees from its [vitals](super::vitals).
 
 use std::{
     hint::black_box,
     time::{Duration, Instant},
 };
 
-use super::{compute::ComputeThread, scheduling::process_cpu_time};
+use super::{
+    compute::ComputeThread,
+    scheduling::{process_cpu_time, thread_cpu_time},
+};
 
 const CALIBRATION: Duration = Duration::from_millis(200);
 const PROBE: Duration = Duration::from_millis(60);
@@ -41,7 +44,7 @@ impl Speedometer {
         while stopwatch.wall.elapsed() < CALIBRATION {
             best = best.min(kernel.timed_pass());
         }
-        Self::new(Kernel::MULTIPLICATIONS as f64 / best.as_nanos().max(1) as f64, stopwatch.share())
+        Self::new(Kernel::rate(best), stopwatch.share())
     }
 
     fn new(rate: f64, share: f64) -> Self {
@@ -104,6 +107,16 @@ pub fn probe(mut interrupted: impl FnMut() -> bool) -> Option<f64> {
     Some(stopwatch.share())
 }
 
+/// Billions of multiplications for each second that this thread is given a processor, from a glance at it.
+pub fn rate() -> f64 {
+    let kernel = Kernel::new();
+    let pass = |_| {
+        let before = thread_cpu_time();
+        kernel.timed_pass().min(thread_cpu_time() - before)
+    };
+    Kernel::rate((0..2).map(pass).fold(Duration::MAX, Duration::min))
+}
+
 /// Sparse rows times a vector, small enough to stay in the nearest cache.
 struct Kernel {
     entries: Vec<(u8, f64)>,
@@ -116,6 +129,10 @@ impl Kernel {
 
     fn new() -> Self {
         Self { entries: (0..Self::ENTRIES).map(|entry| ((entry * 37) as u8, 0.5)).collect(), x: [1.0; 256] }
+    }
+
+    fn rate(pass: Duration) -> f64 {
+        Self::MULTIPLICATIONS as f64 / pass.as_nanos().max(1) as f64
     }
 
     fn timed_pass(&self) -> Duration {

@@ -12,13 +12,14 @@ use std::{
 use freewheel_model::{BlockId, Hash, Packed};
 use freewheel_protocol::{BlobName, DatasetId};
 
-use super::{Folder, parcel};
+use super::{Folder, parcel, queue::Queue};
 use crate::{Result, error::Context};
 
 pub struct Disk {
     blobs: PathBuf,
     directory: File,
     pub folder: Folder,
+    pub queue: Queue,
 }
 
 impl Disk {
@@ -26,7 +27,7 @@ impl Disk {
         let blobs = folder.path().join("blobs");
         let created = fs::create_dir_all(&blobs).and_then(|()| File::open(folder.path())?.sync_all());
         let directory = created.and_then(|()| File::open(&blobs)).trying_to(format_args!("use {}", blobs.display()))?;
-        Ok(Self { blobs, directory, folder })
+        Ok(Self { blobs, directory, folder, queue: Queue::new() })
     }
 
     /// The blobs that match their hashes. What a crash left half written, or has rotted since, is removed.

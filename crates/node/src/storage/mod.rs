@@ -7,6 +7,7 @@ mod direct;
 mod disk;
 mod folder;
 mod parcel;
+mod queue;
 #[cfg(test)]
 pub mod tests;
 mod writer;
@@ -14,6 +15,7 @@ mod writer;
 use std::{
     collections::HashMap,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -21,6 +23,7 @@ use disk::Disk;
 pub use folder::Folder;
 use freewheel_model::Packed;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
+pub use queue::DISK_THREADS;
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 use writer::Writer;
 
@@ -83,10 +86,14 @@ impl Shelf {
         async move {
             let _turn = shelf.remembering.lock().await;
             let (Some(disk), lineage) = (shelf.disk.clone(), shelf.lineage()) else { return };
-            if let Err(error) = off_thread(move || disk.folder.remember(lineage)).await {
-                tracing::warn!("{error}");
+            if let Err(error) = disk.run(move |disk| disk.folder.remember(lineage)).await {
+                shelf.refuse(error.to_string());
             }
         }
+    }
+
+    pub fn take_disk_wait(&self) -> Duration {
+        self.disk.as_ref().map(|disk| disk.queue.take_longest_wait()).unwrap_or_default()
     }
 
     pub fn holds(&self, name: &BlobName) -> bool {
@@ -134,7 +141,7 @@ impl Shelf {
         let twin = self.held.lock().unwrap().iter().find(is_twin).map(|(&twin, place)| (twin, place.clone()));
         let Some((twin, place)) = twin else { return false };
         if let Place::Disk(disk) = place.clone()
-            && off_thread(move || disk.link(twin, name)).await.is_err()
+            && disk.run(move |disk| disk.link(twin, name)).await.is_err()
         {
             return false;
         }
@@ -174,7 +181,7 @@ impl Shelf {
         let place = self.held.lock().unwrap().get(&name).cloned();
         let bytes = match place {
             Some(Place::Memory(bytes)) => Some(bytes),
-            Some(Place::Disk(disk)) => off_thread(move || disk.read_or_discard(name)).await,
+            Some(Place::Disk(disk)) => disk.run(move |disk| disk.read_or_discard(name)).await,
             None => None,
         };
         if bytes.is_none() {
@@ -190,7 +197,7 @@ impl Shelf {
         async move {
             let _turn = shelf.turn(name).lock().await;
             if let Some(Place::Disk(disk)) = place.filter(|_| !shelf.holds(&name)) {
-                off_thread(move || disk.remove(name)).await;
+                disk.run(move |disk| disk.remove(name)).await;
             }
         }
     }

@@ -9,7 +9,7 @@ use freewheel_model::Packed;
 use freewheel_protocol::BlobName;
 use tokio::sync::{Mutex as Turn, oneshot};
 
-use super::{disk::Disk, off_thread, parcel::MOST_BLOBS};
+use super::{disk::Disk, parcel::MOST_BLOBS};
 
 /// Larger blobs cost the disk by their bytes, and are better written side by side.
 const SMALL_BYTES: usize = 512 << 10;
@@ -27,9 +27,8 @@ type Waiting = ((BlobName, Packed), oneshot::Sender<Outcome>);
 impl Writer {
     /// Either the blob is durable, or its name is gone and the error says why. A name is written by one caller at a time.
     pub async fn write(&self, disk: &Arc<Disk>, name: BlobName, blob: Packed) -> Outcome {
-        let disk = disk.clone();
         if blob.bytes.len() > SMALL_BYTES {
-            return off_thread(move || disk.write(&[(name, blob)])).await;
+            return disk.run(move |disk| disk.write(&[(name, blob)])).await;
         }
         let (tell, mut outcome) = oneshot::channel();
         self.waiting.lock().unwrap().push(((name, blob), tell));
@@ -39,8 +38,8 @@ impl Writer {
                 told = &mut outcome => return told.unwrap_or_else(|_| Err("the worker is stopping".into())),
                 turn = self.writing.lock() => turn,
             };
-            let (disk, parcel) = (disk.clone(), self.next_parcel(name));
-            off_thread(move || write_parcel(&disk, parcel)).await;
+            let parcel = self.next_parcel(name);
+            disk.run(move |disk| write_parcel(disk, parcel)).await;
         }
     }
 

@@ -30,11 +30,13 @@ const TRANSFERS_PER_PEER: usize = 4;
 const MAX_OFFERS: usize = 4096;
 /// The memory for blobs on their way in. A larger blob has it all to itself.
 const ARRIVING_BYTES: usize = 96 << 20;
+/// The memory for offers that wait their turn. They keep their bytes if they can, since this worker's disk may be sick.
+const QUEUED_BYTES: usize = 64 << 20;
 /// Blobs being read from the disk and sent.
 const MAX_DEPARTURES: usize = 8;
-/// Frames get their turn after each.
 /// Memory is taken on a peer's word for this much of a blob, and beyond that only for as much again as has come.
 pub(super) const TRUSTED_BYTES: usize = 64 << 20;
+/// Frames get their turn after each.
 const CHUNK_BYTES: usize = 256 << 10;
 const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 /// The peer may be waiting for memory, or for its disk.
@@ -53,6 +55,7 @@ pub struct Transfers {
     lanes: Mutex<HashMap<WorkerId, Arc<Lane>>>,
     offers: Mutex<HashSet<(WorkerId, BlobName)>>,
     arriving: Semaphore,
+    queued: Semaphore,
     departing: Semaphore,
 }
 
@@ -65,7 +68,13 @@ struct Lane {
 impl Transfers {
     pub fn new() -> Self {
         let (arriving, departing) = (Semaphore::new(ARRIVING_BYTES), Semaphore::new(MAX_DEPARTURES));
-        Self { lanes: Mutex::default(), offers: Mutex::default(), arriving, departing }
+        Self {
+            lanes: Mutex::default(),
+            offers: Mutex::default(),
+            arriving,
+            queued: Semaphore::new(QUEUED_BYTES),
+            departing,
+        }
     }
 
     fn lane(&self, to: WorkerId) -> Arc<Lane> {
@@ -88,9 +97,11 @@ impl Transport {
             return;
         }
         let lane = self.transfers.lane(to);
-        // An offer that must queue lets go of its bytes, so a stalled peer cannot fill this worker's memory.
-        let bytes = bytes.filter(|_| lane.slots.available_permits() > 0);
+        // Beyond that limit an offer that must queue lets go of its bytes, so a stalled peer cannot fill the memory.
+        let room = bytes.as_ref().and_then(|blob| self.transfers.queued.try_acquire_many(blob.bytes.len() as u32).ok());
+        let bytes = bytes.filter(|_| room.is_some() || lane.slots.available_permits() > 0);
         let _slot = lane.slots.acquire().await;
+        drop(room);
         if let Err(error) = self.push(to, &lane, name, bytes).await {
             tracing::debug!("cannot copy {name:?} to {to}: {error}");
         }

@@ -76,8 +76,7 @@ impl Host {
 
     /// How long a block that has done its part waits between sweeps.
     fn sitting_out(&self) -> Duration {
-        let round_s: f64 = self.residents.values().map(|resident| resident.progress.sweep_s).sum();
-        Duration::from_secs_f64(ROUNDS_SAT_OUT * round_s).min(LONGEST_NEGLECT)
+        self.sweep().mul_f64(ROUNDS_SAT_OUT).min(LONGEST_NEGLECT)
     }
 
     /// When the snapshot under way was first seen, if it is one of the iterate.

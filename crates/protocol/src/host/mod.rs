@@ -9,7 +9,6 @@ mod effort;
 mod held;
 mod idling;
 mod outcome;
-mod pace;
 mod posed;
 mod reporting;
 mod resident;
@@ -26,7 +25,6 @@ pub use effort::Effort;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
 use idling::Idling;
-use pace::Pace;
 use resident::Resident;
 use rest::Rest;
 use scrub::Scrub;
@@ -34,7 +32,7 @@ use shelf::Shelf;
 pub use task::{Computed, Task};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time, WorkerId,
+    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time, Vitals, WorkerId,
     notice::{Briefing, Progress, Subject},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
@@ -62,7 +60,10 @@ pub(crate) struct Host {
     /// How many steps it has made, of any unit.
     turns: u64,
     idling: Idling,
-    pace: Pace,
+    /// The latest, and when they were taken.
+    vitals: (Vitals, Time),
+    /// The longest recent wait for its disk, and when that was.
+    longest_disk_wait: (f64, Time),
     /// The part of its progress that belongs to the worker and not to any block, such as the time that it has been busy.
     effort: Progress,
     /// When it last added to the run's age.
@@ -107,7 +108,8 @@ impl Host {
             snapshot_heard: None,
             turns: 0,
             idling: Idling::default(),
-            pace: Pace::default(),
+            vitals: Default::default(),
+            longest_disk_wait: (0.0, Time::ZERO),
             effort: Progress::default(),
             aged_at: None,
             steps: 0,
@@ -175,7 +177,6 @@ impl Host {
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);
                 self.aged_at = None;
-                self.pace = Pace::default();
             }
         }
         let snapshot = briefing.work.snapshot.map(|order| order.number);

@@ -40,9 +40,6 @@ impl Host {
             (Done::Stepped(unit, step, updates), Some(resident)) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
-                if resident.has_just_swept {
-                    self.pace.handle_sweep(took.as_secs_f64());
-                }
                 if resident.is_catching_up() {
                     self.rest.handle_successor_step(now, took);
                 } else if resident.id.block().is_some() {

@@ -1,14 +1,16 @@
 //! What a host tells its lead: who it is, what it holds, its part of a snapshot, and on each heartbeat its progress.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use super::{Drain, Host};
+use super::{Drain, Host, resident::Resident};
 use crate::{
-    Time,
+    Time, Vitals,
     notice::{Holdings, Notice, Profile, Pulse, Tallied},
     post::Post,
     worker::Holder,
 };
+
+const DISK_HALF_LIFE: Duration = Duration::from_secs(2);
 
 impl Host {
     pub(super) fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
@@ -30,7 +32,8 @@ impl Host {
             api: self.api.clone(),
             speed: self.speed,
             draining: self.drain != Drain::No,
-            trouble: self.shelf.trouble(now).or(failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why)),
+            trouble: self.shelf.trouble(now),
+            failure: failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why),
             detours: post.detours(now),
             run: self.briefing.work.run,
             units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
@@ -45,7 +48,22 @@ impl Host {
         let upper_units = running.clone().filter(|resident| resident.id.block().is_none());
         let upper_units = upper_units.filter(|it| it.is_under_way(progress.run)).map(|it| it.id).collect();
         let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
-        Pulse { progress, steps: self.steps, block_sweep_s: self.pace.block_sweep_s(), upper_units, blocks }
+        let waits = |resident: &Resident| self.shelf.is_loading() || !resident.has_begun(progress.run);
+        let needs_its_disk = self.is_busy() && self.residents.values().any(waits);
+        let (steps, (vitals, at), disk_lately_s) = (self.steps, self.vitals, self.disk_lately_s(now));
+        Pulse { progress, steps, at, vitals, disk_lately_s, needs_its_disk, upper_units, blocks }
+    }
+
+    pub fn handle_vitals(&mut self, now: Time, vitals: Vitals) {
+        self.vitals = (vitals, now);
+        if vitals.disk_wait_s > self.disk_lately_s(now) {
+            self.longest_disk_wait = (vitals.disk_wait_s, now);
+        }
+    }
+
+    fn disk_lately_s(&self, now: Time) -> f64 {
+        let (wait_s, when) = self.longest_disk_wait;
+        wait_s * (-(now - when).div_duration_f64(DISK_HALF_LIFE)).exp2()
     }
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.

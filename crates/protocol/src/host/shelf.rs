@@ -59,6 +59,10 @@ impl Shelf {
         self.trouble.as_ref().filter(|(_, when)| now < *when + TROUBLE_LASTS).map(|(reason, _)| reason.clone())
     }
 
+    pub fn is_loading(&self) -> bool {
+        !self.loading.is_empty()
+    }
+
     pub fn is_saved_or_saving(&self, name: &BlobName) -> bool {
         self.on_disk.contains(name) || self.saving.contains(name)
     }

@@ -7,10 +7,13 @@ use std::collections::BTreeMap;
 
 use freewheel_iteration::UnitId;
 
-use super::{Lead, placing::may_move, plan::Plan};
+use super::{
+    Lead,
+    plan::{Plan, URGENT_COPY},
+};
 use crate::{
     BlobName, DatasetId, RunId, SetupId, WorkerId,
-    notice::{Duty, Guessing, Library, Orders, Routes, RunOrder, Tenure},
+    notice::{Duty, Guessing, Orders, Routes, RunOrder, Tenure},
     post::Post,
 };
 
@@ -91,34 +94,50 @@ impl Lead {
         (reinstated > 0).then(|| self.upset(format!("gave {reinstated} units back to worker {worker}")))
     }
 
-    /// Moves each unit to its home as soon as that has its blobs, and writes out every host's duties.
-    pub(super) fn direct(&mut self, orders: &Orders, run: RunOrder, library: &Library, plan: &mut Plan) {
+    /// The one rule for when a worker's units may leave it: when it would cost less than waiting for that worker.
+    ///
+    /// Between runs a move costs no sweeps. Within one, the worker must be leaving, or be late by the price of a move, or be
+    /// set aside with units that cannot get on there. So a sick disk alone moves nothing that is already under way.
+    fn may_move_from(&self, host: WorkerId, orders: &Orders, post: &Post) -> bool {
+        let run_of = |orders: &Orders| orders.work.run.filter(|_| orders.work.running).map(|run| run.run);
+        let is_free = !orders.work.running || self.planned.as_ref().is_some_and(|it| run_of(it) != run_of(orders));
+        let pulse = post.heard(host).and_then(|heard| heard.pulse.as_ref());
+        let is_stranded = self.members.aside.contains_key(&host) && pulse.is_none_or(|pulse| pulse.needs_its_disk);
+        is_free
+            || is_stranded
+            || self.lateness.stragglers.contains(&host)
+            || self.members.usable_profile(host).is_none()
+    }
+
+    /// Moves each unit to its home once it may and that has its rows, and writes out every host's duties.
+    pub(super) fn direct(&mut self, orders: &Orders, run: RunOrder, post: &Post, plan: &mut Plan) {
         let joined_underway = orders.underway || self.inherited.is_some_and(|inherited| inherited == run.run);
-        let mut moved = 0;
+        let (mut moved, mut left) = (0, None);
         for (&unit, place) in &self.placements[&run.model].units {
             let Some(home) = place.home else { continue };
             let blob = |dataset: DatasetId| {
                 let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
-                Some(BlobName { dataset, block, hash: *library.manifests.get(&dataset)?.get(block.index())? })
+                Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })
             };
             let (rows, rhs) = (blob(run.rows), blob(run.rhs));
             let lacks = |worker, name: &BlobName| !self.census.holders(*name).any(|holder| holder == worker);
             // Rows with no copy left will never get there. Between jobs they must not keep a worker from draining.
             let is_hopeless = |rows: &BlobName| !orders.work.running && self.census.holders(*rows).next().is_none();
             let home_is_ready = !rows.iter().any(|rows| lacks(home, rows) && !is_hopeless(rows));
-            // A move whose rows arrive late must not spoil the snapshot that would have made it needless.
-            let can_stay = |host| self.members.usable_profile(host).is_some() && !rows.iter().any(|it| lacks(host, it));
-            let must_leave = |host| host != home && home_is_ready && (may_move(orders) || !can_stay(host));
+            let may_leave = |host| rows.iter().any(|rows| lacks(host, rows)) || self.may_move_from(host, orders, post);
+            let must_leave = |host| host != home && home_is_ready && may_leave(host);
 
             let part = self.cast.parts.get(&unit).copied();
             if part.and_then(|part| part.host).is_none_or(must_leave) {
                 let late = part.is_some_and(|part| part.hosted_in == run.run) || joined_underway;
                 self.cast.assign(self.term, unit, home, run.run, late);
                 moved += usize::from(late);
+                left = left.or(part.and_then(|part| part.host).filter(|_| late));
             }
             let part = self.cast.parts.get_mut(&unit).expect("it has a host now");
             part.hosted_in = run.run;
-            let (host, late) = (part.host.expect("it has a host now"), part.late_in == Some(run.run));
+            let (host, tenure, late) =
+                (part.host.expect("it has a host now"), part.tenure, part.late_in == Some(run.run));
 
             let guess = match &orders.guessing {
                 Guessing::Loose { checkpoint } => {
@@ -134,18 +153,23 @@ impl Lead {
             let vectors = [guess, centre].map(|vector| (host, vector.filter(|_| orders.work.running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
-                    plan.copy(name, self.census.holders(name), worker);
+                    plan.copy(name, &self.sources(name), &[worker], URGENT_COPY);
                 }
             }
             let (rows, rhs) = (rows.map(|name| name.hash), rhs.map(|name| name.hash));
             let mirror = if host == home { place.mirror } else { Some(home) };
-            plan.of(host).duties.insert(unit, Duty { tenure: part.tenure, late, rows, rhs, guess, centre, mirror });
+            plan.of(host).duties.insert(unit, Duty { tenure, late, rows, rhs, guess, centre, mirror });
         }
         if moved > 0 && orders.work.running {
-            let news = match self.lately_lost.take() {
-                Some(lost) => format!("moved {moved} of site {}'s units after losing worker {lost}", self.site),
+            if left.is_some_and(|host| self.lateness.stragglers.contains(&host)) {
+                self.lateness.handle_move();
+            }
+            let sick = left.and_then(|host| self.members.aside.get_key_value(&host));
+            let news = match (self.lately_lost.take(), sick) {
+                (Some(lost), _) => format!("moved {moved} of site {}'s units after losing worker {lost}", self.site),
                 // These go one by one as their rows arrive. Said in the same words each time, they make one event.
-                None => format!("moved some of site {}'s units to even out the load", self.site),
+                (None, Some((sick, ailment))) => format!("moved the units of worker {sick}, since {ailment}"),
+                (None, None) => format!("moved some of site {}'s units to even out the load", self.site),
             };
             self.upset(news);
         }

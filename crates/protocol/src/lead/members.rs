@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use super::Ailment;
 use crate::{
     Contact, Incarnation, Term, Time, WorkerId,
     notice::{Bulletin, Profile},
@@ -22,6 +23,8 @@ pub(super) struct Members {
     /// Every worker that has followed this lead, and those that followed the last.
     pub known: BTreeSet<WorkerId>,
     pub alive: BTreeMap<WorkerId, Member>,
+    /// Those of them that are in [quarantine](super::quarantine).
+    pub aside: BTreeMap<WorkerId, Ailment>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -74,9 +77,14 @@ impl Members {
         already.into_iter().chain(newly.into_iter().filter(|_| is_alone)).flatten().collect()
     }
 
-    /// The members that may be given work and copies.
+    /// The members that are here to stay.
     pub fn usable(&self) -> impl Iterator<Item = (WorkerId, &Profile)> {
         self.alive.iter().map(|(&id, member)| (id, &*member.profile)).filter(|(_, profile)| !profile.draining)
+    }
+
+    /// Those of them that should be given work and copies.
+    pub fn fit(&self) -> impl Iterator<Item = (WorkerId, &Profile)> {
+        self.usable().filter(|(id, _)| !self.aside.contains_key(id))
     }
 
     pub fn usable_profile(&self, id: WorkerId) -> Option<&Profile> {
@@ -104,20 +112,20 @@ impl Members {
         Some(Contact { worker, machine: profile.machine.clone(), api: profile.api.clone() })
     }
 
-    /// Heirs are brisk, and on other machines than the lead if there are any.
+    /// Heirs are well and brisk, and on other machines than the lead if there are any.
     pub fn bulletin(&self, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
         let brisk = self.brisk_speed();
         let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
 
         let mut heirs: Vec<_> = self.usable().filter(|&(id, _)| id != lead).collect();
-        heirs.sort_by_key(|(_, profile)| {
-            (is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
+        heirs.sort_by_key(|(id, profile)| {
+            (self.aside.contains_key(id), is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
         });
-        let abdicating = heirs.first().is_some_and(|(_, heir)| match self.usable_profile(lead) {
-            Some(own) => should_go(own.speed < CRAWL * brisk.min(heir.speed)),
+        let abdicating = heirs.first().is_some_and(|(id, heir)| match self.usable_profile(lead) {
+            Some(own) => should_go(own.speed < CRAWL * brisk.min(heir.speed)) && !self.aside.contains_key(id),
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();
-        Bulletin { term, members: self.known.iter().copied().collect(), heirs, abdicating }
+        Bulletin { term, members: self.known.iter().copied().collect(), heirs, abdicating, aside: self.aside.clone() }
     }
 }

@@ -5,15 +5,19 @@
 //! and can do no other harm.
 
 mod abdication;
-mod arrears;
+mod awaiting;
 mod cast;
 mod census;
+mod health;
+mod hedging;
+mod lateness;
 mod losses;
 mod members;
 mod placement;
 mod placing;
 mod plan;
 mod planning;
+mod quarantine;
 mod repair;
 mod summary;
 mod views;
@@ -26,17 +30,21 @@ use std::{
 };
 
 use abdication::Abdication;
-use arrears::Arrears;
 use cast::Cast;
 use census::Census;
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
+use hedging::Arrivals;
+use lateness::Lateness;
 use losses::Losses;
 use members::Members;
 use placement::Placement;
+use plan::Requests;
+pub(crate) use quarantine::Ailment;
+use quarantine::Quarantine;
 
 use crate::{
-    BlobName, Config, ModelId, RunId, SetupId, Term, Time, WorkerId,
+    BlobName, Config, DatasetId, ModelId, RunId, SetupId, Term, Time, WorkerId,
     notice::{Bulletin, Orders, Routes, RunOrder, Storage, Tallied},
     post::Post,
     worker::Directory,
@@ -49,7 +57,7 @@ const MUSTER_PER_MEMBER: Duration = Duration::from_millis(15);
 const PAUSE_PER_COPY: Duration = Duration::from_micros(12);
 /// By what factor the pause is shorter while the job's end waits for a plan.
 const HASTE: u32 = 4;
-/// Plans are also made anew this often while something is short of copies.
+/// Plans are also made anew this often while something is short of copies, and in haste if somebody waits for it.
 const REVIEW: Duration = Duration::from_millis(250);
 
 pub(crate) struct Lead {
@@ -73,7 +81,8 @@ pub(crate) struct Lead {
     planned: Option<Arc<Orders>>,
     plan_is_stale: bool,
     next_plan: Time,
-    arrears: Arrears,
+    lateness: Lateness,
+    quarantine: Quarantine,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
@@ -85,7 +94,11 @@ pub(crate) struct Lead {
     /// The members that were draining at the last plan. A new one calls the roll too.
     leaving: BTreeSet<WorkerId>,
     short_since: BTreeMap<BlobName, Time>,
+    arrivals: BTreeMap<DatasetId, Arrivals>,
+    requests: Requests,
     tallied: Option<Tallied>,
+    /// What the job is waiting for, and since when.
+    awaited: Option<(String, Time)>,
 
     upsets: u64,
     latest_upset: Option<String>,
@@ -94,7 +107,11 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    pub fn new(now: Time, config: &Config, term: Term, known: BTreeSet<WorkerId>, former: Option<WorkerId>) -> Self {
+    /// It carries on from the last `bulletin` that it had, and from the `former` lead.
+    pub fn new(now: Time, config: &Config, term: Term, bulletin: Option<&Bulletin>, former: Option<WorkerId>) -> Self {
+        let known: BTreeSet<_> = bulletin.iter().flat_map(|it| it.members.iter().copied()).chain(former).collect();
+        let mut quarantine = Quarantine::default();
+        bulletin.iter().flat_map(|it| &it.aside).for_each(|(&worker, &ailment)| quarantine.note(now, worker, ailment));
         Self {
             site: config.site.clone(),
             term,
@@ -111,7 +128,8 @@ impl Lead {
             planned: None,
             plan_is_stale: true,
             next_plan: now,
-            arrears: Arrears::default(),
+            lateness: Lateness::default(),
+            quarantine,
             abdication: Abdication::new(former.is_none()),
             bulletin: None,
             routes: None,
@@ -121,7 +139,10 @@ impl Lead {
             awaits_roll_call: false,
             leaving: BTreeSet::new(),
             short_since: BTreeMap::new(),
+            arrivals: BTreeMap::new(),
+            requests: Requests::new(),
             tallied: None,
+            awaited: None,
             upsets: 0,
             latest_upset: None,
             lately_lost: former,
@@ -155,8 +176,11 @@ impl Lead {
     }
 
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
-        let needs_review = self.storage.short_of_copies > 0 || self.losses.is_pending(self.next_plan, &self.storage);
-        self.plan_is_stale |= news || (needs_review && now >= self.next_plan + REVIEW);
+        let needs_review = self.storage.short_of_copies > 0
+            || !self.requests.is_empty()
+            || self.losses.is_pending(self.next_plan, &self.storage);
+        let review = if self.arrivals.is_empty() { REVIEW } else { REVIEW / HASTE };
+        self.plan_is_stale |= news || (needs_review && now >= self.next_plan + review);
         self.plan_is_stale |= self.awaits_roll_call && beat.is_some();
         // Orders may come before the news that their sender is the coordinator.
         let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));
@@ -182,7 +206,7 @@ impl Lead {
             return;
         }
         if let Some(coordinator) = directory.coordinator.filter(|_| self.mustering.is_empty()) {
-            self.report_state(coordinator.worker, post);
+            self.report_state(now, coordinator.worker, post);
             self.report_progress(coordinator.worker, post);
         }
     }

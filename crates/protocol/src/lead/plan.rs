@@ -1,28 +1,56 @@
 //! The briefings of a site's workers, while they are being put together.
+//!
+//! A copy that is late is asked of another holder, or sent to another worker, and is then given twice as long. So no path
+//! and no disk can keep a blob from a place that it can reach in some other way.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use crate::{BlobName, WorkerId, notice::Briefing};
+use crate::{BlobName, Time, WorkerId, notice::Briefing};
 
-/// Copies that one worker is asked for at a time, so that repairs leave it time to iterate.
+/// Copies that one worker is asked for at a time, so that repairs leave it time to iterate. As many again may be late.
 const COPIES_AT_ONCE: usize = 6;
+/// The time for a copy that a job is waiting for, and for any other.
+pub(super) const URGENT_COPY: Duration = Duration::from_millis(500);
+pub(super) const ROUTINE_COPY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
+/// When each copy that is still wanted was first asked for, by the worker that should get it if all goes well.
+pub(super) type Requests = BTreeMap<(BlobName, WorkerId), Time>;
+
 pub(super) struct Plan {
     pub briefings: BTreeMap<WorkerId, Briefing>,
+    pub requests: Requests,
+    now: Time,
+    earlier_requests: Requests,
+    /// How many copies each worker has been asked for, by whether they are late.
+    counts: BTreeMap<(WorkerId, bool), usize>,
 }
 
 impl Plan {
+    pub fn new(now: Time, earlier_requests: Requests) -> Self {
+        Self { briefings: BTreeMap::new(), requests: Requests::new(), now, earlier_requests, counts: BTreeMap::new() }
+    }
+
     pub fn of(&mut self, worker: WorkerId) -> &mut Briefing {
         self.briefings.entry(worker).or_default()
     }
 
-    /// Asks a holder to copy a blob, unless it has enough to copy already. So the most urgent must be asked for first.
-    pub fn copy(&mut self, name: BlobName, mut holders: impl Iterator<Item = WorkerId>, to: WorkerId) {
-        let Some(from) = holders.next() else { return };
-        let copies = &mut self.of(from).copies;
-        if copies.len() < COPIES_AT_ONCE && !copies.contains(&(name, to)) {
-            copies.push((name, to));
+    /// Asks one of the `holders` to copy a blob to one of the `takers`, the best of each first, unless it has enough to
+    /// copy already. So the most urgent must be asked for first.
+    pub fn copy(&mut self, name: BlobName, holders: &[WorkerId], takers: &[WorkerId], expected: Duration) {
+        let Some(key) = takers.first().map(|&taker| (name, taker)) else { return };
+        if holders.is_empty() || self.requests.contains_key(&key) {
+            return;
         }
+        let asked_at = self.earlier_requests.get(&key).copied();
+        let waited = self.now - asked_at.unwrap_or(self.now);
+        let turn = (1 + waited.as_millis() / expected.as_millis()).ilog2() as usize;
+        let (from, to) = (holders[turn % holders.len()], takers[turn % takers.len()]);
+        let count = self.counts.entry((from, turn > 0)).or_default();
+        let has_room = *count < COPIES_AT_ONCE;
+        *count += 1;
+        if has_room {
+            self.of(from).copies.push((name, to));
+        }
+        self.requests.extend(asked_at.or(has_room.then_some(self.now)).map(|at| (key, at)));
     }
 }

@@ -16,9 +16,9 @@ impl Lead {
         self.census = Census::take(&self.members, post);
         self.place(&orders, post);
 
-        let mut plan = Plan::default();
+        let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
         if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
-            self.direct(&orders, run, &post.library, &mut plan);
+            self.direct(&orders, run, post, &mut plan);
         }
         self.lately_lost = None;
         self.warm(&orders, &mut plan);
@@ -26,6 +26,7 @@ impl Lead {
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
         self.storage.lost = self.losses.judge(now, &self.storage, &self.members, post);
+        self.requests = std::mem::take(&mut plan.requests);
 
         let routes = share(&mut self.routes, self.cast.routes());
         let layouts = post.library.layouts.clone();

@@ -6,7 +6,13 @@ use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_model::BlockId;
 
-use super::{Lead, members::SLUGGISH, placement::Place, plan::Plan};
+use super::{
+    Lead,
+    hedging::Arrivals,
+    members::SLUGGISH,
+    placement::Place,
+    plan::{Plan, ROUTINE_COPY, URGENT_COPY},
+};
 use crate::{
     BlobName, DatasetId, Manifest, Time, WorkerId,
     notice::{DatasetOrder, Make, Orders, Profile, Storage},
@@ -15,16 +21,20 @@ use crate::{
 
 /// A new blob's second copy is usually on its way already, and a silent worker may be back in a moment.
 const GRACE: Duration = Duration::from_millis(1500);
-/// Of thousands of transfers, a few always take seconds. When no more than one block in so many of a tallied snapshot...
-const BLOCKS_PER_STRAGGLER: usize = 16;
-/// ...still lacks its second copy, those that have for this long get another as well (Dean and Barroso 2013).
-const STRAGGLING: Duration = Duration::from_millis(200);
+/// So many workers take turns to be sent a copy that is late.
+const TAKERS: usize = 4;
+
+/// The workers that could take a copy. The blocks of a dataset are spread over the brisk ones.
+struct Takers {
+    brisk: Vec<WorkerId>,
+    others: Vec<WorkerId>,
+}
 
 impl Lead {
     pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
         self.call_the_roll(now, orders);
         let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
-        let mut short_since = BTreeMap::new();
+        let (mut short_since, mut arrivals, takers) = (BTreeMap::new(), BTreeMap::new(), self.takers());
         // Then a copy that there once was is not coming back.
         let is_everybody_here = self.members.alive.len() == self.members.known.len();
         let mut datasets: Vec<_> = orders.datasets.iter().collect();
@@ -36,10 +46,10 @@ impl Lead {
                 storage.short_of_copies += 1;
                 continue;
             };
-            let (mut receipts, mut short) = (Some(Vec::new()), Vec::new());
+            let (mut receipts, mut short, mut all_have_one) = (Some(Vec::new()), Vec::new(), true);
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
                 let Some(name) = self.held_blob(dataset, block, manifest) else {
-                    receipts = None;
+                    (receipts, all_have_one) = (None, false);
                     supply(dataset, block, order, place, plan, &mut storage);
                     continue;
                 };
@@ -54,20 +64,29 @@ impl Lead {
                 storage.short_of_copies += 1;
                 let since = *short_since.entry(name).or_insert(self.short_since.get(&name).copied().unwrap_or(now));
                 short.push((name, place, since));
-                let draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
-                if (now >= since + GRACE || draining || order.pinned && (order.awaited || is_everybody_here))
-                    && let Some(to) = self.spare_worker(name, place)
-                {
-                    plan.copy(name, self.census.holders(name), to);
-                }
             }
-            let is_tallied = self.tallied.as_ref().is_some_and(|tallied| dataset == tallied.snapshot.into());
-            if is_tallied && order.awaited && short.len() <= placement.units.len().div_ceil(BLOCKS_PER_STRAGGLER) {
-                self.hedge(now, &short, plan);
+            let mut late_after = None;
+            if order.awaited && !short.is_empty() {
+                let arrivals = arrivals
+                    .entry(dataset)
+                    .or_insert(self.arrivals.get(&dataset).copied().unwrap_or(Arrivals::new(now)));
+                late_after = arrivals.observe(now, placement.units.len(), short.len(), all_have_one);
+            }
+            for (name, place, since) in short {
+                let is_late = late_after.is_some_and(|patience| now >= since + patience);
+                let is_draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
+                let none_is_coming = is_draining || place.mirror.is_none() || order.pinned && is_everybody_here;
+                if is_late || none_is_coming || now >= since + GRACE || order.pinned && order.awaited {
+                    let mut takers = self.takers_of(name, place, &takers);
+                    // The first is the worker that is late.
+                    let turn = usize::from(is_late).min(takers.len());
+                    takers.rotate_left(turn);
+                    plan.copy(name, &self.sources(name), &takers, if is_late { URGENT_COPY } else { ROUTINE_COPY });
+                }
             }
             storage.stored.extend(receipts.filter(|_| order.awaited).map(|receipts| (dataset, receipts)));
         }
-        self.short_since = short_since;
+        (self.short_since, self.arrivals) = (short_since, arrivals);
         storage
     }
 
@@ -91,15 +110,6 @@ impl Lead {
         Some(BlobName { dataset, block, hash }).filter(|&name| self.census.holders(name).next().is_some())
     }
 
-    /// Has another copy made of each blob that has been short of one for too long.
-    fn hedge(&self, now: Time, short_since: &[(BlobName, &Place, Time)], plan: &mut Plan) {
-        for &(name, place, _) in short_since.iter().filter(|&&(.., since)| now >= since + STRAGGLING) {
-            if let Some(to) = self.bystander(name, place) {
-                plan.copy(name, self.census.holders(name), to);
-            }
-        }
-    }
-
     /// Whether repair by these orders keeps a blob, if it is needed. They may be older than an earlier lead's receipt
     /// for it, and then do not mention it, or do not say which of a block's versions counts.
     pub(super) fn is_looked_after(&self, name: BlobName, orders: &Orders) -> bool {
@@ -114,25 +124,33 @@ impl Lead {
         self.members.machines(present).len() >= self.copies
     }
 
-    /// A worker on a machine that lacks this blob: its home or its mirror if possible, since they would take it over.
-    fn spare_worker(&self, name: BlobName, place: &Place) -> Option<WorkerId> {
-        let machines = self.members.machines(self.census.holders(name));
-        let suits = |&id: &WorkerId| {
-            let profile = self.members.usable_profile(id);
-            profile.is_some_and(|profile| profile.trouble.is_none() && !machines.contains(profile.machine.as_str()))
-        };
-        place.home.into_iter().chain(place.mirror).chain(self.members.usable().map(|(id, _)| id)).find(suits)
+    /// The holders of a blob, those that are well first.
+    pub(super) fn sources(&self, name: BlobName) -> Vec<WorkerId> {
+        let mut holders = Vec::from_iter(self.census.holders(name));
+        holders.sort_by_key(|holder| self.members.aside.contains_key(holder));
+        holders
     }
 
-    /// A brisk worker on a machine that has had nothing to do with this blob, and another for each block.
-    fn bystander(&self, name: BlobName, place: &Place) -> Option<WorkerId> {
-        let involved = self.members.machines(self.census.holders(name).chain(place.home).chain(place.mirror));
+    fn takers(&self) -> Takers {
         let least_speed = SLUGGISH * self.members.brisk_speed();
-        let suits = |(_, profile): &(_, &Profile)| {
-            profile.trouble.is_none() && profile.speed >= least_speed && !involved.contains(profile.machine.as_str())
+        let is_brisk =
+            |(id, profile): &(_, &Profile)| profile.speed >= least_speed && !self.members.aside.contains_key(id);
+        let (brisk, mut others): (Vec<_>, Vec<_>) = self.members.usable().partition(is_brisk);
+        others.sort_by_key(|(id, _)| self.members.aside.get(id).map(|ailment| ailment.is_of_the_disk()));
+        let [brisk, others] = [brisk, others].map(|workers| workers.into_iter().map(|(id, _)| id).collect());
+        Takers { brisk, others }
+    }
+
+    /// Workers on different machines that lack this blob. Its home and its mirror come first, since they would take it over.
+    fn takers_of(&self, name: BlobName, place: &Place, Takers { brisk, others }: &Takers) -> Vec<WorkerId> {
+        let mut machines = self.members.machines(self.census.holders(name));
+        let suits = |&id: &WorkerId| {
+            let profile = self.members.usable_profile(id);
+            profile.is_some_and(|profile| profile.trouble.is_none() && machines.insert(&profile.machine))
         };
-        let bystanders = Vec::from_iter(self.members.usable().filter(suits));
-        Some(bystanders[name.block.index().checked_rem(bystanders.len())?].0)
+        let (before, after) = brisk.split_at(name.block.index().checked_rem(brisk.len()).unwrap_or(0));
+        let bystanders = after.iter().chain(before).chain(others).copied();
+        place.home.into_iter().chain(place.mirror).chain(bystanders).filter(suits).take(TAKERS).collect()
     }
 }
 

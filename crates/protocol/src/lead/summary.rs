@@ -6,8 +6,8 @@ use freewheel_model::{BlockId, Hash};
 
 use super::Lead;
 use crate::{
-    DatasetId, WorkerId,
-    notice::{Notice, Progress, SiteState, Tallied},
+    DatasetId, Time, WorkerId,
+    notice::{Notice, Profile, Progress, SiteState, Tallied},
     post::Post,
 };
 
@@ -46,9 +46,9 @@ impl Lead {
         tallied.tally.frozen().get(&block).copied()
     }
 
-    pub(super) fn report_state(&self, coordinator: WorkerId, post: &mut Post) {
-        let troubled = |member: &super::members::Member| {
-            Some(format!("machine {}: {}", member.profile.machine, member.profile.trouble.as_ref()?))
+    pub(super) fn report_state(&self, now: Time, coordinator: WorkerId, post: &mut Post) {
+        let troubled = |(worker, profile): (WorkerId, &Profile)| {
+            Some(format!("machine {}: {}", profile.machine, self.trouble_of(now, worker, profile)?))
         };
         let layout_sites = self.stage.as_ref().map_or(&[][..], |(_, layout)| &layout.sites);
         let state = SiteState {
@@ -60,7 +60,8 @@ impl Lead {
             upsets: self.upsets,
             latest_upset: self.latest_upset.clone(),
             is_cut_off: layout_sites.iter().any(|site| self.silent_sites.contains(site)),
-            trouble: self.members.alive.values().find_map(troubled),
+            trouble: self.members.fit().find_map(troubled),
+            awaited: self.lasting_wait(now),
             tallied: self.tallied.clone(),
             storage: self.storage.clone(),
         };

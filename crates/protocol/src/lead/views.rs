@@ -4,7 +4,7 @@ use super::Lead;
 use crate::{DatasetId, LinkView, Location, Time, WorkerView, post::Post, worker::Directory};
 
 impl Lead {
-    pub fn workers(&self, post: &Post) -> Vec<WorkerView> {
+    pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
         let view = |&id| {
             let heard = post.heard(id)?;
             let (profile, alive) = (heard.profile.as_ref()?, self.members.alive.contains_key(&id));
@@ -19,8 +19,8 @@ impl Lead {
                 units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
-                trouble: profile.trouble.clone(),
-                aside: None,
+                trouble: self.trouble_of(now, id, profile),
+                aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
             })
@@ -38,7 +38,11 @@ impl Lead {
         let placement = self.placements.get(&self.planned.as_ref()?.datasets.get(&dataset)?.model)?;
         let locations = placement.units.iter().filter_map(|(unit, place)| {
             let block = unit.block()?;
-            let copies = self.census.versions(dataset, block).iter();
+            // A reader that turned to a sick worker would only have to turn away again.
+            let versions = self.census.versions(dataset, block);
+            let is_aside = |holder| self.members.aside.contains_key(holder);
+            let is_held_better = |name| versions.iter().any(|(other, holder)| other == name && !is_aside(holder));
+            let copies = versions.iter().filter(|(name, holder)| !is_aside(holder) || !is_held_better(name));
             let copies =
                 copies.filter_map(|&(name, holder)| Some((name.hash, self.members.contact(holder)?))).collect();
             Some(Location {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use super::{Lead, members::Turnover, share};
+use super::{Ailment, Lead, members::Turnover, share};
 use crate::{
     Time, WorkerId,
     notice::{Notice, RunOrder},
@@ -21,7 +21,12 @@ impl Lead {
         for worker in arrived {
             self.reinstate(worker, post);
         }
-        self.plan_is_stale |= beat.is_some() && self.watch_pace(now, post);
+        if beat.is_some() {
+            self.plan_is_stale |= self.examine(now, post);
+            self.note_what_is_awaited(now, post);
+        } else if changed {
+            self.set_aside(now);
+        }
         self.muster(now, post);
         self.plan_is_stale |= changed;
 
@@ -50,8 +55,9 @@ impl Lead {
         if !self.placements.is_empty() {
             self.abdication.settle_in();
         }
-        let bulletin =
-            self.members.bulletin(self.term, post.me(), |is_sluggish| self.abdication.is_due(now, is_sluggish));
+        let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling);
+        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish) || crawls;
+        let bulletin = self.members.bulletin(self.term, post.me(), should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
         for &worker in &self.members.known {
             post.tell(worker, Notice::Bulletin(bulletin.clone()));

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlobName, DatasetId, Incarnation, JobId, Lineage, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId,
+    lead::Ailment,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -192,6 +193,8 @@ pub(crate) struct Bulletin {
     pub heirs: Vec<WorkerId>,
     /// The first heir should not wait for the lead to fall silent.
     pub abdicating: bool,
+    /// So that the next lead need not find them out again.
+    pub aside: BTreeMap<WorkerId, Ailment>,
 }
 
 /// Where a site's units are. Letters for any other unit go to the lead.

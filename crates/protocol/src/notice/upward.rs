@@ -12,7 +12,7 @@ use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Tenure};
-use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term, WorkerId};
+use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term, Time, Vitals, WorkerId};
 
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,8 @@ pub(crate) struct Profile {
     pub draining: bool,
     /// Why it could not write to its disk, lately.
     pub trouble: Option<String>,
+    /// Why one of its units cannot begin the run.
+    pub failure: Option<String>,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
     pub run: Option<RunOrder>,
@@ -44,8 +46,13 @@ pub(crate) struct Pulse {
     pub progress: Progress,
     /// Steps of its blocks since it started.
     pub steps: u64,
-    /// How long it takes over one block at present.
-    pub block_sweep_s: Option<f64>,
+    /// When its vitals were taken, on the worker's own clock.
+    pub at: Time,
+    pub vitals: Vitals,
+    /// The longest wait for its disk, fading with time.
+    pub disk_lately_s: f64,
+    /// Some unit of its cannot go on until it has stored or read a blob.
+    pub needs_its_disk: bool,
     /// Its middle blocks and tops that have completed a cycle in this run.
     pub upper_units: Vec<UnitId>,
     /// These go no further than the lead, unless a client asks.
@@ -138,7 +145,10 @@ pub(crate) struct SiteState {
     pub latest_upset: Option<String>,
     /// Some other site is silent to it, although the coordinator may hear both.
     pub is_cut_off: bool,
+    /// What is wrong with a worker that the site cannot do without.
     pub trouble: Option<String>,
+    /// What the running job has been waiting for here, for a second or more, and from whom.
+    pub awaited: Option<String>,
     /// Present once it covers all the site's blocks.
     pub tallied: Option<Tallied>,
     pub storage: Storage,

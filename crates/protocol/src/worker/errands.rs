@@ -76,7 +76,7 @@ impl Running {
         let reply = match (&errand.request, &self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
             (Some(Request::Workers { .. }), Some(lead), _) => {
-                Some(Reply::Workers(lead.workers(&self.post), lead.links(now, &self.directory, &self.post)))
+                Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))
             }
             (Some(Request::Locate { dataset, .. }), Some(lead), _) => lead.locate(*dataset).map(Reply::Locations),
             (Some(_), Some(_), Some(coordinator)) => return coordinator.receive(now, errand),

@@ -163,6 +163,7 @@ impl Running {
             }
             Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailbox.deposit(it, false)),
             Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailbox),
+            Input::Vitals(vitals) => return self.host.handle_vitals(now, vitals),
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
             Input::Request { id, request, patience } => drop(self.asked.insert(id, Asked::new(now, request, patience))),

@@ -153,8 +153,8 @@ impl Running {
             if let Some(outcome) = held {
                 tracing::info!(term = outcome.revision, "leading site {}", self.config.site);
                 let former = before.lead(&self.config.site).map(|lead| lead.worker);
-                let members = self.bulletin.iter().flat_map(|bulletin| bulletin.members.iter().copied()).chain(former);
-                self.lead = Some(Lead::new(now, &self.config, Term(outcome.revision), members.collect(), former));
+                let (term, bulletin) = (Term(outcome.revision), self.bulletin.as_deref());
+                self.lead = Some(Lead::new(now, &self.config, term, bulletin, former));
                 self.next_seat_check = now + SEAT_CHECK;
             }
         } else if self.coordinator_seat.settle(now, id) {

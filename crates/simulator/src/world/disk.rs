@@ -1,7 +1,7 @@
 //! A worker's disk: what is synced, what a crash may yet undo, and what faults have taken.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
     time::Duration,
 };
 
@@ -23,7 +23,8 @@ pub(crate) struct Disk {
     pub is_full: bool,
     /// Nothing is synced before this time.
     pub stalled_until: Duration,
-    unsynced: BTreeMap<BlobName, Bytes>,
+    /// With the time at which each write began.
+    unsynced: BTreeMap<BlobName, (Duration, Bytes)>,
     /// Deletions are not synced either.
     unlinked: Vec<(BlobName, Bytes)>,
 }
@@ -35,7 +36,8 @@ pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage);
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
     pub(super) fn crash(&mut self, dice: &mut Dice) {
-        let doubtful = std::mem::take(&mut self.unsynced).into_iter().chain(self.unlinked.drain(..));
+        let unsynced = std::mem::take(&mut self.unsynced).into_iter().map(|(name, (_, bytes))| (name, bytes));
+        let doubtful = unsynced.chain(self.unlinked.drain(..));
         self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
     }
 
@@ -49,6 +51,11 @@ impl Disk {
         if !self.is_full && lineage.includes(&self.lineage) {
             self.lineage = lineage.clone();
         }
+    }
+
+    /// How long it has been over its oldest write.
+    pub(super) fn wait(&self, now: Duration) -> Duration {
+        self.unsynced.values().map(|(since, _)| now - *since).max().unwrap_or_default()
     }
 
     pub fn image(&self) -> Image {
@@ -78,7 +85,9 @@ impl World {
         }
         let took = self.fleet.sync.mul_f64(self.dice.between(0.3, 1.7));
         let (took, life) = (took + self[node].disk.stalled_until.saturating_sub(self.now), self.life(node));
-        if self[node].disk.unsynced.insert(name, bytes).is_none() {
+        let now = self.now;
+        if let Entry::Vacant(write) = self[node].disk.unsynced.entry(name) {
+            write.insert((now, bytes));
             self.schedule(took, node, life, Happening::Synced(name));
             self.give(Cue::Saving);
         }
@@ -86,7 +95,7 @@ impl World {
 
     pub(super) fn finish_saving(&mut self, node: Node, name: BlobName) -> Input {
         let disk = &mut self[node].disk;
-        let bytes = disk.unsynced.remove(&name).expect("it was being written");
+        let (_, bytes) = disk.unsynced.remove(&name).expect("it was being written");
         if disk.is_full && !disk.synced.contains_key(&name) {
             return Input::SaveFailed { reason: "the disk is full".into() };
         }

@@ -73,6 +73,8 @@ pub(crate) struct Slot {
     pub machine: usize,
     pub disk: Disk,
     pub slowdown: f64,
+    /// It is this many times slower again, in its messages too, and never measures that.
+    pub throttle: f64,
     /// It has been drained or destroyed, and will never start again.
     pub retired: bool,
     /// Its machine answers for it while it is down, by refusing connections.
@@ -156,7 +158,7 @@ impl World {
         let machine = self.slots.last().map_or(0, |slot| slot.machine + 1);
         for _ in 0..workers {
             let (disk, retired, refuses, process) = Default::default();
-            self.slots.push(Slot { site, machine, disk, slowdown, retired, refuses, process });
+            self.slots.push(Slot { site, machine, disk, slowdown, throttle: 1.0, retired, refuses, process });
             self.start(Node(self.slots.len() as u16 - 1));
         }
     }

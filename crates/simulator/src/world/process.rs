@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Worker};
+use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Vitals, Worker};
 use futures::channel::oneshot;
 
 use super::{Fleet, Happening, Life, Node, Sighting, World};
@@ -22,6 +22,8 @@ pub(super) struct Process {
     draining_since: Option<Duration>,
     task_ends: Option<Duration>,
     longest_rest: Duration,
+    /// As they were last given, and when that was.
+    vitals: (Vitals, Duration),
 }
 
 struct Clock {
@@ -76,6 +78,7 @@ impl World {
             draining_since,
             task_ends,
             longest_rest,
+            vitals: (Vitals::default(), now),
         });
         let delay = self.dice.seconds(0.001, 0.05);
         self.wake(node, delay);
@@ -174,7 +177,7 @@ impl World {
         };
         let process = self[node].process.as_mut().expect("it is running");
         process.worker.handle(process.clock.read(now), input);
-        self.wake(node, self.fleet.reaction);
+        self.wake(node, self.reaction(node));
     }
 
     fn wake(&mut self, node: Node, after: Duration) {
@@ -186,9 +189,10 @@ impl World {
     }
 
     fn poll(&mut self, node: Node) {
-        let (now, reaction) = (self.now, self.fleet.reaction);
+        let (now, reaction, vitals) = (self.now, self.reaction(node), self.take_vitals(node));
         let process = self[node].process.as_mut().expect("it is running");
         let (time, life) = (process.clock.read(now), process.life);
+        process.worker.handle(time, Input::Vitals(vitals));
         let outputs = process.worker.poll(time);
         let sleep = process.worker.next_wake().saturating_sub(time);
         process.wake_at = None;
@@ -198,6 +202,23 @@ impl World {
         }
     }
 
+    fn reaction(&self, node: Node) -> Duration {
+        self.fleet.reaction.mul_f64(self[node].throttle)
+    }
+
+    /// A task begins only at a poll, so the time since the last one begins with whatever computing there was.
+    fn take_vitals(&mut self, node: Node) -> Vitals {
+        let (now, reaction, slot) = (self.now, self.reaction(node), &mut self[node]);
+        let process = slot.process.as_mut().expect("it is running");
+        let (vitals, since) = (&mut process.vitals.0, std::mem::replace(&mut process.vitals.1, now));
+        let computing = process.task_ends.unwrap_or_default().min(now).saturating_sub(since);
+        let busy_s = (computing + reaction).min(now - since).as_secs_f64();
+        vitals.busy_s += busy_s;
+        vitals.work += busy_s / (slot.slowdown * slot.throttle);
+        vitals.disk_wait_s = slot.disk.wait(now).as_secs_f64();
+        *vitals
+    }
+
     fn carry_out(&mut self, node: Node, life: Life, output: Output) {
         let (now, slot) = (self.now, &mut self.slots[usize::from(node.0)]);
         let Some(process) = &mut slot.process else { return };
@@ -205,7 +226,7 @@ impl World {
             Output::Hand { .. } => unreachable!("these workers share no memory"),
             Output::Send { to, frame } => self.send_frame(node, Node::of(to), frame),
             Output::Compute(task) => {
-                let took = self.fleet.task.mul_f64(slot.slowdown * self.dice.between(0.7, 1.3));
+                let took = self.fleet.task.mul_f64(slot.slowdown * slot.throttle * self.dice.between(0.7, 1.3));
                 let rest = now.checked_sub(process.task_ends.replace(now + took).unwrap_or(now));
                 process.longest_rest = process.longest_rest.max(rest.expect("one task is outstanding at a time"));
                 self.tasks += 1;

@@ -2,7 +2,7 @@
 //!
 //! No answer is better than its stalest block, so work goes by speed. Each worker gets a run of neighbouring blocks, so
 //! that most rings stay within it and it has few peers. A unit then stays where it is, unless its worker is lost or
-//! [falls behind](super::arrears).
+//! [set aside](super::quarantine), or the load is far from even.
 
 mod homes;
 mod loads;
@@ -82,8 +82,8 @@ impl Placement {
         self.choose_mirrors(&loads, &holders);
     }
 
-    pub fn blocks(&self) -> usize {
-        self.line.len()
+    pub fn weight(&self, units: impl Iterator<Item = UnitId>) -> f64 {
+        units.filter_map(|unit| self.units.get(&unit)).map(|place| place.weight).sum()
     }
 
     /// How long the slowest worker would take over a sweep, if the blocks were dealt out afresh.

@@ -1,4 +1,4 @@
-//! Which units move, once it has been [decided](crate::lead::arrears) that some should.
+//! Giving units new homes when the load is far from even.
 
 use std::collections::BTreeSet;
 
@@ -6,9 +6,9 @@ use freewheel_iteration::UnitId;
 
 use super::{
     Candidate, Placement,
-    loads::{Load, Loads, least},
+    loads::{Loads, least},
 };
-use crate::{WorkerId, lead::arrears::SLACK};
+use crate::{WorkerId, lead::lateness::SLACK};
 
 /// A block moves only to a worker that would then sweep in this share of the time that its old one took.
 const WORTH_MOVING: f64 = 0.9;
@@ -22,50 +22,32 @@ struct Limits {
 }
 
 impl Placement {
-    /// Takes units from these workers until they are nearly as quick as the rest. Returns whether any has moved.
-    pub fn relieve(
+    /// Relieves the `stragglers` and any others that have far more than their share, and gives a share to brisk workers
+    /// that have under half of it. Returns whether any unit has a new home.
+    pub fn even_out(
         &mut self,
-        laggards: &BTreeSet<WorkerId>,
+        stragglers: &BTreeSet<WorkerId>,
         candidates: &[Candidate],
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
         let mut loads = Loads::new(candidates).bearing(self.units.iter());
-        let (givers, mut takers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| laggards.contains(&loads[at].id));
-        // No snapshot can pass until the last successor has settled, and a sluggish one takes that much longer.
-        takers.retain(|&taker| loads[taker].is_brisk);
-        let sluggish = givers.iter().map(|&giver| &loads[giver]).filter(|load| !load.is_brisk);
+        let sluggish = loads.iter().filter(|load| !load.is_brisk && stragglers.contains(&load.id));
         let upper_units: Vec<_> = sluggish.flat_map(|load| &load.units).filter(|it| it.tier > 0).copied().collect();
         upper_units.iter().for_each(|&unit| self.house_upper_unit(unit, &mut loads));
+
         let even = self.even_sweep(candidates);
+        let is_overloaded =
+            |&at: &usize| stragglers.contains(&loads[at].id) || loads[at].sweep_with(0.0) > SLACK * even;
+        let (overloaded, mut takers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(is_overloaded);
+        // No snapshot can pass until the last successor has settled, and a sluggish one takes that much longer.
+        takers.retain(|&taker| loads[taker].is_brisk);
         let limits = Limits { good_enough: NEARLY_EVEN * even, worth_copying: SLACK * even };
-        self.shift(&mut loads, givers, &takers, limits, holders) || !upper_units.is_empty()
-    }
+        let has_relieved = self.shift(&mut loads, overloaded, &takers, limits, &holders);
 
-    /// Gives the brisk among these workers their share, if they have under half of it. Returns whether any has moved.
-    pub fn employ(
-        &mut self,
-        is_newcomer: impl Fn(WorkerId) -> bool,
-        candidates: &[Candidate],
-        holders: impl Fn(UnitId) -> Vec<WorkerId>,
-    ) -> bool {
-        let mut loads = Loads::new(candidates).bearing(self.units.iter());
-        let even = self.even_sweep(candidates);
-        let wants_work = |load: &Load| load.is_brisk && load.sweep_with(0.0) < even / 2.0 && is_newcomer(load.id);
-        let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| wants_work(&loads[at]));
-        !takers.is_empty()
-            && self.shift(&mut loads, givers, &takers, Limits { good_enough: even, worth_copying: even }, holders)
-    }
-
-    /// Gives sluggish workers' excess to brisk ones that have the rows. Returns whether any has moved.
-    pub fn unburden_the_sluggish(
-        &mut self,
-        candidates: &[Candidate],
-        holders: impl Fn(UnitId) -> Vec<WorkerId>,
-    ) -> bool {
-        let mut loads = Loads::new(candidates).bearing(self.units.iter());
-        let (takers, givers): (Vec<_>, Vec<_>) = (0..loads.len()).partition(|&at| loads[at].is_brisk);
-        let limits = Limits { good_enough: SLACK * self.even_sweep(candidates), worth_copying: f64::INFINITY };
-        self.shift(&mut loads, givers, &takers, limits, holders)
+        takers.retain(|&taker| loads[taker].sweep_with(0.0) < even / 2.0);
+        let givers = (0..loads.len()).filter(|giver| !takers.is_empty() && !takers.contains(giver)).collect();
+        let limits = Limits { good_enough: even, worth_copying: even };
+        self.shift(&mut loads, givers, &takers, limits, &holders) || has_relieved || !upper_units.is_empty()
     }
 
     /// Moves one block after another from the slowest of the givers, until that is good enough or nothing helps.

@@ -129,7 +129,7 @@ fn a_worker_that_has_turned_slow_is_relieved_of_its_top_and_its_blocks() {
     let slowed = site.placement.units.values().next_back().unwrap().home.unwrap();
     let (holders, sweep) = (site.holders(), site.slowest_sweep());
     site.speeds[usize::from(slowed.0.port())] = 0.2;
-    assert!(site.placement.relieve(&[slowed].into(), &candidates(&site.machines, &site.speeds), holders));
+    assert!(site.placement.even_out(&[slowed].into(), &candidates(&site.machines, &site.speeds), holders));
     assert!(site.slowest_sweep() < 1.4 * sweep);
     assert!(site.units_of(slowed.0.port().into()).iter().all(|unit| unit.tier == 0));
 }
@@ -140,6 +140,6 @@ fn a_newcomer_is_given_its_share() {
     let holders = site.holders();
     site.machines.push("new".into());
     site.speeds.push(1.0);
-    site.placement.employ(|_| true, &candidates(&site.machines, &site.speeds), holders);
+    site.placement.even_out(&BTreeSet::new(), &candidates(&site.machines, &site.speeds), holders);
     assert!((4..=5).contains(&site.units_of(8).len()));
 }

@@ -1,0 +1,103 @@
+//! Reading the members' pulses: who is [late](super::lateness), and so who is [set aside](super::quarantine).
+
+use std::collections::BTreeMap;
+
+use super::{
+    Lead,
+    lateness::{SLACK, Sighting, median, sorted},
+    placement::{Candidate, Placement},
+    placing::candidates,
+    quarantine::Ailment,
+};
+use crate::{
+    Time, WorkerId,
+    notice::{Profile, Pulse},
+    post::Post,
+};
+
+/// A disk has stalled when it has kept an operation waiting this many times as long as the others' lately have...
+const DISK_SLACK: f64 = 4.0;
+/// ...and for longer than a sound one hesitates.
+const LEAST_STALL_S: f64 = 0.4;
+/// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
+/// idle, that is no mere unevenness, and less of it is put up with.
+const HALF_IDLE: f64 = 0.4;
+const SLACK_WHILE_HALF_IDLE: f64 = 1.5;
+/// A slow worker gains this factor on its residual in the time that a move would take.
+const NEARLY_DONE: f64 = 30.0;
+
+impl Lead {
+    /// Returns whether something may have to move.
+    pub(super) fn examine(&mut self, now: Time, post: &Post) -> bool {
+        let pulse_of = |(worker, profile)| Some((worker, profile, post.heard(worker)?.pulse.as_ref()?));
+        let pulses: Vec<_> = self.members.usable().filter_map(pulse_of).collect();
+        let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(&pulses));
+        let is_stranded =
+            |(worker, _, pulse): &(_, _, &Pulse)| pulse.needs_its_disk && self.members.aside.contains_key(worker);
+        let some_are_stranded = pulses.iter().any(is_stranded);
+
+        let former_stragglers = std::mem::take(&mut self.lateness.stragglers);
+        self.lateness.reckon(self.highest_run.map(|run| run.job).unwrap_or_default(), &sightings);
+        ailments.extend(self.lateness.ailments());
+        ailments.into_iter().for_each(|(worker, ailment)| self.quarantine.note(now, worker, ailment));
+        self.set_aside(now) || some_are_stranded || !self.lateness.stragglers.is_subset(&former_stragglers)
+    }
+
+    /// Returns whether that has changed.
+    pub(super) fn set_aside(&mut self, now: Time) -> bool {
+        let machines = self.members.usable().map(|(worker, profile)| (worker, profile.machine.as_str())).collect();
+        let aside = self.quarantine.choose(now, machines, self.copies);
+        for (worker, ailment) in aside.iter().filter(|(worker, it)| self.members.aside.get(worker) != Some(it)) {
+            tracing::warn!("set worker {worker} aside, since {ailment}");
+        }
+        std::mem::replace(&mut self.members.aside, aside) != self.members.aside
+    }
+
+    /// What keeps a worker from storing data or from beginning the run.
+    pub(super) fn trouble_of(&self, now: Time, worker: WorkerId, profile: &Profile) -> Option<String> {
+        let stall = self.quarantine.has(now, worker, Ailment::StalledDisk).then(|| Ailment::StalledDisk.to_string());
+        profile.trouble.clone().or(stall).or(profile.failure.clone())
+    }
+
+    fn sightings(&self, pulses: &[(WorkerId, &Profile, &Pulse)], me: WorkerId) -> Vec<Sighting> {
+        let work = self.planned.as_ref().map(|orders| orders.work).filter(|work| work.running).unwrap_or_default();
+        let placement = work.run.and_then(|run| self.placements.get(&run.model));
+        let weigh = |profile: &Profile| placement.map_or(0.0, |it| it.weight(profile.units.iter().map(|unit| unit.0)));
+        let weights = BTreeMap::from_iter(pulses.iter().map(|&(worker, profile, _)| (worker, weigh(profile))));
+        let fair_sweep = placement.map_or(1.0, |it| fair_sweep(it, &candidates(&self.members, me), &weights));
+        let sight = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
+            let (progress, weight) = (pulse.progress, weights[&worker]);
+            let has_swept = progress.blocks > 0 && Some(progress.run) == work.run.map(|run| run.run);
+            let is_nearly_done =
+                progress.residual_squared <= NEARLY_DONE.powi(2) * work.ample.residual_squared * weight;
+            Sighting {
+                worker,
+                at: pulse.at,
+                vitals: pulse.vitals,
+                claimed_speed: profile.speed,
+                overload: weight / profile.speed / fair_sweep,
+                sweep_s: if has_swept { progress.sweep_s } else { 0.0 },
+                is_near_the_end: has_swept && is_nearly_done || work.snapshot.is_some_and(|order| order.keep),
+            }
+        };
+        pulses.iter().map(sight).collect()
+    }
+}
+
+/// The length of a sweep against which overload is measured.
+fn fair_sweep(placement: &Placement, candidates: &[Candidate], weights: &BTreeMap<WorkerId, f64>) -> f64 {
+    let idle = candidates.iter().filter(|candidate| weights.get(&candidate.id).is_none_or(|&weight| weight == 0.0));
+    let idle_speed: f64 = idle.map(|candidate| candidate.speed).sum();
+    let is_half_idle = idle_speed > HALF_IDLE * candidates.iter().map(|candidate| candidate.speed).sum::<f64>();
+    placement.even_sweep(candidates) * if is_half_idle { SLACK_WHILE_HALF_IDLE / SLACK } else { 1.0 }
+}
+
+fn sick_disks(pulses: &[(WorkerId, &Profile, &Pulse)]) -> Vec<(WorkerId, Ailment)> {
+    let usual_s = median(&sorted(pulses.iter().map(|(.., pulse)| pulse.disk_lately_s))).unwrap_or_default();
+    let diagnose = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
+        let has_stalled = pulse.vitals.disk_wait_s > LEAST_STALL_S.max(DISK_SLACK * usual_s);
+        let failure = profile.trouble.as_ref().map(|_| Ailment::FailingDisk);
+        Some((worker, failure.or(has_stalled.then_some(Ailment::StalledDisk))?))
+    };
+    pulses.iter().filter_map(diagnose).collect()
+}
