@@ -7,6 +7,10 @@ import threading
 import time
 
 HALFWAY_RESIDUAL = 1e-4
+CRAWL = 20
+DISK_SICKNESSES = {"hung-sync": "hung", "full-disk": "full", "read-only-disk": "read-only"}
+CUTS = ["pair-cut", "pair-cut-one-way", "lead-loses-route", "sites-cut"]
+SICKNESSES = [*DISK_SICKNESSES, *CUTS, "crawling-worker", "crawling-lead", "crawling-coordinator"]
 
 
 class Mishap:
@@ -14,7 +18,7 @@ class Mishap:
 
     def __init__(self, cluster, options):
         self._options, self._workers = options, cluster.workers
-        self._coordinator = cluster.coordinator()
+        self._lab, self._coordinator, self._leads = cluster.lab, cluster.coordinator(), cluster.leads()
         self._random = random.Random(options.seed)
         self._once = threading.Lock()
         self._timer = None
@@ -52,8 +56,34 @@ class Mishap:
         for victim in [worker for worker in busy if worker.slow_down == 1][: options.slow_down]:
             victim.throttle()
             record.setdefault("slowed", []).append(victim.name)
+        if options.sicken:
+            record[options.sicken] = [victim.name for victim in self._sicken(options.sicken, busy)]
         self.record = record
         print(f"fault: {record}", file=sys.stderr)
+
+    def _sicken(self, sickness, busy):
+        """Returns the victims. Fast workers are chosen, since the slow ones have no blocks."""
+        worker, *others = [it for it in busy if it.slow_down == 1 and it not in self._leads]
+        lead = next(it for it in busy if it in self._leads)
+        if sickness in DISK_SICKNESSES:
+            worker.sicken_disk(DISK_SICKNESSES[sickness])
+            return [worker]
+        if sickness.startswith("pair-cut"):
+            # Workers whose names come together have neighbouring blocks.
+            line = sorted([worker, *(it for it in others if it.site == worker.site)], key=lambda it: it.name)
+            mate = line[line.index(worker) - 1 if worker is not line[0] else 1]
+            worker.isolate(incoming=sickness == "pair-cut", other=mate.address)
+            return [worker, mate]
+        if sickness == "lead-loses-route":
+            lead.lose_route_out()
+            return [lead]
+        if sickness == "sites-cut":
+            pair = self._random.sample(self._leads, 2)
+            self._lab.links.cut([(pair[0].site, pair[1].site), (pair[1].site, pair[0].site)])
+            return pair
+        victim = {"crawling-worker": worker, "crawling-lead": lead, "crawling-coordinator": self._coordinator}[sickness]
+        victim.throttle(CRAWL)
+        return [victim]
 
     def _busy_workers(self):
         """All but the coordinator, the busier half first, each half in the seed's order."""

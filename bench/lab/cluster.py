@@ -1,6 +1,7 @@
 """Freewheel, started on a lab's machines with the commands that an operator would use."""
 
 import json
+import re
 import subprocess
 import time
 
@@ -19,8 +20,9 @@ that turns out slow hands over."""
 class Cluster:
     """Returns once every worker has joined. It ends with the lab."""
 
-    def __init__(self, lab, worker_options=()):
+    def __init__(self, lab, worker_options=(), fallible_disks=False):
         self.lab, self.workers, self._worker_options = lab, lab.workers, worker_options
+        self._fallible_disks = fallible_disks
         self.credentials = lab.folder / "credentials"
         self.etcd = Etcd([lab.add_machine(f"etcd{site}", site) for site in range(SITES)], self.credentials)
         seats = [lab.add_machine(f"client{site}", site) for site in range(SITES)]
@@ -42,7 +44,8 @@ class Cluster:
         command = [program("freewheel"), "worker", "--site", f"site{machine.site}", "--machine", machine.name]
         command += ["--listen", f"{machine.address}:{WORKER_PORT}", "--api-listen", f"{machine.address}:{API_PORT}"]
         command += ["--data", machine.data, "--etcd", self.etcd.urls(machine.site), "--credentials", self.credentials]
-        machine.start([*command, *self._worker_options])
+        command += self._worker_options
+        machine.start(machine.with_fallible_disk(command) if self._fallible_disks else command)
 
     def wait_for_workers(self, seconds=60):
         """Until the cluster lists every running worker as alive."""
@@ -68,6 +71,11 @@ class Cluster:
     def leads(self):
         ids = {site["lead"] for site in self.client("workers")["sites"]}
         return [worker for worker in self.workers if f"{worker.address}:{WORKER_PORT}" in ids]
+
+    def elections(self):
+        """How often a worker has become a lead or the coordinator, by their logs."""
+        logs = (worker.log.read_text(errors="replace") for worker in self.workers)
+        return sum(len(re.findall(r"INFO (leading site|coordinating)", log)) for log in logs)
 
     def check_for_crashes(self):
         """Raises if a service has ended that nobody killed."""

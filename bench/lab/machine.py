@@ -9,8 +9,8 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from .fleet import SLOW_DOWN
-from .network import Unavailable
+from .fleet import SITES, SLOW_DOWN
+from .network import Unavailable, network_of
 
 
 class Machine:
@@ -20,7 +20,7 @@ class Machine:
         self.command, self.process = None, None
         self.paused, self.slow_down = False, 1
         self._host, self._cgroup, self._network, self._janitor = host, cgroup, network, janitor
-        self._peak_bytes = 0
+        self._peak_bytes, self._ailment = 0, folder / f"{name}.ailment"
         self.data.mkdir(mode=0o700)
 
     def __repr__(self):
@@ -87,12 +87,30 @@ class Machine:
         self._cgroup.slow_down(slow_down)
         self.slow_down = slow_down
 
-    def isolate(self, outgoing=True, incoming=True):
-        """Silently drops the machine's packets, within its site too, until `rejoin`."""
+    def isolate(self, outgoing=True, incoming=True, other="all"):
+        """Silently drops the machine's packets until `rejoin`: all, or those with one `other` address or network."""
         if outgoing:
-            self._network.block(self._host, "from")
+            self._network.block(self._host, "from", other)
         if incoming:
-            self._network.block(self._host, "to")
+            self._network.block(self._host, "to", other)
+
+    def lose_route_out(self):
+        """Cuts it off from the other sites, and not from its own."""
+        for site in set(range(SITES)) - {self.site}:
+            self.isolate(other=network_of(site))
+
+    def sicken_disk(self, ailment):
+        """Makes it "hung", "full" or "read-only", or with None well again. The service must be `with_fallible_disk`."""
+        self._ailment.unlink(missing_ok=True)
+        if ailment:
+            self._ailment.symlink_to(ailment)
+
+    def with_fallible_disk(self, command):
+        library = self._ailment.with_name("sick_disk.so")
+        if not library.exists():
+            source = Path(__file__).with_name("sick_disk.c")
+            subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+        return ["env", f"LD_PRELOAD={library}", f"SICK_DISK={self._ailment}", *command]
 
     def rejoin(self):
         self._network.unblock(self._host)

@@ -48,6 +48,10 @@ class Host:
         return self.namespace.entered() if self.namespace else nullcontext()
 
 
+def network_of(site):
+    return f"10.{site}.0.0/16"
+
+
 def why_no_namespaces():
     if not tool("ip"):
         return "iproute2 is not installed"
@@ -89,23 +93,25 @@ class Sites:
             "link set eth0 up",
             f"address add {address}/32 dev eth0",
             f"neighbour add {GATEWAY} lladdr {ROUTER_MAC} dev eth0 nud permanent",
-            f"route add 10.{site}.0.0/16 {via}",
+            f"route add {network_of(site)} {via}",
             f"route add 10.0.0.0/8 {via} {SLOW_ROUTE if self.links else ''}",
         )
         return Host(site, address, namespace)
 
-    def block(self, host, direction):
-        """Silently drops every packet "from" or "to" a host."""
+    def block(self, host, direction, other="all"):
+        """Silently drops every packet "from" or "to" a host, if its other end is this address or network."""
+        ends = (host.address, other) if direction == "from" else (other, host.address)
+        rule = "from {} to {} blackhole".format(*ends)
         with self._lock:
-            if (host, direction) not in self._rules:
-                self._routers[host.site].ip(f"rule add {direction} {host.address} blackhole")
-                self._rules.add((host, direction))
+            if (host, rule) not in self._rules:
+                self._routers[host.site].ip(f"rule add {rule}")
+                self._rules.add((host, rule))
 
     def unblock(self, only=None):
         with self._lock:
-            for host, direction in [rule for rule in self._rules if only in (None, rule[0])]:
-                self._routers[host.site].ip(f"rule delete {direction} {host.address} blackhole")
-                self._rules.remove((host, direction))
+            for host, rule in [pair for pair in self._rules if only in (None, pair[0])]:
+                self._routers[host.site].ip(f"rule delete {rule}")
+                self._rules.remove((host, rule))
 
     def close(self):
         for namespace in self._namespaces:
@@ -124,7 +130,7 @@ class Loopback:
     def add_host(self, site, number):
         return Host(site, "127.{}.{}.{}".format(*(self._first + number).to_bytes(3, "big")))
 
-    def block(self, host, direction):
+    def block(self, host, direction, other="all"):
         raise Unavailable("cutting a machine off needs network namespaces: run as root")
 
     def unblock(self, only=None):

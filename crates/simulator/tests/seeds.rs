@@ -1,6 +1,6 @@
 //! A slice of the search that `simulate` makes.
 
-use freewheel_simulator::{Breach, Statistics, VARIED_EVERY, simulate, simulate_series};
+use freewheel_simulator::{Breach, Statistics, VARIED_EVERY, simulate, simulate_series, simulate_sickness};
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
 fn assert_clean(simulate: fn(u64) -> Result<Statistics, Breach>, seeds: Vec<u64>, having: &[&str]) {
@@ -42,6 +42,13 @@ fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
 fn and_so_do_time_steps() {
     let having = ["steps from a result on another model", "steps discarded", "jobs paused"];
     assert_clean(simulate_series, (0..80).collect(), &having);
+}
+
+#[test]
+fn and_so_do_jobs_under_a_fault_that_lasts() {
+    let having =
+        ["sicknesses: HungDisk", "sicknesses: PairCutOneWay", "sicknesses: SitesCut", "sicknesses: CrawlingLead"];
+    assert_clean(simulate_sickness, (0..120).collect(), &having);
 }
 
 #[test]

@@ -39,8 +39,8 @@ impl Lead {
         };
         let copy = || {
             let is_awaited = |dataset| orders.datasets.get(dataset).is_some_and(|order| order.awaited);
-            let (blob, taker) = self.requests.keys().find(|(blob, _)| is_awaited(&blob.dataset))?;
-            Some(format!("{} to store a copy of block {}", name(*taker), blob.block))
+            let (blob, takers) = self.requests.keys().find(|(blob, _)| is_awaited(&blob.dataset))?;
+            Some(format!("{} to store a copy of block {}", name(takers[0]), blob.block))
         };
         let tally = || {
             let snapshot = orders.work.snapshot.filter(|_| self.tallied.is_none())?.number;

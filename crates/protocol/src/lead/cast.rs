@@ -97,16 +97,12 @@ impl Lead {
     /// The one rule for when a worker's units may leave it: when it would cost less than waiting for that worker.
     ///
     /// Between runs a move costs no sweeps. Within one, the worker must be leaving, or be late by the price of a move, or be
-    /// set aside with units that cannot get on there. So a sick disk alone moves nothing that is already under way.
+    /// [stranded](Self::is_stranded). So a sick disk does not spoil a snapshot that others can store.
     fn may_move_from(&self, host: WorkerId, orders: &Orders, post: &Post) -> bool {
         let run_of = |orders: &Orders| orders.work.run.filter(|_| orders.work.running).map(|run| run.run);
         let is_free = !orders.work.running || self.planned.as_ref().is_some_and(|it| run_of(it) != run_of(orders));
-        let pulse = post.heard(host).and_then(|heard| heard.pulse.as_ref());
-        let is_stranded = self.members.aside.contains_key(&host) && pulse.is_none_or(|pulse| pulse.needs_its_disk);
-        is_free
-            || is_stranded
-            || self.lateness.stragglers.contains(&host)
-            || self.members.usable_profile(host).is_none()
+        let is_leaving = self.members.usable_profile(host).is_none();
+        is_free || is_leaving || self.lateness.stragglers.contains(&host) || self.is_stranded(host, post)
     }
 
     /// Moves each unit to its home once it may and that has its rows, and writes out every host's duties.

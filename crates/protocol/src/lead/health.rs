@@ -19,6 +19,8 @@ use crate::{
 const DISK_SLACK: f64 = 4.0;
 /// ...and for longer than a sound one hesitates.
 const LEAST_STALL_S: f64 = 0.4;
+/// Units that are under way need no disk, and others store their snapshots. But those pile up behind one that hangs.
+const LONGEST_STALL_S: f64 = 2.0;
 /// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
 /// idle, that is no mere unevenness, and less of it is put up with.
 const HALF_IDLE: f64 = 0.4;
@@ -32,9 +34,7 @@ impl Lead {
         let pulse_of = |(worker, profile)| Some((worker, profile, post.heard(worker)?.pulse.as_ref()?));
         let pulses: Vec<_> = self.members.usable().filter_map(pulse_of).collect();
         let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(&pulses));
-        let is_stranded =
-            |(worker, _, pulse): &(_, _, &Pulse)| pulse.needs_its_disk && self.members.aside.contains_key(worker);
-        let some_are_stranded = pulses.iter().any(is_stranded);
+        let some_are_stranded = self.members.aside.keys().any(|&worker| self.is_stranded(worker, post));
 
         let former_stragglers = std::mem::take(&mut self.lateness.stragglers);
         self.lateness.reckon(self.highest_run.map(|run| run.job).unwrap_or_default(), &sightings);
@@ -57,6 +57,14 @@ impl Lead {
     pub(super) fn trouble_of(&self, now: Time, worker: WorkerId, profile: &Profile) -> Option<String> {
         let stall = self.quarantine.has(now, worker, Ailment::StalledDisk).then(|| Ailment::StalledDisk.to_string());
         profile.trouble.clone().or(stall).or(profile.failure.clone())
+    }
+
+    /// Whether a worker is set aside, with units that cannot get on there.
+    pub(super) fn is_stranded(&self, worker: WorkerId, post: &Post) -> bool {
+        let has_units = || self.members.usable_profile(worker).is_some_and(|profile| !profile.units.is_empty());
+        let is_stuck = |pulse: &Pulse| pulse.needs_its_disk || pulse.vitals.disk_wait_s > LONGEST_STALL_S;
+        let pulse = || post.heard(worker)?.pulse.as_ref();
+        self.members.aside.contains_key(&worker) && has_units() && pulse().is_none_or(is_stuck)
     }
 
     fn sightings(&self, pulses: &[(WorkerId, &Profile, &Pulse)], me: WorkerId) -> Vec<Sighting> {

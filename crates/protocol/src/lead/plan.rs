@@ -13,8 +13,8 @@ const COPIES_AT_ONCE: usize = 6;
 pub(super) const URGENT_COPY: Duration = Duration::from_millis(500);
 pub(super) const ROUTINE_COPY: Duration = Duration::from_secs(10);
 
-/// When each copy that is still wanted was first asked for, by the worker that should get it if all goes well.
-pub(super) type Requests = BTreeMap<(BlobName, WorkerId), Time>;
+/// When each copy that is still wanted was first asked for, by the workers that could take it.
+pub(super) type Requests = BTreeMap<(BlobName, Vec<WorkerId>), Time>;
 
 pub(super) struct Plan {
     pub briefings: BTreeMap<WorkerId, Briefing>,
@@ -37,8 +37,8 @@ impl Plan {
     /// Asks one of the `holders` to copy a blob to one of the `takers`, the best of each first, unless it has enough to
     /// copy already. So the most urgent must be asked for first.
     pub fn copy(&mut self, name: BlobName, holders: &[WorkerId], takers: &[WorkerId], expected: Duration) {
-        let Some(key) = takers.first().map(|&taker| (name, taker)) else { return };
-        if holders.is_empty() || self.requests.contains_key(&key) {
+        let key = (name, takers.to_vec());
+        if holders.is_empty() || takers.is_empty() || self.requests.contains_key(&key) {
             return;
         }
         let asked_at = self.earlier_requests.get(&key).copied();

@@ -45,10 +45,14 @@ impl Lead {
             let copies = versions.iter().filter(|(name, holder)| !is_aside(holder) || !is_held_better(name));
             let copies =
                 copies.filter_map(|&(name, holder)| Some((name.hash, self.members.contact(holder)?))).collect();
+            // A worker that its peers cannot all reach may be out of a client's reach too.
+            let has_detours = |worker| self.members.usable_profile(worker).is_some_and(|it| !it.detours.is_empty());
+            let goes_round = place.home.is_some_and(has_detours) && place.mirror.is_some_and(|it| !has_detours(it));
+            let (home, mirror) = if goes_round { (place.mirror, place.home) } else { (place.home, place.mirror) };
             Some(Location {
                 block,
-                home: place.home.and_then(|home| self.members.contact(home)),
-                mirror: place.mirror,
+                home: home.and_then(|home| self.members.contact(home)),
+                mirror,
                 copies,
                 is_lost: self.storage.lost.contains(&(dataset, block)),
             })

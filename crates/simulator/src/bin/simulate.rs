@@ -11,7 +11,7 @@ use std::{
 };
 
 use clap::Parser;
-use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate, simulate_series};
+use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate, simulate_series, simulate_sickness};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -28,6 +28,9 @@ struct Arguments {
     /// Takes each seed's fleet through a series of time steps instead.
     #[arg(long, conflicts_with = "varied")]
     series: bool,
+    /// Gives each seed's fleet one fault that lasts, instead of many that heal: a sick disk, path or processor.
+    #[arg(long, conflicts_with = "series")]
+    sick: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -54,11 +57,15 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, varied, series, replay, level, threads, stalls_over, most_failures } = Arguments::parse();
+    let Arguments { seeds, varied, series, sick, replay, level, threads, stalls_over, most_failures } =
+        Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let (simulate, command): (fn(_) -> _, _) =
-        if series { (simulate_series, "simulate --series") } else { (simulate, "simulate") };
+    let (simulate, command): (fn(_) -> _, _) = match (series, sick) {
+        (true, _) => (simulate_series, "simulate --series"),
+        (_, true) => (simulate_sickness, "simulate --sick"),
+        _ => (simulate, "simulate"),
+    };
     let step = if varied { VARIED_EVERY } else { 1 };
     let (began, next, totals) =
         (Instant::now(), AtomicU64::new(seeds.start.next_multiple_of(step)), Mutex::new(Totals::default()));

@@ -5,6 +5,7 @@ mod faults;
 #[cfg(test)]
 mod scenes;
 mod series;
+mod sickness;
 mod trials;
 mod users;
 
@@ -32,6 +33,13 @@ pub fn simulate_series(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(series::step_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet and users, with one fault that lasts.
+pub fn simulate_sickness(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, dice| {
+        sickness::work_through(simulation, dice).await
     })
 }
 

@@ -23,6 +23,9 @@ pub(crate) struct Disk {
     pub is_full: bool,
     /// Nothing is synced before this time.
     pub stalled_until: Duration,
+    /// No read ends, and this is when the first began.
+    pub reads_hang: bool,
+    hung_read: Option<Duration>,
     /// With the time at which each write began.
     unsynced: BTreeMap<BlobName, (Duration, Bytes)>,
     /// Deletions are not synced either.
@@ -36,6 +39,7 @@ pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage);
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
     pub(super) fn crash(&mut self, dice: &mut Dice) {
+        self.hung_read = None;
         let unsynced = std::mem::take(&mut self.unsynced).into_iter().map(|(name, (_, bytes))| (name, bytes));
         let doubtful = unsynced.chain(self.unlinked.drain(..));
         self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
@@ -53,9 +57,20 @@ impl Disk {
         }
     }
 
-    /// How long it has been over its oldest write.
+    /// How long it has been over its oldest read or write.
     pub(super) fn wait(&self, now: Duration) -> Duration {
-        self.unsynced.values().map(|(since, _)| now - *since).max().unwrap_or_default()
+        self.unsynced
+            .values()
+            .map(|(since, _)| *since)
+            .chain(self.hung_read)
+            .min()
+            .map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Begins a read, and says whether it will ever end.
+    pub(super) fn begin_reading(&mut self, now: Duration) -> bool {
+        self.hung_read = self.hung_read.or(self.reads_hang.then_some(now));
+        !self.reads_hang
     }
 
     pub fn image(&self) -> Image {

@@ -233,6 +233,7 @@ impl World {
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
+            Output::Load(_) | Output::Check(_) | Output::Copy { .. } if !slot.disk.begin_reading(now) => {}
             Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),
             Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),

@@ -2,6 +2,7 @@
 
 mod newton;
 mod polishing;
+mod sickness;
 mod storage;
 mod store;
 

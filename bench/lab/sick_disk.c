@@ -1,0 +1,34 @@
+// Preloaded into a worker, this makes its disk sick at a moment's notice.
+//
+// $SICK_DISK names a symbolic link, which says what is wrong for as long as it exists: "hung", "full" or "read-only".
+
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <errno.h>
+#include <fcntl.h>
+#include <stdarg.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static int is(const char *ailment) {
+    char said[16] = "";
+    return readlink(getenv("SICK_DISK"), said, sizeof said - 1) > 0 && !strcmp(said, ailment);
+}
+
+int fsync(int file) {
+    while (is("hung")) usleep(10000);
+    return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(file);
+}
+
+int open64(const char *path, int flags, ...) {
+    va_list rest;
+    va_start(rest, flags);
+    mode_t mode = va_arg(rest, mode_t);
+    va_end(rest);
+    if ((flags & O_ACCMODE) != O_RDONLY && (is("full") || is("read-only"))) {
+        errno = is("full") ? ENOSPC : EROFS;
+        return -1;
+    }
+    return ((int (*)(const char *, int, ...))dlsym(RTLD_NEXT, "open64"))(path, flags, mode);
+}

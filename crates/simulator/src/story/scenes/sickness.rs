@@ -1,0 +1,70 @@
+//! What a machine that is sick for good may cost a job, in simulated time.
+
+use std::{rc::Rc, time::Duration};
+
+use freewheel_protocol::{Reply, Request};
+
+use super::{order, play, problem, see_certified, submit};
+use crate::{Breach, Client, Fleet, Order, Problem, Simulation, Source, story::sickness::Sickness};
+
+const MOST_DELAY: Duration = Duration::from_secs(2);
+
+/// From its submission to its certificate.
+async fn time_a_job(simulation: &Simulation, client: &Client, order: &Order) -> Result<Duration, Breach> {
+    let (model, began) = (client.load(&order.problem).await?, simulation.now());
+    see_certified(client, client.submit(model, &Rc::new(order.clone())).await?).await?;
+    Ok(simulation.now() - began)
+}
+
+fn night(basin: &Rc<Problem>, night: u32) -> Order {
+    Order { rhs: Source::Night(night), ..order(&night.to_string(), basin) }
+}
+
+#[test]
+fn no_sickness_holds_a_job_up_for_long() {
+    for sickness in Sickness::ALL {
+        play(0..3, &[4, 4, 4], async move |simulation, client, dice| {
+            let basin = problem(simulation, "basin:side=12,seed=1", 12);
+            let calm = time_a_job(simulation, client, &night(&basin, 1)).await?;
+            let strike = async {
+                simulation.sleep(calm / 2).await;
+                sickness.strike(simulation, 20.0, dice)
+            };
+            let second = night(&basin, 2);
+            let (struck, _) = futures::join!(time_a_job(simulation, client, &second), strike);
+            let (struck, next) = (struck?, time_a_job(simulation, client, &night(&basin, 3)).await?);
+            println!("{sickness:?} {calm:.2?} {struck:.2?} {next:.2?}");
+            assert!(
+                struck.max(next) < 100 * calm + MOST_DELAY,
+                "{sickness:?}: {struck:?} and {next:?}, against {calm:?}"
+            );
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn a_worker_that_is_set_aside_says_why_and_is_taken_back_once_it_is_well() {
+    play(0..3, &[4], async |simulation, client, dice| {
+        let basin = problem(simulation, "basin:side=12,seed=1", 8);
+        see_certified(client, submit(client, &night(&basin, 1)).await?).await?;
+        let victim = Sickness::FullDisk.strike(simulation, 1.0, dice);
+        let view_after = async |number| {
+            time_a_job(simulation, client, &night(&basin, number)).await?;
+            simulation.sleep(Duration::from_secs(1)).await;
+            let Ok(Reply::Workers(workers, _)) = client.ask(Request::Workers { site: Fleet::site_name(0) }).await?
+            else {
+                panic!("the site has no workers")
+            };
+            Ok(workers.into_iter().find(|worker| worker.id == victim.id()).expect("it is listed"))
+        };
+        let sick = view_after(2).await?;
+        assert!(sick.aside.is_some_and(|why| why.contains("disk")) && sick.units.is_empty());
+
+        simulation.world()[victim].disk.is_full = false;
+        simulation.sleep(Duration::from_secs(20)).await;
+        let well = view_after(3).await?;
+        assert!(well.aside.is_none() && !well.units.is_empty());
+        Ok(())
+    });
+}
