@@ -36,7 +36,7 @@ const FEWEST_TO_SCATTER: usize = 16;
 const SLOW: f64 = 2.0;
 const CRAWLING: f64 = 8.0;
 /// A worker's slowdown is averaged over about this much of its busy time.
-const MEMORY_S: f64 = 0.5;
+const MEMORY_S: f64 = 0.2;
 
 /// What a worker's latest pulse says.
 #[derive(Clone, Copy)]
@@ -106,6 +106,9 @@ impl Lateness {
             account.charge(latest, slack * usual_slowdown, price_s);
             self.accounts.insert(latest.worker, account);
         }
+        // When the whole site turns slow at once, what is usual takes a while to follow.
+        let common_s = median(&sorted(self.accounts.values().map(|account| account.late_s))).unwrap_or_default();
+        self.accounts.values_mut().for_each(|account| account.late_s = (account.late_s - common_s).max(0.0));
         let paid = |account: &Account| {
             account.late_s / if account.latest.is_near_the_end { PRICE_NEAR_THE_END * price_s } else { price_s }
         };
@@ -253,6 +256,7 @@ mod tests {
     #[test]
     fn where_all_are_slow_none_is_a_straggler() {
         assert!(Site { slowdown: |_, _| 20.0, ..SITE }.reliefs().is_empty());
+        assert!(Site { slowdown: |_, second| if second > 5.0 { 40.0 } else { 1.0 }, ..SITE }.reliefs().is_empty());
     }
 
     #[test]

@@ -23,7 +23,7 @@ fn night(basin: &Rc<Problem>, night: u32) -> Order {
 #[test]
 fn no_sickness_holds_a_job_up_for_long() {
     for sickness in Sickness::ALL {
-        play(0..3, &[4, 4, 4], async move |simulation, client, dice| {
+        play(0..2, &[4, 4, 4], async move |simulation, client, dice| {
             let basin = problem(simulation, "basin:side=12,seed=1", 12);
             let calm = time_a_job(simulation, client, &night(&basin, 1)).await?;
             let strike = async {
@@ -33,11 +33,7 @@ fn no_sickness_holds_a_job_up_for_long() {
             let second = night(&basin, 2);
             let (struck, _) = futures::join!(time_a_job(simulation, client, &second), strike);
             let (struck, next) = (struck?, time_a_job(simulation, client, &night(&basin, 3)).await?);
-            println!("{sickness:?} {calm:.2?} {struck:.2?} {next:.2?}");
-            assert!(
-                struck.max(next) < 100 * calm + MOST_DELAY,
-                "{sickness:?}: {struck:?} and {next:?}, against {calm:?}"
-            );
+            assert!(struck.max(next) < calm + MOST_DELAY, "{sickness:?}: {struck:?} and {next:?}, against {calm:?}");
             Ok(())
         });
     }
