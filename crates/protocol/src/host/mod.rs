@@ -132,6 +132,10 @@ impl Host {
         self.briefing.work.running
     }
 
+    pub fn is_making(&self) -> bool {
+        !self.briefing.makes.is_empty()
+    }
+
     /// How long it takes to sweep each of its blocks once.
     pub fn sweep(&self) -> Duration {
         Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())

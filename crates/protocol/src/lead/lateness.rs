@@ -35,7 +35,7 @@ const FEWEST_TO_SCATTER: usize = 16;
 /// A straggler that is this many times slower than usual is sick, and not just overloaded.
 const SLOW: f64 = 2.0;
 const CRAWLING: f64 = 8.0;
-/// A worker's slowdown is averaged over about this much of its busy time.
+/// A worker's slowdown is averaged over about this long.
 const MEMORY_S: f64 = 0.2;
 
 /// What a worker's latest pulse says.
@@ -161,7 +161,7 @@ impl Account {
         // A worker with time to spare keeps up with its news, however slow it is.
         let idle_s = (elapsed_s - busy_s).max(0.0);
         let rent_s = busy_s - tolerated * stint.due_s / next.overload.max(1.0) - idle_s;
-        self.lately = self.lately.then((-busy_s / MEMORY_S).exp(), stint);
+        self.lately = self.lately.then((-elapsed_s / MEMORY_S).exp(), stint);
         self.since_late = if self.late_s > 0.0 { self.since_late.then(1.0, stint) } else { Stint::default() };
         // One pulse never pays a whole price, since it may tell of a pause that is over.
         let most_s = (STEEPEST * elapsed_s).min(ON_THE_WAY * price_s);

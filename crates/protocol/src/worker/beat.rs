@@ -36,7 +36,7 @@ impl Running {
     }
 
     pub(super) fn is_busy(&self) -> bool {
-        self.host.is_busy() || self.lead.as_ref().is_some_and(Lead::is_busy)
+        self.host.is_busy() || self.host.is_making() || self.lead.as_ref().is_some_and(Lead::is_busy)
     }
 
     fn busy_beat(&self) -> Duration {
