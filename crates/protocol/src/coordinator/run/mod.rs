@@ -32,6 +32,8 @@ pub(super) struct Run {
     pub timing: Timing,
     pub supervisor: Supervisor,
     pub is_last_method: bool,
+    /// Some block of the vector that it started from could not be found, and started from zero.
+    pub has_lost_its_guess: bool,
     pub vigil: Vigil,
     pub job: JobSoFar,
 }
@@ -152,6 +154,7 @@ impl Coordinator {
         missing.extend(sites.blocks_out_of_reach(&run.layout, is_paused));
         missing.sort();
         missing.dedup();
+        run.has_lost_its_guess |= !sites.missing(&run.layout, run.order.guess.as_slice()).is_empty();
         let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {

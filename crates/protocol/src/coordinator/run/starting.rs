@@ -142,8 +142,18 @@ impl Coordinator {
             (Progress::of(order.run), Timing::new(now, bias, layout.blocks.len()), Vigil::new(now));
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.latest_run = Some(order);
-        self.run =
-            Some(Run { order, layout, progress, snapshot: None, timing, supervisor, is_last_method, vigil, job });
+        self.run = Some(Run {
+            order,
+            layout,
+            progress,
+            snapshot: None,
+            timing,
+            supervisor,
+            is_last_method,
+            has_lost_its_guess: false,
+            vigil,
+            job,
+        });
     }
 
     pub(super) fn methods_after(&self, order: RunOrder, layout: &Layout) -> Vec<Method> {

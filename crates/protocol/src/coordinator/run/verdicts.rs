@@ -92,6 +92,12 @@ impl Coordinator {
                 self.restart(now, None, false);
             }
             (Verdict::Scratched(norm), _) => self.leave_polishing(now, norm),
+            // From a spoilt vector it was no refinement, and could only reach the same floor again.
+            (Verdict::Stalled, _) if run.has_lost_its_guess && run.job.refined_from.is_finite() => {
+                run.note(now, format!("a part of its best vector had been lost, so the {method} method started again"));
+                let norm = self.edit_running_job(now).report.map_or(f64::INFINITY, |report| report.residual.norm);
+                self.start_over(now, method, 2.0 * norm);
+            }
             (verdict @ (Verdict::Stalled | Verdict::Rough), _) => {
                 if run.is_linearised() && run.job.newton.forgives_stall() {
                     return;
@@ -145,8 +151,12 @@ impl Coordinator {
         let run = self.run.as_mut().expect("only a run is judged");
         let method = run.order.method_of_job();
         run.note(now, format!("the vector needed more than polishing, so the {method} method took it up again"));
-        // The checkpoint may have lost a block. Then no later one should have to beat what it once was.
-        run.job.refined_from = f64::INFINITY;
+        self.start_over(now, method, norm);
+    }
+
+    /// The checkpoint may have lost a block. Then no later one should have to beat what it once was, but only this `norm`.
+    fn start_over(&mut self, now: Time, method: Method, norm: f64) {
+        self.run.as_mut().expect("only a run is judged").job.refined_from = f64::INFINITY;
         if let Some(checkpoint) = self.edit_running_job(now).checkpoint.as_mut().filter(|_| norm.is_finite()) {
             checkpoint.residual_norm = norm;
         }
