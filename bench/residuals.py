@@ -73,9 +73,10 @@ def groundwater(system, h, only_outer=False):
         return np.clip(head - bottom, least * thickness, thickness)
 
     cell, bottom, thickness, *_ = tagged(0)
-    own_wet, pumped_part = np.zeros_like(h), np.zeros_like(h)
+    own_wet, own_part, pumped_part = np.zeros((3, h.size), h.dtype)
     pumped_part[cell] = np.minimum(wet(h[cell], bottom, thickness, 0) / (1e-3 * thickness), 1)
     own_wet[cell] = wet(h[cell], bottom, thickness)
+    own_part[cell] = own_wet[cell] / thickness
 
     cell, conductance, stage, floor, *_ = tagged(1)
     np.add.at(out, cell, conductance * (np.maximum(h[cell], floor) - stage))
@@ -96,6 +97,14 @@ def groundwater(system, h, only_outer=False):
 
     cell, rate, *_ = tagged(5)
     np.add.at(out, cell, rate * pumped_part[cell])
+
+    cell, entry, fixed_head, bottom, thickness, conductance, *_ = tagged(6)
+    other = beyond(cell, entry, fixed_head)
+    wet_part = np.where(h[cell] > other, own_part[cell], wet(other, bottom, thickness) / thickness)
+    cross(cell, entry, conductance * wet_part * (h[cell] - other))
+
+    cell, rate, surface, depth, *_ = tagged(7)
+    np.add.at(out, cell, rate * np.clip(1 - (surface - h[cell]) / depth, 0, 1))
 
     cell = system.rows[unnamed]
     cross(cell, system.indices[unnamed], -system.data[unnamed] * (h[cell] - h[system.indices[unnamed]]))

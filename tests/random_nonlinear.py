@@ -6,15 +6,12 @@ The tests run a few. For thousands: `PYTHONPATH=bench:python .venv/bin/python te
 import collections
 import sys
 import tempfile
-from pathlib import Path
 
 import numpy as np
 
 import freewheel
-from freewheel.groundwater import Aquifer, Boundary, Plan, Storage, Stresses
-from freewheel.groundwater.balance import Past, Setting
-from freewheel.groundwater.equations import Equations
-from residuals import Saved
+from freewheel.groundwater import Aquifer, Barriers, Plan, Storage, Stresses
+from random_aquifers import DOWN, Problem
 
 WIDE = np.longdouble
 assert np.finfo(WIDE).eps < 1e-18, "these checks need a long double that is longer than a double"
@@ -53,39 +50,31 @@ def setting(random):
     thickness, area = random.uniform(5, 30, count), plan.area.repeat(layers)
     bottom = 20 - thickness.reshape(-1, layers).cumsum(axis=1).ravel()
     k, convertible = units * random.lognormal(0, spread, count), random.random(count) < random.choice([0, 0.5, 1])
-    storage = Storage(random.uniform(0, 1e-3, count), random.uniform(0, 0.3, count), convertible)
-    faces, everywhere = plan.faces(thickness, k, k, k / 10), np.ones(count, bool)
-    ground = Aquifer(
-        everywhere, bottom + thickness, bottom, area, convertible, faces, str, storage, random.random() < 0.3
-    )
+    storage = Storage(random.uniform(0, 1e-3, count), convertible, random.uniform(0, 0.3, count))
+    faces, formulation = plan.faces(thickness), "perched" if random.random() < 0.3 else "standard"
+    cells = np.ones(count, bool), bottom + thickness, bottom, area, (k, k, k / 10), convertible
+    ground = Aquifer(*cells, faces, str, storage, formulation)
 
     def some(most):
         cells = random.integers(0, count, random.integers(1, most + 1))
         return cells, random.uniform(16, 24, cells.size), units * random.lognormal(3, spread, cells.size)
 
-    river_cells, stages, beds = some(count)
-    boundaries = [
-        Boundary.drains(*some(count)),
-        Boundary.rivers(river_cells, stages, beds, stages - random.uniform(0, 2, stages.size)),
-        Boundary.general_heads(*some(2)),
-        Boundary.wells(np.arange(count), k * random.normal(0.2, 1, count)),
-    ]
-    stresses = Stresses(np.where((random.random(count) < 0.05) & (np.arange(count) > 0), 20.0, np.nan), boundaries)
-    walls = (random.random(faces.first.size) < 0.1) * ~faces.vertical / units, np.ones(faces.first.size)
-    past = Past(random.uniform(17, 22, count), random.lognormal(3, 2) / units) if random.random() < 0.3 else None
-    return Setting(ground, stresses, walls, past)
+    stresses, (river_cells, stages, beds) = Stresses(np.full(count, np.nan)), some(count)
+    stresses.add("drains", *some(count))
+    stresses.add("rivers", river_cells, stages, beds, stages - random.uniform(0, 2, stages.size))
+    stresses.add("general_heads", *some(2))
+    stresses.add("wells", np.arange(count), k * random.normal(0.2, 1, count))
+    stresses.fixed_heads[(random.random(count) < 0.05) & (np.arange(count) > 0)] = 20.0
+    walled = (random.random(faces.first.size) < 0.1) & (faces.axis != DOWN)
+    stresses.barriers.append(Barriers(faces.first[walled], faces.second[walled], np.full(walled.sum(), units)))
+    if random.random() < 0.3:
+        return Problem(ground, stresses, random.uniform(17, 22, count), random.lognormal(3, 2) / units)
+    return Problem(ground, stresses, np.full(count, 20.0))
 
 
 def aquifer(random):
-    place = setting(random)
-    system, b = Equations(place, place.aquifer.active, np.full(place.aquifer.active.size, 20.0)).system()
-    if not isinstance(system, freewheel.Nonlinear):
-        return aquifer(random)
-    with tempfile.TemporaryDirectory() as folder:
-        system.save(Path(folder))
-        np.save(Path(folder, "b.npy"), b)
-        saved = Saved(Path(folder))
-        return system, b, saved.residual, saved.scale, None
+    problem = setting(random)
+    return problem, None, lambda x: problem.balance(x)[0], lambda x: problem.balance(x)[1], None
 
 
 def trial(make, seed):
@@ -97,7 +86,9 @@ def trial(make, seed):
     if solution is not None and solution.any() and random.random() < 0.5:
         aim = {"max_error": rtol * float(abs(solution).max())}
     try:
-        result = freewheel.solve(problem, b, **aim, blocks=random.integers(1, 6), workers=2, time_limit_s=60)
+        with tempfile.TemporaryDirectory() as folder:
+            system = problem.save(folder) if isinstance(problem, Problem) else problem
+            result = freewheel.solve(system, b, **aim, blocks=random.integers(1, 6), workers=2, time_limit_s=60)
     except freewheel.NotCertified as failure:
         return rtol, failure.job.message
 

@@ -5,6 +5,7 @@ import pytest
 import xarray as xr
 from flopy import mf6
 
+import modflow_cases
 from freewheel import BadInput, layered, modflow
 from support import freewheel
 
@@ -85,6 +86,26 @@ def test_a_file_on_a_cluster_gives_the_same_heads_and_they_can_be_saved(valley, 
     result = layered.solve(tmp_path / name, cluster=connected)
     xr.testing.assert_allclose(result["head"], layered.solve(valley)["head"], rtol=1e-7)
     write(result, tmp_path / f"heads-{name}")
+
+
+def test_upstream_weighting_and_evapotranspiration_give_modflows_heads():
+    land, plan = modflow_cases.LAND, ("y", "x")
+    hillside = xr.Dataset(
+        {"top": (plan, land), "k": (plan, modflow_cases.K), "convertible": True},
+        {"layer": [1], "y": 50.0 * np.arange(6), "x": 80.0 * np.arange(12)},
+    )
+    hillside["fixed_head"] = (hillside.top - 1).where(hillside.x == 0)
+    evaporation = {
+        f"evapotranspiration_{name}": it for name, it in (("surface", hillside.top), ("rate", 4e-3), ("depth", 5.0))
+    }
+    with np.load(modflow_cases.RECORDED) as recorded:
+        for name, model in {
+            "thin sheet": hillside.assign(bottom=hillside.top - 6, recharge=2e-5, upstream_weighting=True),
+            "evaporation": hillside.assign(bottom=hillside.top - 150, recharge=2e-3, **evaporation),
+        }.items():
+            result = layered.solve(model, rtol=1e-10)
+            assert result["head"].values == pytest.approx(recorded[name][0], abs=2e-5)
+    assert 0 < result.outflow.sel(boundary="evapotranspiration") < result.inflow.sel(boundary="recharge")
 
 
 def test_a_closed_basin_rises_by_its_recharge_over_its_yield(valley):

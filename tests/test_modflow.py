@@ -11,6 +11,7 @@ import pytest
 from flopy import mf6
 from scipy.special import erfc
 
+import modflow_cases
 from freewheel import BadInput, NotCertified, modflow
 
 
@@ -67,11 +68,24 @@ def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
     assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-13).heads)) <= 1e-6
 
 
+@pytest.mark.filterwarnings("error")
+@pytest.mark.parametrize("name", modflow_cases.CASES)
+def test_cells_that_dry_wet_again_and_evaporate_have_modflows_heads(tmp_path, name):
+    """MODFLOW rounds off the corners of a cell's wet part over a millionth of its thickness, and we do not."""
+    simulation = modflow_cases.hillside(tmp_path, **modflow_cases.CASES[name])
+    run = modflow.run(simulation.sim_path, hds=tmp_path / "ours.hds")
+    with flopy.utils.HeadFile(tmp_path / "ours.hds") as ours, np.load(modflow_cases.RECORDED) as recorded:
+        assert abs(ours.get_alldata() - recorded[name]).max() <= 2e-5
+    inflow, outflow = np.sum(list(run.budget.values()), axis=0)
+    assert inflow == pytest.approx(outflow, rel=1e-6)
+    if name == "wets again":
+        assert (run.steps[0].dry & ~run.steps[2].dry & run.steps[4].dry).any()
+
+
 AWKWARD_REFUSALS = {
     "bare_exponent": "cannot read .*m.rch",
     "d_exponent_array": "cannot read .*m.npf",
     "dimensions_file": "cannot read .*m.npf",
-    "drying_ss_dis_150": "column 8 is joined to nothing",
     "factor_zero": "FACTOR 0",
     "list_comments": "cannot read .*m.wel",
     "options_file_auxmult": "OPEN/CLOSE for the OPTIONS block in WEL",
@@ -85,6 +99,7 @@ AWKWARD_REFUSALS = {
     "well_in_inactive_cell": "which is inactive",
     "zero_k33": "positive conductivity",
 }
+AWKWARD_WARNINGS = {"drying_ss_dis_150": "dry", "initially_dry": "dry", "perched_ss_dis_81": "water is perched"}
 
 
 def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tmp_path):
@@ -105,7 +120,8 @@ def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tm
                 differing[folder.name] = " ".join(str(warning.message) for warning in heard)
     assert len(folders) == 64 and refused.keys() == AWKWARD_REFUSALS.keys()
     assert [name for name, words in AWKWARD_REFUSALS.items() if not re.search(words, refused[name])] == []
-    assert list(differing) == ["perched_ss_dis_81"] and "water is perched" in differing["perched_ss_dis_81"]
+    assert differing.keys() == AWKWARD_WARNINGS.keys()
+    assert [name for name, words in AWKWARD_WARNINGS.items() if words not in differing[name]] == []
 
 
 def test_a_period_with_no_blank_line_before_it_is_read_or_else_refused(build, tmp_path):
@@ -185,7 +201,7 @@ def test_a_dry_cell_is_marked_and_passes_its_recharge_down(build, tmp_path):
     dis, npf = strip(1, nlay=2, botm=[8.0, 0.0]), {"k": 1.0, "icelltype": [1, 0]}
     with pytest.warns(RuntimeWarning, match="dry.*layer 1, row 1, column 1"):
         found = heads(build(dis=dis, npf=npf, rcha={"recharge": 0.1}, ghb=[((1, 0, 0), 2, 1)]), hds=tmp_path / "h")
-    assert found == pytest.approx([np.nan, 5], nan_ok=True)
+    assert found == pytest.approx([6, 5])
     with flopy.utils.HeadFile(tmp_path / "h") as file:
         assert file.get_data()[0, 0, 0] == -1e30
 
@@ -271,17 +287,25 @@ def test_a_drain_alone_holds_the_heads_even_if_they_start_below_it(build):
     assert found == pytest.approx([17, 18, 19])
 
 
-def test_a_well_that_runs_dry_stops_and_its_neighbours_recover(build):
+def test_a_well_that_runs_dry_all_but_stops_and_its_neighbours_recover(build):
     simulation = build(dis=strip(9), npf={"k": 2.0, "icelltype": 1}, chd=[at(0, 10.0)], wel=[at(8, -50.0)])
-    with pytest.warns(RuntimeWarning, match=r"dry \(1, .*column 9"):
-        assert heads(simulation) == pytest.approx([10] * 8 + [np.nan], nan_ok=True)
+    with pytest.warns(RuntimeWarning, match=r"too dry.*\(1, .*column 9"):
+        assert heads(simulation) == pytest.approx([10] * 8 + [0], abs=1e-3)
+
+
+def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_passes(build):
+    npf, newton = {"k": 2.0, "icelltype": 1}, {"newtonoptions": "NEWTON UNDER_RELAXATION"}
+    simulation = build(dis=strip(2), npf=npf, chd=[at(0, 10.0)], wel=[at(1, -500.0)], model=newton)
+    with pytest.warns(RuntimeWarning, match="too dry"):
+        assert modflow.run(simulation).budget["wells"].outflow == pytest.approx(12 * 10 / 20 * 10, rel=1e-3)
 
 
 @pytest.mark.parametrize(
     ("changes", "message"),
     [
-        ({"evta": {}}, "package EVTA"),
-        ({"model": {"newtonoptions": "NEWTON"}}, "NEWTON in NAM"),
+        ({"buy": {}}, "package BUY"),
+        ({"model": {"newtonoptions": "NEWTON"}, "npf": {"perched": True}}, "PERCHED in NPF cannot be used with NEWTON"),
+        ({"evt": {"nseg": 1, "stress_period_data": [at(1, 9.0, 0.1, 0.0)]}}, "column 2 has wrong values for its evapo"),
         ({"npf": {"xt3doptions": True}}, "XT3D in NPF"),
         ({"npf": {"angle1": 30.0, "thickstrt": True}}, "THICKSTRT in NPF.*ANGLE1 in NPF"),
         ({"wel": {"stress_period_data": [at(1, -1.0)], "auto_flow_reduce": 0.1}}, "AUTO_FLOW_REDUCE in WEL"),

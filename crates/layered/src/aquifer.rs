@@ -7,6 +7,7 @@ use std::{
 
 use freewheel_model::{
     Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Tile,
+    groundwater::Formulation,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
 use serde::{Deserialize, Serialize};
@@ -26,16 +27,18 @@ const OF_WELLS_IN_TIME: &[&str] = &["well", "time"];
 const WELLS: [&str; 4] = ["well_y", "well_x", "well_layer", "well_rate"];
 
 /// Variables that come all together or not at all, and the dimensions along which they may vary.
-const VARIABLES: [(&[&str], &[&str]); 16] = [
+const VARIABLES: [(&[&str], &[&str]); 18] = [
     (&["top"], OF_COLUMNS),
     (&["bottom", "k"], OF_CELLS),
     (&["k_vertical"], OF_CELLS),
     (&["active"], OF_CELLS),
     (&["convertible"], OF_CELLS),
+    (&["upstream_weighting"], &[]),
     (&["initial_head"], OF_CELLS),
     (&["specific_storage"], OF_CELLS),
     (&["specific_yield"], OF_CELLS),
     (&["recharge"], OF_COLUMNS_IN_TIME),
+    (&["evapotranspiration_rate", "evapotranspiration_surface", "evapotranspiration_depth"], OF_COLUMNS_IN_TIME),
     (&["fixed_head"], OF_CELLS_IN_TIME),
     (&["barrier_x"], OF_CELLS_IN_TIME),
     (&["barrier_y"], OF_CELLS_IN_TIME),
@@ -53,6 +56,7 @@ pub struct Aquifer {
     pub layers: Vec<f64>,
     /// The end of each step. A steady model has none.
     times: Vec<f64>,
+    pub(crate) formulation: Formulation,
 }
 
 /// All that it takes to cut a model.
@@ -60,7 +64,7 @@ pub struct Aquifer {
 pub struct Summary {
     pub grid: Grid,
     pub times: Vec<f64>,
-    /// Whether it has a water table, drains or rivers.
+    /// Whether it has a water table, drains, rivers or evapotranspiration.
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
     pub has_mask: bool,
@@ -85,14 +89,20 @@ impl Aquifer {
             store.data().find(|name| store.get(name).is_some_and(|it| it.length("time").is_some()))
         {
             return Err(invalid!("{name} varies along time, but the model has no coordinate time"));
-        } else if ["fixed_head", "river_stage", "drain_elevation", "general_head"].into_iter().any(has) {
+        } else if ["fixed_head", "river_stage", "drain_elevation", "general_head", "evapotranspiration_rate"]
+            .into_iter()
+            .any(has)
+        {
             Vec::new()
         } else {
             return Err(invalid!(
                 "nothing holds the level of the water: give a fixed or general head, a river or a drain"
             ));
         };
-        Ok(Self { store, y, x, layers, times })
+        let upstream_weighting = store.get("upstream_weighting").map(|flag| flag.list("layer", 1)).transpose()?;
+        let is_newton = upstream_weighting.is_some_and(|flag| flag[0] > 0.0);
+        let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
+        Ok(Self { store, y, x, layers, times, formulation })
     }
 
     pub fn grid(&self) -> Grid {
@@ -107,7 +117,8 @@ impl Aquifer {
             }
             by_cell => by_cell.is_some(),
         };
-        let switches = ["river_stage", "drain_elevation"].into_iter().any(|name| self.has(name));
+        let switches =
+            ["river_stage", "drain_elevation", "evapotranspiration_rate"].into_iter().any(|name| self.has(name));
         let mut gaps = Vec::new();
         for name in self.store.data() {
             gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));

@@ -1,5 +1,5 @@
-//! A layered groundwater model that xarray wrote to Zarr, as equations: MODFLOW 6's standard formulation, by finite
-//! volumes (Langevin and others 2017). docs/python.md lists the variables.
+//! A layered groundwater model that xarray wrote to Zarr, as equations, which [`freewheel_model::groundwater`]
+//! assembles. docs/python.md lists the variables.
 //!
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
 //! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
@@ -19,7 +19,6 @@ mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
-pub use budget::{Budget, Exchange, Flow};
 pub use inventory::Inventory;
 pub use seal::{Sealed, check_seal, seal};
 pub use window::Window;

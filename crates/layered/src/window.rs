@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use freewheel_model::{
     BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile, TilePoints,
+    groundwater::Balance,
     kind::{Terms, groundwater::Groundwater},
 };
 
-use crate::{Aquifer, active, balance::Balance, invalid, store::Field};
+use crate::{Aquifer, active, invalid, store::Field};
 
 /// A row, a column and a layer.
 pub(crate) type Cell = [u32; 3];
@@ -51,6 +52,7 @@ fields! {
     river_stage = NONE, river_conductance = NONE, river_bottom = NONE,
     drain_elevation = NONE, drain_conductance = NONE,
     general_head = NONE, general_head_conductance = NONE,
+    evapotranspiration_rate = NONE, evapotranspiration_surface = NONE, evapotranspiration_depth = NONE,
 }
 
 impl<'a> Window<'a> {
@@ -84,16 +86,16 @@ impl<'a> Window<'a> {
 
     /// The block's rows and its right-hand side.
     pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
-        let (mut balance, mut flaw) = (Balance::default(), Ok(()));
+        let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
         let (mut rhs, mut starts, mut numbers) = (Vec::new(), vec![0], Vec::new());
         let patch = self.points.patch(|row, column, layer| {
+            let mut stencil = [0.0; 7];
             if flaw.is_ok() {
-                flaw = self.balance([row, column, layer], rhs.len(), &mut balance);
+                flaw = self.balance([row, column, layer], rhs.len(), &mut balance).map(|made| stencil = made);
             }
-            rhs.push(balance.store(&mut numbers));
+            rhs.push(balance.write(&mut numbers));
             starts.push(numbers.len() as u64);
-            // After a flaw the balance is that of an earlier cell, which may have other neighbours.
-            if flaw.is_ok() { balance.stencil } else { [0.0; 7] }
+            stencil
         });
         flaw?;
         if self.layout.nonlinear.is_none() && !numbers.is_empty() {
@@ -111,16 +113,6 @@ impl<'a> Window<'a> {
 
     pub(crate) fn is_active(&self, cell: Cell) -> bool {
         self.at(&self.fields.active, cell) > 0.0
-    }
-
-    pub(crate) fn is_convertible(&self, cell: Cell) -> bool {
-        self.at(&self.fields.convertible, cell) > 0.0
-    }
-
-    pub(crate) fn thickness(&self, cell @ [row, column, layer]: Cell) -> f64 {
-        let Fields { top, bottom, .. } = &self.fields;
-        let top = if layer == 0 { self.at(top, cell) } else { self.at(bottom, [row, column, layer - 1]) };
-        top - self.at(bottom, cell)
     }
 
     /// `point` is the cell's place among the stored rows.
@@ -141,26 +133,15 @@ impl<'a> Window<'a> {
 
     /// What a cell's neighbours rely on. Its own boundaries are checked as they are met.
     fn check(&self) -> Result<()> {
-        let (fields, is_positive) = (&self.fields, |number: f64| number > 0.0 && number.is_finite());
         if let Some(&cell) = self.wells.keys().find(|&&cell| !self.is_active(cell)) {
             return Err(self.refuse(cell, INACTIVE_WELL));
         }
         for cell in cells(&self.tile, self.grid).filter(|&cell| self.is_active(cell)) {
-            let at = |field| self.at(field, cell);
-            let claim = if !is_positive(self.thickness(cell)) {
-                "must have its top above its bottom"
-            } else if !is_positive(at(&fields.k)) || !is_positive(at(&fields.k_vertical)) {
-                "must have a positive conductivity"
-            } else if at(&fields.fixed_head).is_infinite() {
-                "must have a finite fixed head"
-            } else if self.is_convertible(cell) && at(&fields.fixed_head) <= at(&fields.bottom) {
-                "has a fixed head that is not above its bottom"
-            } else if at(&fields.barrier_x) < 0.0 || at(&fields.barrier_y) < 0.0 {
-                "has a negative barrier"
-            } else {
-                continue;
-            };
-            return Err(self.refuse(cell, claim));
+            self.ground(cell).check().map_err(|flaw| self.refuse(cell, flaw))?;
+            if [&self.fields.barrier_x, &self.fields.barrier_y].into_iter().any(|barrier| self.at(barrier, cell) < 0.0)
+            {
+                return Err(self.refuse(cell, "has a negative barrier"));
+            }
         }
         Ok(())
     }

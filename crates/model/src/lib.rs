@@ -22,6 +22,7 @@ mod fixed_point;
 mod formats;
 mod gallery;
 mod grid;
+pub mod groundwater;
 mod hash;
 mod input;
 pub mod inspection;

@@ -20,6 +20,7 @@ fn terms() -> impl Strategy<Value = Term> {
             far,
             wall
         }),
+        extents().prop_map(move |extent| Term::Upstream { beyond, extent, conductance: 1.0 }),
         (any::<bool>(), -1.0..1.0, -1.0..1.0).prop_map(move |(is_upper, top, lip)| Term::Fall {
             beyond,
             conductance: 1.0,

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ..records import Vector
-from .aquifer import Cells, Faces, Mask
+from .aquifer import ALONG_X, ALONG_Y, DOWN, Cells, Faces, Mask
 
 
 @dataclass(frozen=True)
@@ -54,25 +54,16 @@ class Plan:
         area = abs(np.bincount(column, twice_triangle)) / 2
         return cls(area, column[one], column[other], width[one], near, far, np.zeros(one.size, bool))
 
-    def faces(self, thickness: Vector, k_x: Vector, k_y: Vector, k_z: Vector) -> Faces:
+    def faces(self, thickness: Vector) -> Faces:
         number = np.arange(thickness.size).reshape(self.area.size, -1)
-        layers = number.shape[1]
-        first, second = number[self.first].ravel(), number[self.second].ravel()
-        upper, lower = number[:, :-1].ravel(), number[:, 1:].ravel()
-        along_y = self.along_y.repeat(layers)
-
-        def resistance(beside: Cells, distance: Vector, stacked: Cells) -> Vector:
-            conductivity = np.concatenate([np.where(along_y, k_y[beside], k_x[beside]), k_z[stacked]])
-            with np.errstate(divide="ignore", invalid="ignore"):
-                return np.asarray(np.concatenate([distance.repeat(layers), thickness[stacked] / 2]) / conductivity)
-
+        layers, upper, lower = number.shape[1], number[:, :-1].ravel(), number[:, 1:].ravel()
         return Faces(
-            first=np.concatenate([first, upper]),
-            second=np.concatenate([second, lower]),
-            vertical=np.arange(first.size + upper.size) >= first.size,
+            first=np.concatenate([number[self.first].ravel(), upper]),
+            second=np.concatenate([number[self.second].ravel(), lower]),
+            axis=np.concatenate([np.where(self.along_y, ALONG_Y, ALONG_X).repeat(layers), np.full(upper.size, DOWN)]),
             size=np.concatenate([self.width.repeat(layers), self.area.repeat(layers - 1)]),
-            first_resistance=resistance(first, self.first_distance, upper),
-            second_resistance=resistance(second, self.second_distance, lower),
+            first_distance=np.concatenate([self.first_distance.repeat(layers), thickness[upper] / 2]),
+            second_distance=np.concatenate([self.second_distance.repeat(layers), thickness[lower] / 2]),
         )
 
 

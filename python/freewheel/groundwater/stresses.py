@@ -1,54 +1,16 @@
-"""What acts on an aquifer for a while: fixed heads, boundaries that give or take water, and barriers."""
+"""What acts on an aquifer for a while: fixed heads, what gives or takes water, and barriers."""
 
 from dataclasses import dataclass, field
-from typing import Self
+from typing import Literal
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from ..errors import BadInput
 from ..records import Vector
-from .aquifer import Aquifer, Cells, Mask
+from .aquifer import DOWN, Aquifer, Cells
 
-
-@dataclass(frozen=True)
-class Boundary:
-    """Gives each of its cells `rate + conductance · (stage − max(head, floor))`. Every kind is a case of that."""
-
-    kind: str
-    cells: Cells
-    rate: Vector | float = 0.0
-    conductance: Vector | float = 0.0
-    stage: Vector | float = 0.0
-    floor: Vector | float = -np.inf
-    sinks: bool = False
-    """Whether its water passes through dry cells to the first wet one below."""
-
-    def reached(self, aquifer: Aquifer, wet: Mask) -> Cells:
-        """The cells that get its water."""
-        cells = self.cells
-        while self.sinks and (passes := ~wet[cells] & (aquifer.below[cells] >= 0)).any():
-            cells = np.where(passes, aquifer.below[cells], cells)
-        return cells
-
-    @classmethod
-    def wells(cls, cells: Cells, rate: Vector) -> Self:
-        return cls("wells", cells, rate)
-
-    @classmethod
-    def recharge(cls, cells: Cells, rate: Vector, sinks: bool = True) -> Self:
-        return cls("recharge", cells, rate, sinks=sinks)
-
-    @classmethod
-    def general_heads(cls, cells: Cells, head: Vector, conductance: Vector) -> Self:
-        return cls("general heads", cells, conductance=conductance, stage=head)
-
-    @classmethod
-    def rivers(cls, cells: Cells, stage: Vector, conductance: Vector, bottom: Vector) -> Self:
-        return cls("rivers", cells, conductance=conductance, stage=stage, floor=bottom)
-
-    @classmethod
-    def drains(cls, cells: Cells, elevation: Vector, conductance: Vector) -> Self:
-        return cls("drains", cells, conductance=conductance, stage=elevation, floor=elevation)
+Kind = Literal["recharge", "wells", "rivers", "drains", "general_heads", "evapotranspiration"]
 
 
 @dataclass(frozen=True)
@@ -65,27 +27,21 @@ class Barriers:
 class Stresses:
     fixed_heads: Vector
     """For each cell, and NaN where the head is free."""
-    boundaries: list[Boundary] = field(default_factory=list)
+    tables: dict[Kind, Vector] = field(default_factory=dict)
+    """A row for each stress: its cell, and then its values."""
     barriers: list[Barriers] = field(default_factory=list)
 
-    def check(self, aquifer: Aquifer) -> None:
-        aquifer.require(~np.isinf(self.fixed_heads), "must have a finite fixed head")
-        would_be_dry = aquifer.convertible & (self.fixed_heads <= aquifer.bottom)
-        aquifer.require(~would_be_dry, "has a fixed head that is not above its bottom")
-        for boundary in self.boundaries:
-            rate, conductance, stage, floor, cells = np.broadcast_arrays(
-                boundary.rate, boundary.conductance, boundary.stage, boundary.floor, boundary.cells
-            )
-            is_valid = np.isfinite(rate + conductance + stage) & (conductance >= 0) & (floor <= stage)
-            advice = "each value must be finite, no conductance negative, and no river's bottom above its stage"
-            aquifer.require(is_valid, f"has wrong values for its {boundary.kind}: {advice}", cells)
+    def add(self, kind: Kind, cells: Cells, *values: ArrayLike) -> None:
+        """The values are the columns that docs/groundwater.md lists, which are in the order of MODFLOW's."""
+        rows = np.column_stack(np.broadcast_arrays(cells, *values)).astype(np.float64)
+        self.tables[kind] = np.concatenate([self.tables.get(kind, rows[:0]), rows])
 
     def walls(self, aquifer: Aquifer) -> tuple[Vector, Vector]:
         """For each face, the resistance of its barriers and the factor on its conductance."""
         faces, count = aquifer.faces, aquifer.active.size
         resistance, factor = np.zeros(faces.first.size), np.ones(faces.first.size)
         for barriers in self.barriers:
-            keys = np.where(faces.vertical, -1, faces.first * count + faces.second)
+            keys = np.where(faces.axis == DOWN, -1, faces.first * count + faces.second)
             wanted = np.minimum(barriers.one, barriers.other) * count + np.maximum(barriers.one, barriers.other)
             if (missing := np.flatnonzero(~np.isin(wanted, keys))).size:
                 one, other = (aquifer.name(cells[missing[0]]) for cells in (barriers.one, barriers.other))

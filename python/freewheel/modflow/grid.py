@@ -7,7 +7,7 @@ from numpy.typing import NDArray
 
 from ..errors import BadInput
 from ..groundwater import Aquifer, Faces, Plan, Storage
-from ..groundwater.aquifer import Cells
+from ..groundwater.aquifer import ALONG_X, DOWN, Cells, Formulation
 from ..groundwater.plan import layer_first, layer_last
 from ..records import Vector
 
@@ -66,14 +66,20 @@ class Grid:
 
         if self.kind == "disu":
             top, bottom, area = self._read(dis.top), self._read(dis.bot), self._read(dis.area)
-            faces = self._connections(top - bottom, k, k33)
+            faces = self._connections(top - bottom)
         else:
             plan, bottom = self._plan(), self._read(dis.botm)
             top = np.column_stack([dis.top.array.ravel(), bottom.reshape(-1, self.shape[0])[:, :-1]]).ravel()
-            area, faces = plan.area.repeat(self.shape[0]), plan.faces(top - bottom, k, k22, k33)
+            area, faces = plan.area.repeat(self.shape[0]), plan.faces(top - bottom)
         convertible, storage = self._read(npf.icelltype) != 0, self._storage(top - bottom)
-        perched = bool(npf.perched.get_data())
-        return Aquifer(idomain > 0, top, bottom, area, convertible, faces, self.name, storage, perched)
+        ground = idomain > 0, top, bottom, area, (k, k22, k33), convertible
+        return Aquifer(*ground, faces, self.name, storage, self._formulation())
+
+    def _formulation(self) -> Formulation:
+        is_newton, is_perched = self._model.name_file.newtonoptions.has_data(), self._model.npf.perched.get_data()
+        if is_newton and is_perched:
+            raise BadInput("PERCHED in NPF cannot be used with NEWTON")
+        return "newton" if is_newton else "perched" if is_perched else "standard"
 
     def _plan(self) -> Plan:
         dis = self._dis
@@ -84,7 +90,7 @@ class Grid:
         points, centres = (np.array([row[1:3] for row in rows], dtype=np.float64) for rows in (vertices, cells))
         return Plan.of_polygons(points, centres, polygons)
 
-    def _connections(self, thickness: Vector, k: Vector, k33: Vector) -> Faces:
+    def _connections(self, thickness: Vector) -> Faces:
         """DISU lists each node and then its neighbours, so every face comes twice."""
         dis = self._dis
         iac, ja, ihc, cl12, hwva = (data.array.ravel() for data in (dis.iac, dis.ja, dis.ihc, dis.cl12, dis.hwva))
@@ -104,15 +110,11 @@ class Grid:
         if not np.array_equal([node[there], neighbour[there]], [neighbour[back], node[back]]):
             raise BadInput(f"JA in {dis.filename} is not symmetric")
         vertical = ihc[there] == 0
-        with np.errstate(divide="ignore", invalid="ignore"):
-            near, far = (
-                np.where(vertical, (thickness / 2 / k33)[node[side]], cl12[side] / k[node[side]])
-                for side in (there, back)
-            )
-        return Faces(node[there], node[back], vertical, hwva[there], near, far)
+        near, far = (np.where(vertical, thickness[node[side]] / 2, cl12[side]) for side in (there, back))
+        return Faces(node[there], node[back], np.where(vertical, DOWN, ALONG_X), hwva[there], near, far)
 
     def _storage(self, thickness: Vector) -> Storage | None:
         if (sto := self._model.get_package("sto")) is None:
             return None
         coefficient = self._read(sto.ss) * (1.0 if sto.storagecoefficient.get_data() else thickness)
-        return Storage(coefficient, self._read(sto.sy, 0.0), self._read(sto.iconvert, 0.0) != 0)
+        return Storage(coefficient, self._read(sto.iconvert, 0.0) != 0, self._read(sto.sy, 0.0))

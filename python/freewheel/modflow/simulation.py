@@ -14,16 +14,17 @@ from ..cluster import Cluster
 from ..errors import BadInput
 from ..groundwater import Flow, Solver, State
 from ..records import Vector
-from . import periods, support
+from . import drying, periods, support
 from .grid import Grid
 
 INACTIVE_HEAD, DRY_HEAD = 1e30, -1e30
-"""What a head file has in place of NaN."""
+"""How a head file marks such cells. Under the Newton formulation a dry cell keeps its head."""
+BY_CELL = ("heads", "dry", "failing")
 
 
 @dataclass(frozen=True, eq=False)
 class Step(State):
-    """The end of a time step. `heads` has MODFLOW's shape. `period` and `step` count from 0, as in FloPy."""
+    """The end of a time step. Its arrays have MODFLOW's shape. `period` and `step` count from 0, as in FloPy."""
 
     period: int
     step: int
@@ -41,7 +42,7 @@ class Run:
 
     @property
     def heads(self) -> Vector:
-        """At the end of the last step, with NaN where a cell is inactive or dry."""
+        """At the end of the last step, with NaN where a cell is inactive."""
         return self.steps[-1].heads
 
     @property
@@ -90,8 +91,9 @@ def run(
         period_time = 0.0
         for step, duration in enumerate(durations):
             state = solver.settle(grid.aquifer, stresses, heads, duration if is_transient else None)
+            drying.warn_of_differences(grid.aquifer, heads, state)
             heads, period_time, time = state.heads, period_time + duration, time + duration
-            shaped: dict[str, Any] = vars(state) | {"heads": grid.shaped(heads)}
+            shaped: dict[str, Any] = vars(state) | {name: grid.shaped(getattr(state, name)) for name in BY_CELL}
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
         _write_heads(Path(hds), steps, grid)
@@ -114,12 +116,12 @@ def _load(path: Path) -> Any:
 
 def _write_heads(path: Path, steps: list[Step], grid: Grid) -> None:
     """A record for each layer of each step. A layer of DISV, and the whole of DISU, is one row."""
-    missing = grid.shaped(np.where(grid.aquifer.active, DRY_HEAD, INACTIVE_HEAD))
+    marks_dry_cells = grid.aquifer.formulation != "newton"
     rows, columns = grid.shape[1:] if grid.kind == "dis" else (1, grid.shape[-1])
     with path.open("wb") as file:
         for step in steps:
             when = step.step + 1, step.period + 1, step.period_time, step.time
-            layers = np.where(np.isnan(step.heads), missing, step.heads).reshape(-1, rows * columns)
-            for layer, heads in enumerate(layers, 1):
+            marked = np.where(step.dry & marks_dry_cells, DRY_HEAD, np.nan_to_num(step.heads, nan=INACTIVE_HEAD))
+            for layer, heads in enumerate(marked.reshape(-1, rows * columns), 1):
                 file.write(struct.pack("<2i2d16s3i", *when, b"HEAD".ljust(16), columns, rows, layer))
                 file.write(heads.astype("<f8").tobytes())

@@ -10,7 +10,7 @@ from . import text
 _GRID = "length_units xorigin yorigin angrot crs idomain top"
 _LIST = "maxbound stress_period_data boundnames auxiliary"
 UNDERSTOOD = {
-    "nam": "tdis6 models mxiter solutiongroup packages",
+    "nam": "tdis6 models mxiter solutiongroup packages newtonoptions",
     "tdis": "time_units start_date_time nper perioddata",
     "dis": f"{_GRID} nlay nrow ncol delr delc botm",
     "disv": f"{_GRID} nlay ncpl nvert botm vertices cell2d",
@@ -21,6 +21,8 @@ UNDERSTOOD = {
     "hfb": "maxhfb stress_period_data",
     "rch": f"{_LIST} fixed_cell",
     "rcha": "readasarrays fixed_cell irch recharge auxiliary aux",
+    "evt": f"{_LIST} fixed_cell nseg",
+    "evta": "readasarrays fixed_cell ievt surface rate depth auxiliary aux",
     **dict.fromkeys(["chd", "wel", "riv", "drn", "ghb"], _LIST),
 }
 REPLACED = ("ims", "oc")

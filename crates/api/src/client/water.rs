@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use freewheel_layered::{Budget, Window};
+use freewheel_layered::Window;
+use freewheel_model::groundwater::Budget;
 use freewheel_model::{BlockId, Hash, Slab, Span, Zone};
 use futures::{StreamExt, TryStreamExt, stream};
 

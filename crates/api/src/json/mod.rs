@@ -14,7 +14,7 @@ mod transfer;
 
 pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
-pub use freewheel_layered::Budget;
+pub use freewheel_model::groundwater::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobState, Milestone, News};
 pub(crate) use layered::{BlockBudget, CountCells, Store, TakeInventory};

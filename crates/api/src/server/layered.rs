@@ -4,7 +4,8 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use freewheel_layered::{Aquifer, Budget, Inventory, Summary};
+use freewheel_layered::{Aquifer, Inventory, Summary};
+use freewheel_model::groundwater::Budget;
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};

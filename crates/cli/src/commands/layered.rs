@@ -1,11 +1,18 @@
-//! Reading a layered groundwater model's result in its own terms: heads at places, and a water budget.
+//! Reading a groundwater model's result in its own terms: heads at places, and a water budget.
+
+use std::path::{Path, PathBuf};
 
 use freewheel_api::{
     ReadBy,
     json::{Selection, Well, Which},
 };
+use freewheel_model::{
+    Vector,
+    groundwater::{Account, Unstructured},
+};
 
 use crate::{
+    commands::blocking,
     connection::Connection,
     display::{self, Output, Steps},
     exit::{Exit, Result},
@@ -66,22 +73,44 @@ impl Heads {
     }
 }
 
-/// Show a layered model's water budget, by kind of boundary
+/// Show a groundwater model's water budget, by kind of boundary
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  freewheel budget 17\n  freewheel budget 17 --json | jq .rivers.outflow")]
+#[command(after_help = "\
+Examples:
+  freewheel budget 17
+  freewheel budget 17 --json | jq .rivers.outflow
+  freewheel budget --aquifer valley/ --heads x.npy")]
 pub struct Budget {
-    /// The job's number
-    job: u64,
+    /// The number of a job on a layered model
+    #[arg(required_unless_present = "aquifer", conflicts_with = "aquifer")]
+    job: Option<u64>,
+    /// Instead of a job, a folder with aquifer.npz. This needs no cluster
+    #[arg(long, value_name = "FOLDER")]
+    aquifer: Option<PathBuf>,
+    /// The aquifer's heads [default: its initial ones]
+    #[arg(long, value_name = "FILE", conflicts_with = "job")]
+    heads: Option<PathBuf>,
     #[command(flatten)]
     connection: Connection,
 }
 
 impl Budget {
     pub async fn run(self, output: Output) -> Result {
-        let client = self.connection.client()?;
-        let reader = client.reader(self.job, Which::default()).await?;
-        let budget = reader.budget(&client, ReadBy::Workers, &Steps::new("summing").progress()).await?;
-        output.result(&budget, || display::budget(&budget));
+        if let Some(job) = self.job {
+            let client = self.connection.client()?;
+            let reader = client.reader(job, Which::default()).await?;
+            let budget = reader.budget(&client, ReadBy::Workers, &Steps::new("summing").progress()).await?;
+            output.result(&budget, || display::budget(&budget));
+        } else if let Some(folder) = self.aquifer {
+            let account = blocking(move || account(&folder, self.heads)).await?;
+            output.result(&account, || display::budget(&account.budget));
+        }
         Ok(Exit::Done)
     }
+}
+
+fn account(folder: &Path, heads: Option<PathBuf>) -> Result<Account> {
+    let aquifer = Unstructured::open(folder)?;
+    let given = heads.map(Vector::open).transpose()?.map(|heads| heads.window(0..heads.len()));
+    Ok(aquifer.account(given.as_deref().unwrap_or(aquifer.initial_heads()))?)
 }

@@ -1,5 +1,6 @@
 //! The files that systems come in. A format is known by its first bytes, never by its name.
 
+mod aquifer;
 mod links;
 mod market;
 mod npy;

@@ -74,6 +74,12 @@ pub(super) fn write_members(members: &[(&str, &str, &[u64], &[u8])], file: File)
     archive.finish()?.flush()
 }
 
+/// The names of all the arrays in an archive.
+pub(super) fn members_of(bytes: Bytes) -> Result<Vec<String>> {
+    let zip = ZipArchive::new(Cursor::new(bytes)).map_err(damaged)?;
+    zip.file_names().map(|name| Ok(name.map_err(damaged)?.trim_end_matches(".npy").to_owned())).collect()
+}
+
 pub(super) struct Archive {
     members: BTreeMap<&'static str, Npy>,
     /// The function that writes such archives.
@@ -90,6 +96,10 @@ impl Archive {
             Ok((name, array.map_err(|error| error.within(format_args!("{name}.npy")))?))
         })?;
         Ok(Self { members: members.into_iter().collect(), writer })
+    }
+
+    pub fn has(&self, name: &str) -> bool {
+        self.members.contains_key(name)
     }
 
     pub fn get(&self, name: &str) -> Result<&Npy> {

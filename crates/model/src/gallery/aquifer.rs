@@ -1,13 +1,24 @@
-//! Steady groundwater flow on a layered grid, by finite volumes with harmonic means at the faces, as in MODFLOW.
+//! Steady groundwater flow on a layered grid of squares, as [the assembler](crate::groundwater) has it.
 
 use super::Source;
-use crate::{BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Tile, error::ensure, patch::TilePoints};
+use crate::{
+    BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Stencil, Tile,
+    error::ensure,
+    groundwater::{self, Balance, Face, Stress},
+    patch::TilePoints,
+};
 
-pub(super) const CELL_AREA: f64 = 100.0 * 100.0;
+pub(super) const CELL_WIDTH: f64 = 100.0;
+pub(super) const CELL_AREA: f64 = CELL_WIDTH * CELL_WIDTH;
+/// The usual vertical conductivity, over that sideways.
+pub(super) const ANISOTROPY: f64 = 0.1;
+const VALID: &str = "the gallery's cells are valid";
 
 /// The ground, and what flows into it. Windows list their cells in order of row number.
 pub(super) trait Aquifer: Sync {
     const HAS_INACTIVE_CELLS: bool = false;
+    const WIDTH: f64 = CELL_WIDTH;
+    const ANISOTROPY: f64 = ANISOTROPY;
 
     fn grid(&self) -> Grid;
     fn cells(&self, window: &Tile) -> Vec<Cell>;
@@ -19,24 +30,60 @@ pub(super) trait Aquifer: Sync {
     }
 }
 
-/// A cell's conductances. An inactive one has none.
+/// A confined cell. One with no thickness is inactive.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Cell {
-    pub across: f64,
-    pub down: f64,
+    /// Sideways.
+    pub conductivity: f64,
+    pub thickness: f64,
     /// The conductance to a body of water whose head is given.
     pub bed: f64,
 }
 
 impl Cell {
-    /// A cell 100 m wide, whose vertical conductivity is a tenth of its horizontal one.
     pub fn of_layer(conductivity: f64, thickness: f64) -> Self {
-        Self { across: conductivity * thickness, down: 0.1 * conductivity * CELL_AREA / thickness, bed: 0.0 }
+        Self { conductivity, thickness, bed: 0.0 }
+    }
+
+    /// As the assembler knows it. `anisotropy` is its vertical conductivity over that sideways.
+    #[inline]
+    pub fn ground(self, area: f64, anisotropy: f64) -> groundwater::Cell {
+        let k = [self.conductivity, self.conductivity, anisotropy * self.conductivity];
+        groundwater::Cell { top: self.thickness, area, k, ..Default::default() }
+    }
+
+    /// Its head is left out, since [`Aquifer::inflows`] has what that brings.
+    pub fn boundary(self) -> Option<Stress> {
+        (self.bed > 0.0).then_some(Stress::GeneralHead { head: 0.0, conductance: self.bed })
     }
 }
 
-pub(super) fn series(a: f64, b: f64) -> f64 {
-    if a == 0.0 { 0.0 } else { 2.0 * a * b / (a + b) }
+/// Makes the equation of one cell of a grid of squares. `ground` gives any cell of the grid, unless it is inactive.
+#[inline]
+pub(super) fn assemble(
+    balance: &mut Balance,
+    (grid, width): (Grid, f64),
+    place: [u32; 3],
+    ground: impl Fn([u32; 3]) -> Option<groundwater::Cell>,
+    stress: Option<Stress>,
+) -> Stencil {
+    let own = ground(place).expect("only an active cell has a row");
+    balance.begin(own);
+    let stencil = balance.cross_layered(|axis, step| {
+        let (lengths, mut beside) = ([grid.rows, grid.columns, grid.layers], place);
+        beside[axis] = place[axis].checked_add_signed(step).filter(|&index| index < lengths[axis])?;
+        let other = ground(beside)?;
+        let face = match axis {
+            2 => Face::between_layers(step, &own, &other),
+            _ => Face::between_rectangles(axis, [width; 2], [width; 2], 0.0),
+        };
+        Some((face, other))
+    });
+    stress
+        .into_iter()
+        .try_for_each(|stress| balance.meet(stress))
+        .and_then(|()| balance.end_layered(stencil))
+        .expect(VALID)
 }
 
 fn points_of<'a>(aquifer: &impl Aquifer, layout: &'a Layout, block: BlockId) -> TilePoints<'a> {
@@ -74,26 +121,17 @@ impl<A: Aquifer> Source for A {
         let grid = self.grid();
         let window = grid.around(&points.stored(), 1);
         let cells = self.cells(&window);
-        let (east, south) = (grid.layers as usize, window.columns.len() * grid.layers as usize);
+        let cell =
+            |[row, column, layer]: [u32; 3]| cells[window.index(row, column) * grid.layers as usize + layer as usize];
+        let ground = |place| {
+            Some(cell(place))
+                .filter(|cell| cell.thickness > 0.0)
+                .map(|cell| cell.ground(A::WIDTH * A::WIDTH, A::ANISOTROPY))
+        };
+        let mut balance = Balance::default();
         points.patch(|row, column, layer| {
-            let here = window.index(row, column) * east + layer as usize;
-            let cell = cells[here];
-            let across =
-                |inside: bool, there: usize| if inside { series(cell.across, cells[there].across) } else { 0.0 };
-            let down = |inside: bool, there: usize| if inside { series(cell.down, cells[there].down) } else { 0.0 };
-            let links = [
-                across(row > 0, here.wrapping_sub(south)),
-                across(column > 0, here.wrapping_sub(east)),
-                down(layer > 0, here.wrapping_sub(1)),
-                0.0,
-                down(layer + 1 < grid.layers, here + 1),
-                across(column + 1 < grid.columns, here + east),
-                across(row + 1 < grid.rows, here + south),
-            ];
-            let diagonal = links.iter().sum::<f64>() + cell.bed;
-            let mut stencil = links.map(|link| -link);
-            stencil[3] = if diagonal == 0.0 { 1.0 } else { diagonal };
-            stencil
+            let place = [row, column, layer];
+            assemble(&mut balance, (grid, A::WIDTH), place, ground, cell(place).boundary())
         })
     }
 

@@ -10,7 +10,6 @@ use super::{
 use crate::{Grid, Tile};
 
 pub(super) const DEPTH: usize = LAYERS.len();
-pub(super) const TOP_THICKNESS: f64 = LAYERS[0].0;
 pub(super) const RIVER_BED: f64 = 500.0;
 pub(super) const PUMPED_LAYER: usize = 3;
 

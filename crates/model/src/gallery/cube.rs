@@ -18,6 +18,9 @@ pub(super) struct Cube {
 }
 
 impl Aquifer for Cube {
+    const WIDTH: f64 = 1.0;
+    const ANISOTROPY: f64 = 1.0;
+
     fn grid(&self) -> Grid {
         Grid { rows: self.side, columns: self.side, layers: self.side }
     }
@@ -39,7 +42,7 @@ impl Aquifer for Cube {
         let scale = LOG_SPREAD * (1.5 / WAVELENGTHS.len() as f64).sqrt();
         let cells = window.places().zip(logs.chunks_exact(depth)).flat_map(|((_, column), logs)| {
             let bed = if column == 0 { FACE_CONDUCTANCE } else { 0.0 };
-            logs.iter().map(move |log| exp(scale * log)).map(move |k| Cell { across: k, down: k, bed })
+            logs.iter().map(move |log| exp(scale * log)).map(move |k| Cell { conductivity: k, thickness: 1.0, bed })
         });
         cells.collect()
     }

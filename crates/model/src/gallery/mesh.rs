@@ -6,13 +6,14 @@
 
 use super::{
     Source,
-    aquifer::{Aquifer, series},
+    aquifer::{ANISOTROPY, Aquifer, CELL_AREA, CELL_WIDTH},
     basin::{Basin, DEPTH, PUMPED_LAYER},
     quadtree::{CELLS, LARGEST, Quadtree, SIDE, Square},
 };
 use crate::{
     BlockId, BlockInfo, Grid, Layout, Patch, Result, SiteShare, Slab, Tile,
     error::ensure,
+    groundwater::{Direction, Face},
     matrix::Matrix,
     partition::{Groups, overlap, tiles},
     patch::Partitioned,
@@ -93,34 +94,37 @@ impl Mesh {
     /// Gives each entry of the parcels' system and returns its right-hand side, numbered by parcel, square and layer.
     fn assemble(&self, window: &Tile, mut entry: impl FnMut(usize, usize, f64)) -> Vec<f64> {
         let in_cells = |range: &std::ops::Range<u32>| range.start * BASIN_CELLS..range.end * BASIN_CELLS;
-        let ground = Tile { rows: in_cells(&window.rows), columns: in_cells(&window.columns) };
-        let (cells, inflows) = (self.basin.cells(&ground), self.basin.inflows(&ground));
-        let under = |square: Square| ground.index(square.top / SCALE, square.left / SCALE) * DEPTH;
+        let land = Tile { rows: in_cells(&window.rows), columns: in_cells(&window.columns) };
+        let (cells, inflows) = (self.basin.cells(&land), self.basin.inflows(&land));
+        let under = |square: Square| land.index(square.top / SCALE, square.left / SCALE) * DEPTH;
+        let width = |square: Square| CELL_WIDTH * f64::from(square.size) / f64::from(SCALE);
+        let ground = |square, layer: usize| cells[under(square) + layer].ground(width(square).powi(2), ANISOTROPY);
         let plan = Plan::new(window, |row, column| self.well(row, column));
 
         let mut rhs = Vec::with_capacity(plan.squares.len() * DEPTH);
         for (index, &square) in plan.squares.iter().enumerate() {
-            let (area, beside) = ((f64::from(square.size) / f64::from(SCALE)).powi(2), plan.beside(square));
-            let column = &cells[under(square)..][..DEPTH];
-            for (layer, cell) in column.iter().enumerate() {
+            // How many of the basin's cells it covers.
+            let (cover, beside) = (width(square).powi(2) / CELL_AREA, plan.beside(square));
+            for layer in 0..DEPTH {
+                let own = ground(square, layer);
                 let sideways = beside.iter().map(|&other| {
-                    let theirs = plan.squares[other];
-                    let resistance =
-                        |square: Square| f64::from(square.size) / 2.0 / cells[under(square) + layer].across;
-                    (
-                        other * DEPTH + layer,
-                        f64::from(square.size.min(theirs.size)) / (resistance(square) + resistance(theirs)),
-                    )
+                    let (theirs, widths) = (plan.squares[other], [square, plan.squares[other]].map(width));
+                    let (size, distances) = (widths[0].min(widths[1]), widths.map(|width| width / 2.0));
+                    let face = Face { direction: Direction::AlongX, size, distances, wall: 0.0 };
+                    (other * DEPTH + layer, face.conductance(&own, &ground(theirs, layer)))
                 });
-                let layers = [layer.wrapping_sub(1), layer + 1].into_iter().filter(|&other| other < DEPTH);
-                let upright = layers.map(|other| (index * DEPTH + other, area * series(cell.down, column[other].down)));
-                let mut diagonal = area * cell.bed;
+                let upright = [-1, 1].into_iter().filter_map(|step| {
+                    let other = layer.checked_add_signed(step as isize).filter(|&other| other < DEPTH)?;
+                    let theirs = ground(square, other);
+                    Some((index * DEPTH + other, Face::between_layers(step, &own, &theirs).conductance(&own, &theirs)))
+                });
+                let mut diagonal = cover * cells[under(square) + layer].bed;
                 for (other, link) in sideways.chain(upright) {
                     entry(index * DEPTH + layer, other, -link);
                     diagonal += link;
                 }
                 entry(index * DEPTH + layer, index * DEPTH + layer, diagonal);
-                rhs.push(area * inflows[under(square) + layer]);
+                rhs.push(cover * inflows[under(square) + layer]);
             }
         }
         for (row, column) in window.places() {

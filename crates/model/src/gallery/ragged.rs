@@ -57,9 +57,7 @@ impl Aquifer for Ragged {
         for layer in 1..DEPTH {
             let lenses = self.0.noise.field(32 + layer as u64, window, &[23, 131]);
             for (column, lens) in cells.chunks_exact_mut(DEPTH).zip(lenses) {
-                let thickness = (0.8 + lens).clamp(THINNEST, 1.0);
-                column[layer].across *= thickness;
-                column[layer].down /= thickness;
+                column[layer].thickness *= (0.8 + lens).clamp(THINNEST, 1.0);
             }
         }
         for (column, ground) in cells.chunks_exact_mut(DEPTH).zip(self.ground(window)) {

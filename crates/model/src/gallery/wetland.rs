@@ -3,16 +3,15 @@
 
 use super::{
     Source,
-    aquifer::{Aquifer, CELL_AREA},
-    basin::{Basin, DEPTH, TOP_THICKNESS},
+    aquifer::{ANISOTROPY, Aquifer, CELL_AREA, CELL_WIDTH, assemble},
+    basin::{Basin, DEPTH},
+    noise::exp,
 };
 use crate::{
     BlockId, Layout, Patch, Result, SiteShare, Slab,
     error::ensure,
-    kind::{
-        Kind, Nonlinear, Terms,
-        groundwater::{Beyond, Extent, Groundwater, Term},
-    },
+    groundwater::{Balance, Cell, Stress},
+    kind::{Kind, Nonlinear, Terms, groundwater::Groundwater},
     patch::TilePoints,
 };
 
@@ -43,38 +42,36 @@ impl Source for Wetland {
     }
 
     fn patch(&self, layout: &Layout, block: BlockId) -> Patch {
-        let (patch, points) = (self.0.patch(layout, block), TilePoints::new(layout, block));
+        let points = TilePoints::new(layout, block);
         let (grid, window) = (points.grid, points.grid.around(&points.stored(), 1));
         let (cells, stages) = (self.0.cells(&window), self.0.stages(&window));
         let hills = self.0.noise.field(30, &window, &[7, 29, 113]);
-        let place = |point: u32| {
-            let place = patch.ids[point as usize] / DEPTH as u64;
-            window.index((place / u64::from(grid.columns)) as u32, (place % u64::from(grid.columns)) as u32)
+        let land = Vec::from_iter(stages.iter().zip(hills).map(|(stage, hill)| stage + RELIEF * exp(0.5 * hill)));
+        let ground = |[row, column, layer]: [u32; 3]| {
+            let place = window.index(row, column);
+            let cell = cells[place * DEPTH + layer as usize];
+            if layer > 0 {
+                return Some(cell.ground(CELL_AREA, ANISOTROPY));
+            }
+            // However thick the top layer is here, it resists water on its way down as much as the basin's does.
+            let (top, bottom) = (land[place], stages[place] - BASE_DEPTH);
+            let confined = cell.ground(CELL_AREA, ANISOTROPY * (top - bottom) / cell.thickness);
+            Some(Cell { top, bottom, is_convertible: true, ..confined })
         };
-        let relief = |place: usize| RELIEF * super::noise::exp(0.5 * hills[place]);
-        let extent =
-            |place: usize| Extent { bottom: stages[place] - BASE_DEPTH, thickness: BASE_DEPTH + relief(place) };
-        // Of half a cell, for each metre that is wet.
-        let resistance = |place: usize| TOP_THICKNESS / (2.0 * cells[place * DEPTH].across);
+        let outlet = |place: usize| match (cells[place * DEPTH].bed, stages[place]) {
+            (0.0, _) => Stress::Drain { elevation: land[place] - DITCH_DEPTH, conductance: DITCH },
+            (conductance, stage) => Stress::River { stage, conductance, bottom: stage - RIVER_DEPTH },
+        };
 
-        let terms = Terms::tabulate(&Groundwater, patch.stored_rows(), |point, terms| {
-            if point % DEPTH != 0 {
-                return;
-            }
-            let here = place(point as u32);
-            Term::Cell(extent(here)).write(terms);
-            for (entry, there) in patch.row(point).0.iter().map(|&column| place(column)).enumerate() {
-                if there != here {
-                    let (beyond, near, far) = (Beyond::Entry(entry), resistance(here), resistance(there));
-                    Term::Face { beyond, extent: extent(there), near, far, wall: 0.0 }.write(terms);
-                }
-            }
-            let (bed, ditch) = (cells[here * DEPTH].bed, stages[here] + relief(here) - DITCH_DEPTH);
-            let (conductance, stage, floor) =
-                if bed > 0.0 { (bed, stages[here], stages[here] - RIVER_DEPTH) } else { (DITCH, ditch, ditch) };
-            Term::Boundary { conductance, stage, floor, label: 0.0 }.write(terms);
+        let (mut balance, mut starts, mut numbers) = (Balance::default(), vec![0], Vec::new());
+        let patch = points.patch(|row, column, layer| {
+            let stress = (layer == 0).then(|| outlet(window.index(row, column)));
+            let stencil = assemble(&mut balance, (grid, CELL_WIDTH), [row, column, layer], ground, stress);
+            balance.write(&mut numbers);
+            starts.push(numbers.len() as u64);
+            stencil
         });
-        Patch { terms: Some(terms), ..patch }
+        Patch { terms: Some(Terms { kind: &Groundwater, starts: starts.into(), numbers: numbers.into() }), ..patch }
     }
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {

@@ -39,7 +39,7 @@ impl LooseParts {
 }
 
 /// Disjoint sets, each named by its least member.
-pub(super) struct Forest(Vec<usize>);
+pub(crate) struct Forest(Vec<usize>);
 
 impl Forest {
     pub fn new(members: usize) -> Self {

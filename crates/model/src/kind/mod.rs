@@ -123,6 +123,6 @@ pub fn named(name: &str) -> Result<&'static dyn Kind> {
 }
 
 /// A number that stands for one of `0..count`.
-fn index_below(number: f64, count: usize) -> Option<usize> {
+pub(crate) fn index_below(number: f64, count: usize) -> Option<usize> {
     Some(number as usize).filter(|&index| index < count && index as f64 == number)
 }

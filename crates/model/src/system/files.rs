@@ -13,6 +13,7 @@ use crate::{
     Error, Result, Vector, VectorWriter,
     error::invalid,
     fixed_point, formats,
+    groundwater::Unstructured,
     matrix::Survey,
     parallel::{self, CHUNK},
     storage::map_file,
@@ -35,12 +36,12 @@ type Named<'a, T> = (T, &'a dyn fmt::Display);
 impl System {
     /// Opens a folder with `A.npz` and `b.npy`, or one matrix file: SciPy, Matrix Market or PETSc binary.
     ///
-    /// A folder may also have `terms.npz`, or hold a Markov decision process instead. `rhs` takes the place of a
+    /// A folder may also have `terms.npz`, or hold an aquifer or a decision process instead. `rhs` takes the place of a
     /// folder's `b.npy`, or of the vector that follows a PETSc matrix.
     pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
-        if path.join(formats::process::TRANSITIONS).exists() {
-            let system = formats::process::read(path, threads).map_err(|error| error.within(path.display()))?;
+        if let Some(system) = Self::assemble(path, threads) {
+            let system = system?;
             let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
             return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
         }
@@ -87,6 +88,16 @@ impl System {
             rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
         }
         rhs.finish()
+    }
+
+    /// The system of a folder that describes a problem, and not its matrix.
+    fn assemble(folder: &Path, threads: usize) -> Option<Result<Self>> {
+        let within_folder = |error: Error| error.within(folder.display());
+        if folder.join(Unstructured::FILE).exists() {
+            return Some(Unstructured::open(folder).and_then(|aquifer| aquifer.system().map_err(within_folder)));
+        }
+        let is_process = folder.join(formats::process::TRANSITIONS).exists();
+        is_process.then(|| formats::process::read(folder, threads).map_err(within_folder))
     }
 
     fn open_linear(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {

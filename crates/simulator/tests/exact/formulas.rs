@@ -26,7 +26,7 @@ impl Equation<'_> {
         if self.terms.is_empty() {
             return sum(self.entries.iter().map(|&entry| entry * self.x[self.own]));
         }
-        let is_outer = |term: &&[f64; 8]| !matches!(term[0], 2.0 | 3.0) || term[1] < 0.0;
+        let is_outer = |term: &&[f64; 8]| !matches!(term[0], 2.0 | 3.0 | 6.0) || term[1] < 0.0;
         sum(self.terms.as_chunks().0.iter().filter(is_outer).map(|term| self.loss(term)))
     }
 
@@ -43,7 +43,7 @@ impl Equation<'_> {
 
     fn outflow(&self) -> RBig {
         let terms = self.terms.as_chunks().0;
-        let is_named = |entry| terms.iter().any(|term| matches!(term[0], 2.0 | 3.0) && term[1] == entry as f64);
+        let is_named = |entry| terms.iter().any(|term| matches!(term[0], 2.0 | 3.0 | 6.0) && term[1] == entry as f64);
         let unnamed = (0..self.x.len()).filter(|&entry| !is_named(entry));
         let plain = unnamed.map(|entry| self.entries[entry] * (self.x[entry] - self.x[self.own]));
         sum(terms.iter().map(|term| self.loss(term)).chain(plain))
@@ -69,7 +69,14 @@ impl Equation<'_> {
                 let pressure = head - exactly(a) - &wet / exactly(2.0);
                 exactly(c) * &wet / exactly(b) * pressure + exactly(d) * wet - exactly(e)
             }
-            _ => exactly(a) * (wet(head, bottom, thickness, 0.0) / (exactly(thickness) * exactly(1e-3))).min(RBig::ONE),
+            5.0 => {
+                exactly(a) * (wet(head, bottom, thickness, 0.0) / (exactly(thickness) * exactly(1e-3))).min(RBig::ONE)
+            }
+            6.0 if *head > beyond() => {
+                exactly(e) * wet(head, bottom, thickness, 1e-6) / exactly(thickness) * (head - beyond())
+            }
+            6.0 => exactly(e) * wet(&beyond(), c, d, 1e-6) / exactly(d) * (head - beyond()),
+            _ => exactly(a) * (RBig::ONE - (exactly(b) - head) / exactly(c)).clamp(RBig::ZERO, RBig::ONE),
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use freewheel_model::{
     System,
+    groundwater::Formulation,
     kind::{
         Terms,
         decision::{Decision, write_action},
@@ -81,7 +82,9 @@ impl Aquifer {
 
     fn system(mut self, links: &[(usize, usize)], dice: &mut Dice) -> Drawn {
         let is_perched = !self.is_tame && dice.chance(0.2);
-        links.iter().for_each(|&(i, j)| self.join(i, j, is_perched, dice));
+        let formulation =
+            if is_perched { Formulation::Perched } else { dice.pick(&[Formulation::Standard, Formulation::Newton]) };
+        links.iter().for_each(|&(i, j)| self.join(i, j, formulation, dice));
         // Without general heads, nothing holds the level once every switch is off.
         let anchored = if self.is_tame { 0.5 } else { dice.pick(&[0.0, 0.0, 0.3]) };
         let (switched, stored) = (dice.pick(&[0.1, 0.6]), dice.pick(&[0.0, 0.0, 1.0]));
@@ -97,6 +100,7 @@ impl Aquifer {
             let extent = (!self.terms[cell].is_empty()).then_some(Term::Cell(self.extents[cell]));
             for mut term in extent.into_iter().chain(self.terms[cell].iter().copied()) {
                 if let Term::Face { beyond: Beyond::Entry(other), .. }
+                | Term::Upstream { beyond: Beyond::Entry(other), .. }
                 | Term::Fall { beyond: Beyond::Entry(other), .. } = &mut term
                 {
                     *other = entry(*other);
@@ -111,11 +115,12 @@ impl Aquifer {
         self.units * dice.scale(1.0 / self.spread, self.spread)
     }
 
-    fn join(&mut self, upper: usize, lower: usize, is_perched: bool, dice: &mut Dice) {
+    fn join(&mut self, upper: usize, lower: usize, formulation: Formulation, dice: &mut Dice) {
         let (conductance, extents) = (self.conductance(dice), [self.extents[upper], self.extents[lower]]);
         let (share, wall) = (dice.between(0.1, 0.9), dice.pick(&[0.0, 0.0, 1.0]) * extents[0].thickness / conductance);
         let halves = [share * extents[0].thickness / conductance, (1.0 - share) * extents[1].thickness / conductance];
-        let (falls, top) = (is_perched && dice.chance(0.3), self.level + dice.between(-1.0, 1.0));
+        let (falls, top) =
+            (formulation == Formulation::Perched && dice.chance(0.3), self.level + dice.between(-1.0, 1.0));
         let lip = top + dice.pick(&[0.0, 0.0, 0.1]);
         for (side, here, there) in [(0, upper, lower), (1, lower, upper)] {
             self.entries.extend([(here as u32, there as u32, -conductance), (here as u32, here as u32, conductance)]);
@@ -123,7 +128,10 @@ impl Aquifer {
             if falls {
                 self.terms[here].push(Term::Fall { beyond, conductance, is_upper: side == 0, top, lip });
             } else if extents.iter().any(|extent| extent.bottom.is_finite()) {
-                self.terms[here].push(Term::Face { beyond, extent, near, far, wall });
+                self.terms[here].push(match formulation {
+                    Formulation::Newton => Term::Upstream { beyond, extent, conductance },
+                    _ => Term::Face { beyond, extent, near, far, wall },
+                });
             }
         }
     }
@@ -137,6 +145,10 @@ impl Aquifer {
             let (conductance, stage) = (self.conductance(dice), self.level + dice.between(-1.0, 1.0));
             self.terms[cell].push(Term::Boundary { conductance, stage, floor: stage - depth, label: 0.0 });
             self.entries.push((cell as u32, cell as u32, conductance));
+        }
+        if dice.chance(0.1) {
+            let (rate, surface) = (self.units * dice.scale(0.01, 0.3), self.level + dice.between(-1.0, 1.0));
+            self.terms[cell].push(Term::Evapotranspiration { rate, surface, depth: dice.scale(0.3, 3.0) });
         }
         let extent = self.extents[cell];
         if extent.bottom.is_finite() && dice.chance(stored) {

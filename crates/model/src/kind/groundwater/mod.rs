@@ -1,5 +1,5 @@
-//! Groundwater with a water table, and with drains and rivers that switch off: the standard formulation of MODFLOW 6
-//! (Langevin and others 2017). `fᵢ` is the net flow out of cell `i`, and `b` holds wells and recharge.
+//! Groundwater with a water table, and with drains and rivers that switch off, as in MODFLOW 6 (Langevin and others
+//! 2017). `fᵢ` is the net flow out of cell `i`, and `b` holds wells and recharge. [`crate::groundwater`] makes the rows.
 //!
 //! A cell with [`Term`]s loses what they say, and `−Aᵢⱼ (hᵢ − hⱼ)` to each neighbour that none of them names. Its
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
@@ -39,7 +39,10 @@ impl Term {
     }
 
     fn beyond(self) -> Option<Beyond> {
-        if let Self::Face { beyond, .. } | Self::Fall { beyond, .. } = self { Some(beyond) } else { None }
+        match self {
+            Self::Face { beyond, .. } | Self::Upstream { beyond, .. } | Self::Fall { beyond, .. } => Some(beyond),
+            _ => None,
+        }
     }
 
     /// See [`Kind::reach`].
@@ -88,6 +91,19 @@ impl Term {
                 let thinning = if own.holds(head, LEAST_WET..1.0) { near / wet.value().powi(2) } else { 0.0 };
                 let steepness = (head - other) * thinning * conductance;
                 ((exact(head) - other) / resistance, conductance * (1.0 + (steepness - STEEP).max(0.0)), -conductance)
+            }
+            Self::Upstream { extent, conductance, .. } => {
+                let own = own_extent(row).expect("a cell with a face has an extent");
+                let (upstream, level) = if head > other { (own, head) } else { (extent, other) };
+                let wet = upstream.wet(level, LEAST_WET) / upstream.thickness * conductance;
+                let thinning = if own.holds(head, LEAST_WET..1.0) { 1.0 / (head - own.bottom) } else { 0.0 };
+                let steepness = (head - other) * thinning;
+                ((exact(head) - other) * wet, wet.value() * (1.0 + (steepness - STEEP).max(0.0)), -wet.value())
+            }
+            Self::Evapotranspiration { rate, surface, depth } => {
+                let part = ((exact(head) - surface) / depth + 1.0).min(1.0).max(0.0);
+                let is_limited = (surface - depth..=surface).contains(&head);
+                (part * rate, rate / depth * if is_limited { 1.0 } else { SEEPAGE }, 0.0)
             }
             Self::Well { rate } => {
                 let own = own_extent(row).expect("a cell with a well has an extent");
@@ -143,7 +159,7 @@ fn own_extent(row: Row) -> Option<Extent> {
 fn plain_entries(row: Row) -> impl Iterator<Item = usize> {
     let is_named = move |entry: usize| {
         let mut terms = row.terms.as_chunks::<{ Term::WIDTH }>().0.iter();
-        terms.any(|&[tag, named, ..]| (tag == 2.0 || tag == 3.0) && named == entry as f64)
+        terms.any(|&[tag, named, ..]| matches!(tag, 2.0 | 3.0 | 6.0) && named == entry as f64)
     };
     (0..row.entries.len()).filter(move |&entry| entry != row.own && !is_named(entry))
 }
@@ -167,9 +183,7 @@ impl Kind for Groundwater {
             Err(format!("each term must be {} numbers, with a known tag and another cell's entry", Term::WIDTH))
         } else if let Some(term) = Term::all(row).find(|term| !term.is_physical()) {
             Err(format!("{term:?} has a value that is negative or not finite, or a floor above its stage"))
-        } else if own_extent(row).is_none()
-            && Term::all(row).any(|term| matches!(term, Term::Face { .. } | Term::Well { .. }))
-        {
+        } else if own_extent(row).is_none() && Term::all(row).any(Term::needs_extent) {
             Err("a cell with a face or a well must begin with its own extent".into())
         } else {
             Ok(())
@@ -214,7 +228,8 @@ impl Kind for Groundwater {
             Term::Cell(extent) | Term::Store { extent, .. } => extent.bottom + extent.thickness,
             Term::Boundary { stage, .. } => stage,
             Term::Fall { top, .. } => top,
-            Term::Face { .. } | Term::Well { .. } => f64::NEG_INFINITY,
+            Term::Evapotranspiration { surface, .. } => surface,
+            Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } => f64::NEG_INFINITY,
         };
         Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
     }

@@ -20,7 +20,7 @@ pub enum Beyond {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Term {
-    /// The cell's own extent. It comes first, if the cell has a `Face` or a `Well`.
+    /// The cell's own extent. It comes first, if the cell has a term that [needs it](Self::needs_extent).
     Cell(Extent),
     /// Gives the cell `conductance · (stage − max(h, floor))`: a river, a drain if the floor is the stage, or a general
     /// head if the floor is −∞. The label is the author's own, to tell them apart.
@@ -35,6 +35,10 @@ pub enum Term {
     Store { extent: Extent, elastic: f64, pores: f64, past: f64 },
     /// Takes this much, until the cell is [nearly dry](super::NEARLY_DRY). A well in `b` would go on, and drag the head far down.
     Well { rate: f64 },
+    /// A face between cells side by side, whose conductance is multiplied by the wet part of the cell with the higher head.
+    Upstream { beyond: Beyond, extent: Extent, conductance: f64 },
+    /// Takes `rate` while the head is above the surface, and less in proportion down to nothing at `depth` below it.
+    Evapotranspiration { rate: f64, surface: f64, depth: f64 },
 }
 
 impl Term {
@@ -62,6 +66,10 @@ impl Term {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
             }
             Self::Well { rate } => terms.extend([5.0, rate]),
+            Self::Upstream { beyond, extent: Extent { bottom, thickness }, conductance } => {
+                terms.extend([6.0, pair(beyond).0, pair(beyond).1, bottom, thickness, conductance]);
+            }
+            Self::Evapotranspiration { rate, surface, depth } => terms.extend([7.0, rate, surface, depth]),
         }
         terms.resize(end, 0.0);
     }
@@ -76,14 +84,21 @@ impl Term {
         let entry = || index_below(a, row.entries.len()).filter(|&entry| entry != row.own).map(Beyond::Entry);
         let beyond = || if a == -1.0 { Some(Beyond::Fixed(b)) } else { entry() };
         let extent = |bottom, thickness| Extent { bottom, thickness };
-        Some(match index_below(tag, 6)? {
+        Some(match index_below(tag, 8)? {
             0 => Self::Cell(extent(a, b)),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
             2 => Self::Face { beyond: beyond()?, extent: extent(c, d), near: e, far: f, wall: g },
             3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f },
             4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
-            _ => Self::Well { rate: a },
+            5 => Self::Well { rate: a },
+            6 => Self::Upstream { beyond: beyond()?, extent: extent(c, d), conductance: e },
+            _ => Self::Evapotranspiration { rate: a, surface: b, depth: c },
         })
+    }
+
+    /// Whether its flow depends on how wet the row's own cell is.
+    pub fn needs_extent(self) -> bool {
+        matches!(self, Self::Face { .. } | Self::Upstream { .. } | Self::Well { .. })
     }
 
     pub(super) fn is_physical(self) -> bool {
@@ -98,6 +113,12 @@ impl Term {
             }
             Self::Face { beyond, extent, near, far, wall } => {
                 is_known(beyond) && is_solid(extent) && [near, far, wall].into_iter().all(amount) && near + far > 0.0
+            }
+            Self::Upstream { beyond, extent, conductance } => {
+                is_known(beyond) && is_solid(extent) && amount(conductance)
+            }
+            Self::Evapotranspiration { rate, surface, depth } => {
+                amount(rate) && surface.is_finite() && amount(depth) && depth > 0.0
             }
             Self::Fall { beyond, conductance, top, lip, .. } => {
                 is_known(beyond) && amount(conductance) && (top + lip).is_finite()

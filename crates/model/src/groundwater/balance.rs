@@ -1,0 +1,242 @@
+//! One cell's equation: what flows out through its faces and its boundaries balances what its wells and recharge bring.
+//!
+//! Every flow but that between two confined cells is first written as a [`Term`]. If all of a cell's terms turn out to
+//! be linear they are folded into its row, so that a confined model is a plain linear system.
+
+use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Storage, Stress};
+use crate::{
+    Stencil,
+    kind::{
+        Row,
+        groundwater::{Beyond, Extent, Term},
+    },
+};
+
+/// The floor of a boundary that never switches off.
+const NO_FLOOR: f64 = f64::NEG_INFINITY;
+
+/// A cell's equation while it is being made. One serves for cell after cell, which saves allocating.
+///
+/// For each cell: [`begin`](Self::begin), cross its faces, [`meet`](Self::meet) its stresses, and [`end`](Self::end).
+#[derive(Default)]
+pub struct Balance {
+    formulation: Formulation,
+    cell: Cell,
+    /// How much more the cell would lose for each unit that its head rose, were everything wet and switched on.
+    diagonal: f64,
+    /// The flows that depend on heads. Those to other free cells are no exchange.
+    terms: Vec<(Option<Exchange>, Term)>,
+    /// The flows that do not.
+    sources: Vec<(Exchange, f64)>,
+}
+
+impl Balance {
+    /// The place of the cell's own entry in a [`Stencil`].
+    const OWN: usize = 3;
+
+    pub fn new(formulation: Formulation) -> Self {
+        Self { formulation, ..Self::default() }
+    }
+
+    /// The row of a cell whose head is fixed says just that, whatever faces and stresses follow.
+    #[inline]
+    pub fn begin(&mut self, cell: Cell) {
+        self.terms.clear();
+        self.sources.clear();
+        (self.cell, self.diagonal) = (cell, 0.0);
+    }
+
+    /// Begins a cell that takes no part. Where it has a row at all, that holds it at 0.
+    pub fn begin_inactive(&mut self) {
+        self.begin(Cell { fixed_head: Some(0.0), ..Cell::default() });
+    }
+
+    pub fn is_free(&self) -> bool {
+        self.cell.fixed_head.is_none()
+    }
+
+    /// Returns the neighbour's entry in the row, or 0 if it has none. `entry` is the place that it would have there.
+    #[inline(always)]
+    pub fn cross(&mut self, face: &Face, other: &Cell, entry: usize) -> f64 {
+        let conductance = face.conductance(&self.cell, other);
+        if !self.is_free() || conductance == 0.0 {
+            return 0.0;
+        }
+        // Most faces lie between free, confined cells, and need only their entry.
+        if self.cell.is_convertible || other.is_convertible || other.fixed_head.is_some() {
+            self.add_face_term(*face, *other, entry, conductance);
+        }
+        self.diagonal += conductance;
+        if other.fixed_head.is_some() { 0.0 } else { -conductance }
+    }
+
+    /// Crosses the faces of a cell in a layered grid, and returns its stencil but for its own entry.
+    ///
+    /// `neighbour` is given an axis (y, x or the layer) and a step of ±1 along it, and gives any active cell there.
+    #[inline(always)]
+    pub fn cross_layered(&mut self, neighbour: impl Fn(usize, i32) -> Option<(Face, Cell)>) -> Stencil {
+        let mut entry = 0;
+        let mut cross = |axis, step| {
+            let coupling = neighbour(axis, step).map_or(0.0, |(face, other)| self.cross(&face, &other, entry));
+            // The cell's own entry follows that of the cell above.
+            entry += usize::from(coupling != 0.0) + usize::from((axis, step) == (2, -1));
+            coupling
+        };
+        [cross(0, -1), cross(1, -1), cross(2, -1), 0.0, cross(2, 1), cross(1, 1), cross(0, 1)]
+    }
+
+    #[inline]
+    pub fn meet(&mut self, stress: Stress) -> Result<(), Flaw> {
+        let (exchange, area) = (stress.exchange(), self.cell.area);
+        if !self.is_free() {
+            return Ok(());
+        }
+        stress.check().map_err(|advice| format!("has wrong values for its {exchange}: {advice}"))?;
+        match stress {
+            Stress::Recharge { rate } => self.supply(exchange, rate * area),
+            Stress::Well { rate } => self.supply(exchange, rate),
+            Stress::River { stage, conductance, bottom } => self.bound(exchange, conductance, stage, bottom),
+            Stress::Drain { elevation, conductance } => self.bound(exchange, conductance, elevation, elevation),
+            Stress::GeneralHead { head, conductance } => self.bound(exchange, conductance, head, NO_FLOOR),
+            Stress::Evapotranspiration { rate: 0.0, .. } => self.supply(exchange, 0.0),
+            Stress::Evapotranspiration { rate, surface, depth } => {
+                self.diagonal += rate * area / depth;
+                self.terms.push((Some(exchange), Term::Evapotranspiration { rate: rate * area, surface, depth }));
+            }
+            Stress::Storage(storage) => self.store(storage),
+        }
+        Ok(())
+    }
+
+    /// Returns the row's own entry. A cell that nothing holds would make the system singular, so it is held at 0.
+    #[inline]
+    pub fn end(&mut self) -> Result<f64, Flaw> {
+        if !self.is_free() {
+            // This row's residual is summed with flows, so it must have their units. A power of two keeps the head exact.
+            let transmissivity = self.cell.k[0] * self.cell.thickness();
+            self.diagonal =
+                if transmissivity.is_normal() { libm::scalbn(1.0, libm::ilogb(transmissivity)) } else { 1.0 };
+        }
+        if self.diagonal != 0.0 {
+            return Ok(self.diagonal);
+        } else if self.has_sources() {
+            return Err("is joined to nothing, but gets or loses water; make it inactive".into());
+        }
+        self.terms.clear();
+        Ok(1.0)
+    }
+
+    /// Ends a cell of a layered grid, and completes its stencil.
+    #[inline]
+    pub fn end_layered(&mut self, mut stencil: Stencil) -> Result<Stencil, Flaw> {
+        stencil[Self::OWN] = self.end()?;
+        Ok(stencil)
+    }
+
+    /// Appends the row's terms, unless it is linear, and returns its right-hand side.
+    #[inline]
+    pub fn write(&self, numbers: &mut Vec<f64>) -> f64 {
+        if let Some(head) = self.cell.fixed_head {
+            return self.diagonal * head;
+        }
+        let sources = self.sources.iter().map(|(_, rate)| rate).sum::<f64>();
+        let folded = |(_, term): &(_, Term)| match *term {
+            Term::Boundary { conductance, stage, floor: NO_FLOOR, .. } => Some(conductance * stage),
+            _ => None,
+        };
+        if let Some(inflow) = self.terms.iter().map(folded).sum::<Option<f64>>() {
+            return sources + inflow;
+        }
+        let needs_extent = self.terms.iter().any(|(_, term)| term.needs_extent());
+        let extent = needs_extent.then_some(Term::Cell(self.cell.extent()));
+        extent.into_iter().chain(self.terms.iter().map(|&(_, term)| term)).for_each(|term| term.write(numbers));
+        sources
+    }
+
+    /// What the cell gains at this head from each thing that is not a free cell.
+    pub fn gains(&self, head: f64) -> impl Iterator<Item = (Exchange, f64)> {
+        let by_terms = self.terms.iter().filter_map(move |&(exchange, term)| Some((exchange?, -self.loss(term, head))));
+        self.sources.iter().copied().chain(by_terms)
+    }
+
+    /// Whether anything is withdrawn from the cell that it cannot give in full at this head.
+    pub(super) fn falls_short(&self, head: f64) -> bool {
+        self.terms.iter().any(|&(_, term)| matches!(term, Term::Well { rate } if self.loss(term, head) < rate))
+    }
+
+    pub(super) fn has_sources(&self) -> bool {
+        let withdraws = self.terms.iter().any(|(_, term)| matches!(term, Term::Well { .. }));
+        withdraws || self.sources.iter().any(|&(_, rate)| rate != 0.0)
+    }
+
+    /// Whether the cell loses more to something other than a free cell when its head rises, and so holds its level.
+    pub(super) fn is_anchored(&self) -> bool {
+        self.terms.iter().any(|&(exchange, term)| match term {
+            Term::Boundary { conductance, .. } => conductance > 0.0,
+            Term::Store { elastic, pores, .. } => elastic + pores > 0.0,
+            Term::Well { .. } => false,
+            _ => exchange.is_some(),
+        })
+    }
+
+    #[inline(never)]
+    fn add_face_term(&mut self, face: Face, other: Cell, entry: usize, conductance: f64) {
+        let (own, beyond) = (self.cell, other.fixed_head.map_or(Beyond::Entry(entry), Beyond::Fixed));
+        let is_upper = face.direction == Direction::Below;
+        let (upper, lower) = if is_upper { (own, other) } else { (other, own) };
+        let thins = !face.is_vertical() && (own.is_convertible || other.is_convertible);
+        let falls = face.is_vertical() && self.formulation == Formulation::Perched && lower.is_convertible;
+        let term = if thins && self.formulation == Formulation::Newton {
+            Term::Upstream { beyond, extent: other.extent(), conductance }
+        } else if thins {
+            let [near, far, wall] = face.resistances(&own, &other);
+            Term::Face { beyond, extent: other.extent(), near, far, wall }
+        } else if falls {
+            Term::Fall { beyond, conductance, is_upper, top: lower.top, lip: upper.bottom }
+        } else if let Some(head) = other.fixed_head {
+            boundary(Exchange::FixedHeads, conductance, head, NO_FLOOR)
+        } else {
+            return;
+        };
+        self.terms.push((other.fixed_head.map(|_| Exchange::FixedHeads), term));
+    }
+
+    /// A withdrawal from a water table is a term, since it must fail as the cell dries.
+    #[inline]
+    fn supply(&mut self, exchange: Exchange, rate: f64) {
+        if rate < 0.0 && self.cell.is_convertible {
+            self.terms.push((Some(exchange), Term::Well { rate: -rate }));
+        } else {
+            self.sources.push((exchange, rate));
+        }
+    }
+
+    #[inline]
+    fn bound(&mut self, exchange: Exchange, conductance: f64, stage: f64, floor: f64) {
+        self.diagonal += conductance;
+        self.terms.push((Some(exchange), boundary(exchange, conductance, stage, floor)));
+    }
+
+    fn store(&mut self, Storage { coefficient, specific_yield, past_head, duration }: Storage) {
+        let (Cell { bottom, area, .. }, thickness) = (self.cell, self.cell.thickness());
+        let elastic = coefficient * area / duration;
+        let Some(pores) = specific_yield.map(|specific_yield| specific_yield * area / duration) else {
+            return self.bound(Exchange::Storage, elastic, past_head, NO_FLOOR);
+        };
+        let store = |past| Term::Store { extent: Extent { bottom, thickness }, elastic, pores, past };
+        self.terms.push((Some(Exchange::Storage), store(self.loss(store(0.0), past_head))));
+        self.diagonal += elastic + pores;
+    }
+
+    /// What the cell loses at this head by a term that leads to no other free cell.
+    fn loss(&self, term: Term, head: f64) -> f64 {
+        let mut terms = Vec::new();
+        Term::Cell(self.cell.extent()).write(&mut terms);
+        term.flow(Row { entries: &[1.0], own: 0, terms: &terms }, &[head]).out.value()
+    }
+}
+
+/// The label tells apart boundaries whose numbers are alike, so that a budget cannot mistake one for another.
+fn boundary(exchange: Exchange, conductance: f64, stage: f64, floor: f64) -> Term {
+    Term::Boundary { conductance, stage, floor, label: exchange as u8 as f64 }
+}

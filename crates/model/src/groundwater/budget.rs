@@ -1,0 +1,51 @@
+//! The water budget: what enters and leaves the aquifer, by kind of boundary.
+
+use std::{collections::BTreeMap, fmt};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Exchange {
+    #[serde(rename = "fixed heads")]
+    FixedHeads,
+    Recharge,
+    Wells,
+    Rivers,
+    Drains,
+    #[serde(rename = "general heads")]
+    GeneralHeads,
+    Storage,
+    Evapotranspiration,
+    /// What a job's right-hand side has more than the model's.
+    Edits,
+}
+
+/// Volumes for each unit of time, into the aquifer and out of it. Neither is negative.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
+    pub inflow: f64,
+    pub outflow: f64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Budget(pub BTreeMap<Exchange, Flow>);
+
+impl Budget {
+    pub fn merge(&mut self, other: Self) {
+        for (exchange, Flow { inflow, outflow }) in other.0 {
+            [inflow, -outflow].into_iter().for_each(|gain| self.include(exchange, gain));
+        }
+    }
+
+    pub fn include(&mut self, exchange: Exchange, gain: f64) {
+        let flow = self.0.entry(exchange).or_default();
+        *if gain > 0.0 { &mut flow.inflow } else { &mut flow.outflow } += gain.abs();
+    }
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,0 +1,24 @@
+//! The one assembler of the groundwater equations: finite volumes, as in MODFLOW 6 (Langevin and others 2017).
+//!
+//! A grid of any shape describes its [`Cell`]s, the [`Face`]s between them and the [`Stress`]es on them. A [`Balance`]
+//! turns those into one cell's row, in the terms of [the groundwater kind](crate::kind::groundwater), and into its part
+//! of the water [`Budget`]. A layered grid does that window by window, and an [`Unstructured`] one all at once.
+//!
+//! **Dry cells.** No cell is ever taken out of the equations. One whose head falls below its bottom keeps its head, passes
+//! next to no water sideways, and still passes it up and down, so recharge reaches the water table beneath. Whatever is
+//! withdrawn from a cell falls to nothing as it dries. The cell is wet again as soon as its head rises.
+
+mod balance;
+mod budget;
+mod ground;
+mod stress;
+mod unstructured;
+
+pub use balance::Balance;
+pub use budget::{Budget, Exchange, Flow};
+pub use ground::{Cell, Direction, Face, Formulation};
+pub use stress::{Storage, Stress};
+pub use unstructured::{Account, Connection, Unstructured};
+
+/// What is wrong with a cell. It completes a sentence that begins with the cell's name, which only its grid knows.
+pub type Flaw = String;

@@ -1,0 +1,90 @@
+//! What gives water to a cell or takes it away, other than its neighbours.
+
+use super::Exchange;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Stress {
+    /// A depth of water for each unit of time.
+    Recharge {
+        rate: f64,
+    },
+    /// A volume for each unit of time. A negative one pumps.
+    Well {
+        rate: f64,
+    },
+    /// It leaks at a fixed rate once the head is below its bottom.
+    River {
+        stage: f64,
+        conductance: f64,
+        bottom: f64,
+    },
+    /// It only takes water, while the head is above its elevation.
+    Drain {
+        elevation: f64,
+        conductance: f64,
+    },
+    GeneralHead {
+        head: f64,
+        conductance: f64,
+    },
+    /// Takes a depth of water for each unit of time while the head is above the `surface`. Below that it takes less in
+    /// proportion, and nothing from the extinction `depth` on. Several on one cell make a curve of segments.
+    Evapotranspiration {
+        rate: f64,
+        surface: f64,
+        depth: f64,
+    },
+    Storage(Storage),
+}
+
+/// What a cell gives up or takes in during one implicit time step.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Storage {
+    /// The specific storage times the cell's thickness.
+    pub coefficient: f64,
+    /// Absent if the cell stores water as a confined one does, however low its head.
+    pub specific_yield: Option<f64>,
+    pub past_head: f64,
+    pub duration: f64,
+}
+
+impl Stress {
+    pub fn exchange(&self) -> Exchange {
+        match self {
+            Self::Recharge { .. } => Exchange::Recharge,
+            Self::Well { .. } => Exchange::Wells,
+            Self::River { .. } => Exchange::Rivers,
+            Self::Drain { .. } => Exchange::Drains,
+            Self::GeneralHead { .. } => Exchange::GeneralHeads,
+            Self::Evapotranspiration { .. } => Exchange::Evapotranspiration,
+            Self::Storage(_) => Exchange::Storage,
+        }
+    }
+
+    /// The error says what its values must be.
+    #[inline]
+    pub(super) fn check(&self) -> Result<(), &'static str> {
+        let is_amount = |number: f64| (0.0..f64::INFINITY).contains(&number);
+        let (is_valid, advice) = match *self {
+            Self::Recharge { rate } | Self::Well { rate } => (rate.is_finite(), "the rate must be finite"),
+            Self::River { stage, conductance, bottom } => (
+                stage.is_finite() && is_amount(conductance) && bottom <= stage,
+                "each value must be finite, the conductance not negative, and the bottom not above the stage",
+            ),
+            Self::Drain { elevation: level, conductance } | Self::GeneralHead { head: level, conductance } => (
+                level.is_finite() && is_amount(conductance),
+                "each value must be finite, and the conductance not negative",
+            ),
+            Self::Evapotranspiration { rate, surface, depth } => (
+                rate == 0.0 || is_amount(rate) && surface.is_finite() && is_amount(depth) && depth > 0.0,
+                "each value must be finite, the rate not negative, and the extinction depth more than 0",
+            ),
+            Self::Storage(Storage { coefficient, specific_yield, past_head, duration }) => (
+                [coefficient, specific_yield.unwrap_or(0.0), 1.0 / duration].into_iter().all(is_amount)
+                    && past_head.is_finite(),
+                "it needs an initial head, a specific storage of 0 or more and, if it is convertible, such a specific yield",
+            ),
+        };
+        if is_valid { Ok(()) } else { Err(advice) }
+    }
+}

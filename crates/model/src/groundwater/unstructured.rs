@@ -1,0 +1,183 @@
+//! An aquifer on any grid, as lists of cells, faces and stresses. Each cell is an unknown, in the order of the list.
+
+use serde::Serialize;
+
+use super::{Balance, Budget, Cell, Face, Flaw, Formulation, Stress};
+use crate::{
+    Error, Result, System,
+    error::{ensure, invalid},
+    inspection::Forest,
+    kind::{Terms, groundwater::Groundwater},
+};
+
+/// A cell's residual can be certified down to this much of its conductances times its heads.
+const ROUNDING: f64 = 64.0 * f64::EPSILON;
+
+/// A face, as the first of its two cells sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Connection {
+    pub cells: [usize; 2],
+    pub face: Face,
+}
+
+pub struct Unstructured {
+    formulation: Formulation,
+    /// An inactive one is `None`.
+    cells: Vec<Option<Cell>>,
+    initial_heads: Vec<f64>,
+    /// Every connection between active cells, once from either side, in order of its cells.
+    connections: Vec<Connection>,
+    /// In order of cell.
+    stresses: Vec<(usize, Stress)>,
+}
+
+/// Where the water goes at some heads.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Account {
+    pub budget: Budget,
+    /// The 2-norm of the cells' net gains from all but their free neighbours.
+    pub outer_flows: f64,
+    /// A residual this small can be certified, for heads of this size.
+    pub attainable_residual: f64,
+    pub dry_cells: Vec<usize>,
+    /// The cells that are too dry to give all that is withdrawn from them.
+    pub failing_cells: Vec<usize>,
+}
+
+impl Unstructured {
+    /// `initial_heads` matter only where nothing else holds the level of the water.
+    pub fn new(
+        formulation: Formulation,
+        cells: Vec<Option<Cell>>,
+        initial_heads: Vec<f64>,
+        connections: &[Connection],
+        mut stresses: Vec<(usize, Stress)>,
+    ) -> Result<Self> {
+        let count = cells.len();
+        ensure!(initial_heads.len() == count, "there must be an initial head for each cell");
+        for (index, cell) in cells.iter().enumerate() {
+            cell.map_or(Ok(()), |cell| cell.check()).map_err(|flaw| refuse(index, flaw.into()))?;
+        }
+        for (index, &Connection { cells: [first, second], face }) in connections.iter().enumerate() {
+            let [near, far] = face.distances;
+            ensure!(first != second && first.max(second) < count, "face {index} must join two of the {count} cells");
+            let is_valid = [face.size, near, far].iter().all(|it| (0.0..f64::INFINITY).contains(it))
+                && near + far > 0.0
+                && face.wall >= 0.0;
+            if !is_valid && cells[first].and(cells[second]).is_some() {
+                return Err(refuse(
+                    first,
+                    "has a face with a size, a distance or a barrier that is not positive".into(),
+                ));
+            }
+        }
+        if let Some((cell, stress)) = stresses.iter().find(|&&(cell, _)| cells.get(cell).is_none_or(Option::is_none)) {
+            return Err(refuse(*cell, format!("has {}, but is not active", stress.exchange())));
+        }
+        stresses.sort_by_key(|&(cell, _)| cell);
+        let is_open = |it: &&Connection| it.face.size > 0.0 && it.cells.iter().all(|&cell| cells[cell].is_some());
+        let both_sides =
+            |&it: &Connection| [it, Connection { cells: [it.cells[1], it.cells[0]], face: it.face.reversed() }];
+        let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
+        connections.sort_by_key(|connection| connection.cells);
+        let mut aquifer = Self { formulation, cells, initial_heads, connections, stresses };
+        aquifer.hold_what_is_adrift()?;
+        Ok(aquifer)
+    }
+
+    pub fn initial_heads(&self) -> &[f64] {
+        &self.initial_heads
+    }
+
+    pub fn system(&self) -> Result<System> {
+        let (mut starts, mut columns, mut values, mut rhs) = (vec![0], Vec::new(), Vec::new(), Vec::new());
+        let (mut term_starts, mut numbers) = (vec![0], Vec::new());
+        self.for_each_cell(|_, balance, row| {
+            columns.extend(row.iter().map(|&(column, _)| column));
+            values.extend(row.iter().map(|&(_, value)| value));
+            starts.push(columns.len());
+            rhs.push(balance.write(&mut numbers));
+            term_starts.push(numbers.len() as u64);
+        })?;
+        let system = System::from_csr(&starts, &columns, &values, rhs)?;
+        if numbers.is_empty() {
+            return Ok(system);
+        }
+        system.with_terms(Terms { kind: &Groundwater, starts: term_starts.into(), numbers: numbers.into() })
+    }
+
+    pub fn account(&self, heads: &[f64]) -> Result<Account> {
+        ensure!(heads.len() == self.cells.len(), "there are {} heads for {} cells", heads.len(), self.cells.len());
+        let mut account = Account::default();
+        self.for_each_cell(|index, balance, row| {
+            let (Some(cell), head, mut net_gain) = (self.cells[index], heads[index], 0.0) else { return };
+            for (exchange, gain) in balance.gains(head) {
+                account.budget.include(exchange, gain);
+                net_gain += gain;
+            }
+            let largest_entry = row.iter().fold(0.0, |largest, &(_, entry)| entry.max(largest));
+            let rounding = ROUNDING * largest_entry * (head.abs() + cell.thickness());
+            account.outer_flows = account.outer_flows.hypot(net_gain);
+            account.attainable_residual = account.attainable_residual.hypot(rounding);
+            account.dry_cells.extend((cell.is_convertible && head <= cell.bottom).then_some(index));
+            account.failing_cells.extend(balance.falls_short(head).then_some(index));
+        })?;
+        Ok(account)
+    }
+
+    /// Where nothing holds the level of a group of cells, the equations are singular. That is harmless only if the water
+    /// is at rest, and then its heads are fixed where they are.
+    fn hold_what_is_adrift(&mut self) -> Result<()> {
+        let count = self.cells.len();
+        // One more member stands for all that holds a level.
+        let (mut groups, mut is_stirred) = (Forest::new(count + 1), vec![false; count]);
+        self.for_each_cell(|cell, balance, row| {
+            row.iter().for_each(|&(other, _)| groups.join(cell, other));
+            if balance.is_anchored() || !balance.is_free() {
+                groups.join(cell, count);
+            }
+            let is_level = row.iter().all(|&(other, _)| self.initial_heads[other] == self.initial_heads[cell]);
+            is_stirred[cell] = balance.has_sources() || !is_level;
+        })?;
+        let held = groups.root(count);
+        for cell in (0..count).filter(|&cell| groups.root(cell) != held) {
+            if is_stirred[cell] {
+                let advice = "give it a fixed or general head, a drain, or storage";
+                return Err(refuse(cell, format!("is joined to nothing that holds its level: {advice}")));
+            }
+            self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(self.initial_heads[cell]));
+        }
+        Ok(())
+    }
+
+    /// Gives each cell's index, its balance, and its row's entries in order of column.
+    fn for_each_cell(&self, mut visit: impl FnMut(usize, &Balance, &[(usize, f64)])) -> Result<()> {
+        let (mut balance, mut row) = (Balance::new(self.formulation), Vec::new());
+        let (mut connections, mut stresses) = (self.connections.iter().peekable(), self.stresses.iter().peekable());
+        for (index, &cell) in self.cells.iter().enumerate() {
+            match cell {
+                Some(cell) => balance.begin(cell),
+                None => balance.begin_inactive(),
+            }
+            row.clear();
+            while let Some(&Connection { cells: [_, other], face }) = connections.next_if(|it| it.cells[0] == index) {
+                // Two cells may share several faces, which then share an entry.
+                let sum_so_far = row.pop_if(|&mut (last, _)| last == other).map_or(0.0, |(_, sum)| sum);
+                let neighbour = self.cells[other].expect("connections are between active cells");
+                let sum = sum_so_far + balance.cross(&face, &neighbour, row.len() + usize::from(index < other));
+                row.extend((sum != 0.0).then_some((other, sum)));
+            }
+            while let Some(&(_, stress)) = stresses.next_if(|&&(cell, _)| cell == index) {
+                balance.meet(stress).map_err(|flaw| refuse(index, flaw))?;
+            }
+            let diagonal = balance.end().map_err(|flaw| refuse(index, flaw))?;
+            row.insert(row.partition_point(|&(other, _)| other < index), (index, diagonal));
+            visit(index, &balance, &row);
+        }
+        Ok(())
+    }
+}
+
+fn refuse(cell: usize, flaw: Flaw) -> Error {
+    invalid!("cell {cell} (counting from 0) {flaw}")
+}
