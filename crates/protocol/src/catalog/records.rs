@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use freewheel_certificate::{Amplification, Certificate, Clearance, Enclosure, Residual};
+use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
+use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
 use crate::{DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
@@ -140,21 +141,8 @@ pub struct Event {
     pub text: String,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub vector: Dataset,
-    pub residual_norm: f64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Enclosing {
-    /// The fences' shift, or the tailored witness's unit.
-    pub shift: f64,
-    /// The latest stored step towards a fence.
-    pub origin: Option<Checkpoint>,
-    pub above: Option<Clearance>,
-    pub enclosure: Option<Enclosure>,
-}
+pub type Checkpoint = freewheel_strategy::Checkpoint<Dataset>;
+pub type Enclosing = freewheel_strategy::Enclosing<Dataset>;
 
 impl JobRecord {
     pub(crate) fn queued(id: JobId, spec: &JobSpec, rhs: Dataset, method: Method) -> Self {
@@ -210,23 +198,19 @@ impl JobRecord {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
     }
 
-    /// The stored vector that is nearest to what the job is now solving for.
-    pub(crate) fn origin(&self) -> Option<Checkpoint> {
-        self.enclosing.and_then(|enclosing| enclosing.origin).or(self.checkpoint)
-    }
-
-    /// Where a new run starts.
-    pub(crate) fn best_guess(&self) -> Option<DatasetId> {
-        let guess = self.guess.filter(|_| !self.needs_exact_zero());
-        self.origin().map(|origin| origin.vector).or(guess).map(|guess| guess.id)
-    }
-
-    /// Whether `b` has turned out to be 0, under a tolerance that is relative to it. That allows no residual at all, so
-    /// the answer is `x = 0`, which an iteration from a guess would approach for ever.
-    pub(crate) fn needs_exact_zero(&self) -> bool {
-        let tolerance = self.options.tolerance;
-        let is_only_relative = tolerance.relative > 0.0 && tolerance.absolute == 0.0 && tolerance.reduction == 0.0;
-        is_only_relative && self.report.is_some_and(|report| report.residual.largest_rhs == 0.0)
+    /// What its strategy has found, as far as that is recorded here and with its model.
+    pub(crate) fn findings(&self, model: &ModelRecord) -> Findings<Dataset> {
+        let Self { guess, start, checkpoint, enclosing, .. } = *self;
+        let best = self.best.map(|best| best.residual);
+        Findings {
+            guess,
+            start,
+            best,
+            checkpoint,
+            enclosing,
+            amplification: model.amplification,
+            witness: model.witness,
+        }
     }
 
     /// The datasets that must be kept for this job's sake.

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use freewheel_certificate::{Criterion, Norm, Tolerance};
+use freewheel_strategy::Purpose;
 
-use super::{Coordinator, run::Run, sites::Sites, snapshot::Snapshot, timing::Purpose};
+use super::{Coordinator, run::Run, sites::Sites, snapshot::Snapshot};
 use crate::{
     SnapshotNumber, Time,
     notice::{Aim, SnapshotOrder, Subject},
@@ -17,24 +18,22 @@ const ACCORD_S: f64 = 0.3;
 
 impl Coordinator {
     pub(super) fn call_snapshot(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let (subject, criterion) = (self.subject()?, self.criterion(self.run.as_ref()?.order.job));
+        let criterion = self.criterion()?;
         let run = self.run.as_mut().filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
-        let job = &self.ledger.wanted.jobs[&run.order.job];
-        let (options, origin_norm) = (job.options, job.origin().map(|origin| origin.residual_norm));
+        let (options, subject) = (self.ledger.wanted.jobs[&run.order.job].options, run.job.strategy.subject());
         let round_trip = sites.longest_round_trip(&run.layout);
         // From the call until the blocks have frozen.
         let lead_s = round_trip.as_secs_f64() + run.progress.sweep_s / 2.0;
-        let target = run.target(criterion);
+        let target = run.job.strategy.target();
         if target.is_known && run.order.method.lets_blocks_rest() {
             run.timing.aim_at(target.norm, run.layout.active());
         }
-        let is_in_doubt = run.job.has_failed || run.supervisor.is_at_the_floor();
-        let status_share = options.status_share.or(is_in_doubt.then_some(TROUBLED_STATUS_SHARE));
+        let status_share = options.status_share.or(run.job.strategy.is_in_doubt().then_some(TROUBLED_STATUS_SHARE));
         let checkpoint_interval = checkpoint_interval(self.checkpoint_interval, options.time_limit_s);
         let due = run.timing.purpose(now, &run.progress, target.norm, lead_s, status_share, checkpoint_interval);
         let purpose = match (subject, due) {
             (Subject::Guess | Subject::Centre | Subject::Matrix, _) => Purpose::Status,
-            _ if run.is_linearised() && run.job.newton.has_stepped(&run.progress, origin_norm) => Purpose::Finish,
+            _ if run.job.strategy.has_stepped() => Purpose::Finish,
             (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
             (_, due) => due?,
         };
@@ -45,9 +44,9 @@ impl Coordinator {
         let is_of_iterate = subject == Subject::Iterate;
         if is_of_iterate {
             run.timing.handle_call(now, purpose, lead_s);
-            run.supervisor.handle_call(run.progress.rounds);
+            run.job.strategy.handle_call();
         }
-        let is_wanted = purpose != Purpose::Status || options.audit || run.supervisor.is_worried(run.progress.rounds);
+        let is_wanted = purpose != Purpose::Status || options.audit || run.job.strategy.is_worried();
         let order = SnapshotOrder {
             number: SnapshotNumber(self.ledger.take_number()),
             keep: is_of_iterate && is_wanted,
@@ -76,7 +75,7 @@ impl Run {
     fn has_room_for(&self, purpose: Purpose, criterion: Criterion) -> bool {
         let Some(snapshot) = &self.snapshot else { return true };
         let passes = |residual| self.order.aim != Aim::Solution || criterion.certify(residual).is_some();
-        let has_passed = snapshot.tallied.as_ref().is_some_and(|tallied| passes(tallied.residual));
+        let has_passed = snapshot.tallied.as_ref().is_some_and(|tallied| passes(tallied.sighting.residual));
         purpose == Purpose::Finish && snapshot.purpose != Purpose::Finish && !has_passed
     }
 

@@ -1,29 +1,25 @@
 //! The role of one lead in the cluster: it admits models and jobs, runs them in order, calls snapshots, and is the only
 //! writer of the catalog.
 //!
+//! What to do after each snapshot is for the job's [strategy](freewheel_strategy) to say.
+//!
 //! It hears from the leads alone, and the iteration does not wait for it. Its successor reads the catalog, asks the
 //! leads what is running, and carries on.
 
 mod admission;
 mod calling;
-mod diagnosis;
+mod conclusion;
 mod drafts;
-mod enclosing;
-mod hopeless;
 mod jobs;
 mod ledger;
 mod losses;
 mod models;
-mod newton;
 mod orders;
-mod premises;
 mod relocation;
 mod requests;
 mod run;
 mod sites;
 mod snapshot;
-mod supervisor;
-mod target;
 mod timing;
 mod vigil;
 

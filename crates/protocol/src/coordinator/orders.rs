@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_model::Layout;
 
-use super::{Coordinator, sites::Sites};
+use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
     DatasetId, ModelId, Time,
     notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, Work},
@@ -21,10 +21,7 @@ impl Coordinator {
         let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
         let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
         let ample = self.run.as_ref().map(|run| run.timing.ample).unwrap_or_default();
-        let guessing = match self.run.as_ref().filter(|run| run.is_linearised()) {
-            Some(run) => Guessing::Strict { gaps: run.job.newton.gaps().to_vec() },
-            None => Guessing::Loose { checkpoint: job.and_then(|job| job.origin()).map(|it| it.vector.id) },
-        };
+        let guessing = self.run.as_ref().map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {

@@ -4,6 +4,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use freewheel_strategy::Purpose;
+
 use crate::{
     Time,
     notice::{Ample, Progress},
@@ -42,14 +44,6 @@ const LEVELLED: f64 = 0.7;
 const WIDE_MISS: f64 = 100.0;
 /// A live residual that has grown by this factor is worth a look.
 const ALARMING_GROWTH: f64 = 1e4;
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) enum Purpose {
-    Status,
-    Checkpoint,
-    /// It is expected to pass, so it is stored while it is being tallied.
-    Finish,
-}
 
 pub(super) struct Timing {
     /// Recent live residual norms.

@@ -145,7 +145,7 @@ impl Lead {
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
-            let centre = run.aim.centre().and_then(blob);
+            let centre = run.centre().and_then(blob);
             let vectors = [guess, centre].map(|vector| (host, vector.filter(|_| orders.work.running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {

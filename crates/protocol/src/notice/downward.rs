@@ -6,13 +6,13 @@ use std::{
     time::Duration,
 };
 
-use freewheel_certificate::Fence;
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash};
+pub(crate) use freewheel_strategy::Subject;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, DatasetId, Incarnation, JobId, Lineage, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId,
+    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId,
     lead::Ailment,
 };
 
@@ -74,37 +74,13 @@ pub(crate) struct RunOrder {
     pub began_s: f64,
 }
 
-/// What a run solves for.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Aim {
-    Solution,
-    /// A witness for the error bound. The matrix is its own comparison matrix, but for the signs of whole rows.
-    Witness,
-    /// The same, where the comparison matrix is another matrix and needs a set-up of its own.
-    WitnessByComparison,
-    /// The first of those, [tailored](freewheel_certificate::Equations::tailored) to the centre's residual.
-    TailoredWitness {
-        unit: f64,
-        centre: DatasetId,
-    },
-    /// A vector on one side of the centre, for the error bound of a nonlinear system.
-    Fence {
-        fence: Fence,
-        centre: DatasetId,
-    },
-}
-
-impl Aim {
-    pub fn is_witness(self) -> bool {
-        matches!(self, Self::Witness | Self::WitnessByComparison | Self::TailoredWitness { .. })
-    }
-
-    pub fn centre(self) -> Option<DatasetId> {
-        if let Self::Fence { centre, .. } | Self::TailoredWitness { centre, .. } = self { Some(centre) } else { None }
-    }
-}
+pub(crate) type Aim = freewheel_strategy::Aim<Dataset>;
 
 impl RunOrder {
+    pub fn centre(&self) -> Option<DatasetId> {
+        self.aim.centre().map(|centre| centre.id)
+    }
+
     pub fn method_of_job(&self) -> Method {
         self.polishes.unwrap_or(self.method)
     }
@@ -127,19 +103,6 @@ pub(crate) struct SnapshotOrder {
     /// How long a block waits for coarse values that all can share, before it freezes on its own.
     pub patience: Duration,
     pub subject: Subject,
-}
-
-/// What a snapshot is of.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Subject {
-    /// The run's live values.
-    Iterate,
-    /// The vector that the run started from.
-    Guess,
-    /// The vector whose error fences or a tailored witness have bounded.
-    Centre,
-    /// No vector: the dominance of the rows and columns.
-    Matrix,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,26 +2,23 @@
 
 mod record;
 mod starting;
-mod verdicts;
+mod steering;
 
 use std::{sync::Arc, time::Duration};
 
-use freewheel_model::Layout;
+use freewheel_model::{BlockId, Layout};
+use freewheel_strategy::{Live, Strategy};
 
 use super::{
     Coordinator,
-    diagnosis::Diagnosis,
-    newton::Newton,
     sites::Sites,
     snapshot::Snapshot,
-    supervisor::Supervisor,
-    target::Target,
     timing::Timing,
     vigil::{HoldUp, Vigil},
 };
 use crate::{
-    Activity, Event, JobRecord, JobState, Time,
-    notice::{Aim, Progress, RunOrder, Subject},
+    Activity, Dataset, Event, JobState, Time,
+    notice::{Aim, Guessing, Progress, RunOrder, Subject},
 };
 
 pub(super) struct Run {
@@ -30,31 +27,20 @@ pub(super) struct Run {
     pub progress: Progress,
     pub snapshot: Option<Snapshot>,
     pub timing: Timing,
-    pub supervisor: Supervisor,
-    pub is_last_method: bool,
-    /// Some block of the vector that it started from could not be found, and started from zero.
-    pub has_lost_its_guess: bool,
     pub vigil: Vigil,
+    /// The blocks of its guess that have no copy. Only the coordinator that began the run knows what they were then.
+    gaps: Option<Vec<BlockId>>,
     pub job: JobSoFar,
 }
 
 /// What outlasts a run.
 pub(super) struct JobSoFar {
+    pub strategy: Strategy<Dataset>,
     /// A time, and the job's elapsed seconds then.
     clock: (Time, f64),
     /// They wait for the next write of the record, so that they do not stand in the last one's way.
     events: Vec<Event>,
     pub stuck_after: Duration,
-    /// The last method gets a second chance, since nothing follows it.
-    reprieved: bool,
-    /// The residual norm of the vector from which a stalled method last started again.
-    refined_from: f64,
-    polishings: u32,
-    pub shown_target: Option<Target>,
-    pub diagnosis: Diagnosis,
-    /// Some method has failed it.
-    pub has_failed: bool,
-    pub newton: Newton,
 }
 
 impl Run {
@@ -67,20 +53,20 @@ impl Run {
     }
 
     pub fn is_linearised(&self) -> bool {
-        self.order.method.linearises(&self.layout)
-    }
-
-    /// Whether it may soon give up, and so should keep each vector that is its best so far.
-    pub fn is_troubled(&self) -> bool {
-        self.job.has_failed || self.supervisor.is_worried(self.progress.rounds)
+        self.job.strategy.is_linearised()
     }
 
     pub fn all_have_swept(&self) -> bool {
         self.progress.blocks as usize == self.layout.blocks.len()
     }
 
-    pub fn sweeps(&self) -> f64 {
-        self.job.newton.sweeps + self.progress.sweeps as f64 / self.layout.blocks.len() as f64
+    pub fn guessing(&self) -> Guessing {
+        match self.is_linearised() {
+            true => Guessing::Strict { gaps: self.gaps.clone().unwrap_or_default() },
+            false => {
+                Guessing::Loose { checkpoint: self.job.strategy.findings().origin().map(|origin| origin.vector.id) }
+            }
+        }
     }
 
     pub fn activity(&self, now: Time) -> Activity {
@@ -90,7 +76,7 @@ impl Run {
         Activity {
             job: self.order.job,
             elapsed_s: self.elapsed_s(now),
-            sweeps: self.sweeps(),
+            sweeps: self.job.strategy.sweeps(),
             estimated_relative_residual,
         }
     }
@@ -98,6 +84,36 @@ impl Run {
     pub fn note(&mut self, now: Time, text: String) {
         tracing::info!(job = %self.order.job, "{text}");
         self.job.events.push(Event { elapsed_s: self.elapsed_s(now), text });
+    }
+
+    /// A guess only saves time, unless the tolerance is relative to its residual and that is not yet known.
+    fn is_measuring_its_guess(&self) -> bool {
+        self.job.strategy.subject() == Subject::Guess
+    }
+
+    /// Most runs can do without their guess. But a successor must take its slopes where its neighbours took theirs, and
+    /// a starting residual must be measured at the start.
+    fn has_lost_its_origin(&mut self, sites: &Sites) -> bool {
+        if !self.is_linearised() && !self.is_measuring_its_guess() {
+            return false;
+        }
+        let gaps = Some(sites.missing(&self.layout, self.order.guess.as_slice()));
+        let have_gaps_moved = std::mem::replace(&mut self.gaps, gaps) != self.gaps;
+        // An earlier coordinator may have gone on to a checkpoint that it never recorded, and that is gone.
+        self.is_linearised() && have_gaps_moved || self.order.guess != self.job.strategy.guess().map(|guess| guess.id)
+    }
+
+    fn live(&self) -> Live {
+        let Progress { rounds, sweeps, residual_squared, rhs_squared, scale_squared, .. } = self.progress;
+        Live {
+            rounds,
+            sweeps: sweeps as f64 / self.layout.blocks.len() as f64,
+            residual: residual_squared.sqrt(),
+            rhs: rhs_squared.sqrt(),
+            scale: scale_squared.sqrt(),
+            has_guess: self.order.guess.is_some(),
+            has_missed_often: self.timing.has_missed_often(),
+        }
     }
 }
 
@@ -110,13 +126,14 @@ impl Coordinator {
             sites.highest_run().filter(|theirs| Some(theirs.rank()) > self.latest_run.map(|ours| ours.rank()));
         self.latest_run = outranking.or(self.latest_run);
         let (Some(job), true) = (job, self.ledger.has_room()) else { return };
-        if self.run.is_none() {
-            self.start(now, job, sites);
-        } else if outranking.is_some() || self.has_lost_its_origin(sites) {
-            self.restart(now, None, true);
+        match self.run.as_mut().map(|run| outranking.is_some() || run.has_lost_its_origin(sites)) {
+            None => self.start(now, job, sites),
+            Some(true) => self.steer(now, |strategy| strategy.restart(true)),
+            Some(false) => {}
         }
-        self.abandon_lost_centre(now, sites);
-        self.follow_the_record(now);
+        let has_lost_its_centre =
+            self.run.as_ref().is_some_and(|run| !sites.missing(&run.layout, run.order.centre().as_slice()).is_empty());
+        self.steer(now, |strategy| if has_lost_its_centre { strategy.abandon_centre() } else { strategy.reconsider() });
         self.observe(now, sites);
         if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
             self.tend_snapshot(now, sites);
@@ -124,21 +141,11 @@ impl Coordinator {
         }
     }
 
-    /// Most runs can do without their guess. But a successor must take its slopes where its neighbours took theirs, and
-    /// a starting residual must be measured at the start.
-    fn has_lost_its_origin(&mut self, sites: &Sites) -> bool {
-        let is_measuring = self.subject() == Some(Subject::Guess);
-        let Some(run) = self.run.as_mut().filter(|run| run.is_linearised() || is_measuring) else { return false };
-        let (RunOrder { job, guess, .. }, is_linearised) = (run.order, run.is_linearised());
-        let has_gaps_moved = run.job.newton.handle_gaps(sites.missing(&run.layout, guess.as_slice()));
-        // An earlier coordinator may have gone on to a checkpoint that it never recorded, and that is gone.
-        is_linearised && has_gaps_moved || guess != self.job(job).and_then(JobRecord::best_guess)
-    }
-
     fn observe(&mut self, now: Time, sites: &Sites) {
-        let guess = self.indispensable_guess();
         let Some(run) = &mut self.run else { return };
+        let guess = run.order.guess.filter(|_| run.is_measuring_its_guess());
         run.progress = sites.progress(run.order.run);
+        run.job.strategy.observe(run.live());
         // The record knows nothing of the time since the last coordinator's last write.
         let witnessed_s = run.order.began_s + run.progress.age_s;
         if witnessed_s.is_finite() && witnessed_s > run.elapsed_s(now) {
@@ -154,7 +161,9 @@ impl Coordinator {
         missing.extend(sites.blocks_out_of_reach(&run.layout, is_paused));
         missing.sort();
         missing.dedup();
-        run.has_lost_its_guess |= !sites.missing(&run.layout, run.order.guess.as_slice()).is_empty();
+        if !sites.missing(&run.layout, run.order.guess.as_slice()).is_empty() {
+            run.job.strategy.handle_spoilt_guess();
+        }
         let is_storing = run.snapshot.as_ref().is_some_and(|snapshot| snapshot.order.keep);
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {
@@ -163,10 +172,12 @@ impl Coordinator {
         };
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
         if observation.upset {
-            run.supervisor.handle_upset();
+            run.job.strategy.handle_upset();
         }
-        run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful |= observation.is_unsettled);
-        run.job.newton.is_unsettled |= observation.is_unsettled;
+        if observation.is_unsettled {
+            run.snapshot.iter_mut().for_each(|snapshot| snapshot.is_doubtful = true);
+            run.job.strategy.handle_takeover();
+        }
         observation.events.into_iter().for_each(|event| run.note(now, event));
     }
 }

@@ -2,7 +2,7 @@
 
 use crate::{
     JobRecord, JobState, Time,
-    coordinator::{Coordinator, sites::Sites, supervisor::Verdict, vigil::HoldUp},
+    coordinator::{Coordinator, sites::Sites, vigil::HoldUp},
     name_blocks,
 };
 
@@ -11,17 +11,15 @@ impl Coordinator {
         let Some(run) = &mut self.run else { return };
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
-            return self.give_up(now, format!("the time limit of {limit} s ran out"));
+            return self.steer(now, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
         }
         if run.progress.unsuited {
-            let is_loss = run.order.method.restarts_after_a_loss();
-            return self
-                .follow(now, if is_loss { Verdict::Rewind } else { Verdict::Failed("does not suit this system") });
+            return self.steer(now, |strategy| strategy.handle_unsuited());
         }
         if run.vigil.is_stuck(now, run.job.stuck_after) {
             run.job.stuck_after *= 2;
             run.note(now, "set everything up anew, since some block had stopped hearing from its neighbours".into());
-            return self.restart(now, None, true);
+            return self.steer(now, |strategy| strategy.restart(true));
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {

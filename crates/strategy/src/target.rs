@@ -5,22 +5,21 @@
 
 use freewheel_certificate::{Criterion, Demand, Norm, Residual};
 
-use super::{enclosing::TAILORED_AT, run::Run};
-use crate::notice::Aim;
+use crate::{Aim, Strategy, enclosing::TAILORED_AT};
 
 /// Before any snapshot has shown the shape, the first is called at these relative residuals.
 const FIRST_LOOK_AT_ERROR: f64 = 1e-4;
 const FIRST_LOOK_AT_WITNESS: f64 = 1e-1;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Target {
+pub struct Target {
     pub norm: f64,
     /// False if a snapshot there is only meant to find the real target.
     pub is_known: bool,
 }
 
 impl Target {
-    pub fn shown_by(residual: &Residual, demands: &[Demand]) -> Option<Self> {
+    pub(crate) fn shown_by(residual: &Residual, demands: &[Demand]) -> Option<Self> {
         let to_gain = demands.iter().map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);
         // No estimate is sure to fall below its rounding, though the worst rows may yet.
         let norm = (residual.norm / to_gain).max(residual.rounding_bound).min(residual.norm / to_gain.min(2.0));
@@ -28,26 +27,27 @@ impl Target {
     }
 }
 
-impl Run {
-    pub fn target(&self, Criterion { tolerance, start, amplification, .. }: Criterion) -> Target {
-        let (rhs_norm, start) = (self.progress.rhs_squared.sqrt(), start.unwrap_or(0.0));
-        let limit = tolerance.limit(self.progress.scale_squared.sqrt(), start);
-        let first_look = match (self.order.aim, tolerance.max_error, tolerance.norm) {
+impl<V: Copy + PartialEq> Strategy<V> {
+    pub fn target(&self) -> Target {
+        let Criterion { tolerance, start, amplification, .. } = self.criterion();
+        let (rhs_norm, start) = (self.live.rhs, start.unwrap_or(0.0));
+        let limit = tolerance.limit(self.live.scale, start);
+        let first_look = match (self.stage.aim, tolerance.max_error, tolerance.norm) {
             (Aim::Solution, None, Norm::Two) => {
                 // Live flows are only an estimate, and say nothing of a floor that rounding may set.
-                let shown = self.job.shown_target.filter(|_| self.layout.is_water_balance());
+                let shown = self.shown_target.filter(|_| self.layout.is_water_balance());
                 return shown.unwrap_or(Target { norm: limit, is_known: true });
             }
             (Aim::Solution, None, Norm::Max) => limit * (self.layout.active() as f64).sqrt(),
             (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() => {
                 let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
-                return self.job.shown_target.unwrap_or(usual);
+                return self.shown_target.unwrap_or(usual);
             }
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
             // Its steps end by themselves, and relaxation is looked at often enough.
             (Aim::Fence { .. }, ..) => 0.0,
             _ => FIRST_LOOK_AT_WITNESS * rhs_norm,
         };
-        self.job.shown_target.unwrap_or(Target { norm: first_look, is_known: false })
+        self.shown_target.unwrap_or(Target { norm: first_look, is_known: false })
     }
 }

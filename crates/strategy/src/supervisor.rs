@@ -9,7 +9,7 @@
 use freewheel_certificate::{Demand, Norm, Quantity, Residual};
 use freewheel_iteration::Method;
 
-use super::hopeless;
+use crate::hopeless;
 
 /// Growth by this factor is divergence, if nothing was upset. Otherwise it is a reason to go back to the checkpoint.
 const RUINOUS_GROWTH: f64 = 1e4;
@@ -31,30 +31,30 @@ fn is_oversized(residual: &Residual) -> bool {
 }
 
 /// Whether a vector is so large that its computed residual says nothing.
-pub(super) fn is_swamped(residual: &Residual) -> bool {
+pub(crate) fn is_swamped(residual: &Residual) -> bool {
     is_oversized(residual) && residual.rounding_bound > residual.norm
 }
 
 #[derive(Clone, Debug, PartialEq)]
-pub(super) enum Verdict {
+pub(crate) enum Verdict {
     CarryOn,
     /// Start again from the best stored vector, by the same method.
     Rewind,
-    /// It has stopped getting better.
-    Stalled,
+    /// It has stopped getting better, at a residual of this norm.
+    Stalled(f64),
     /// The 2-norm can fall no further, and the worst rows have stopped falling too.
     Rough,
     /// It was being polished, and is now too far from the floor for that, with a residual of this norm.
     Scratched(f64),
-    /// This method will not do it.
-    Failed(&'static str),
-    /// No method will.
+    /// The residual has grown ruinously, with no fault to blame.
+    Diverged,
+    /// No method will do it.
     Hopeless(String),
 }
 
 /// The residual must fall by `factor` in `rounds`.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Patience {
+pub(crate) struct Patience {
     rounds: u64,
     factor: f64,
 }
@@ -72,7 +72,7 @@ impl Patience {
     }
 }
 
-pub(super) struct Supervisor {
+pub(crate) struct Supervisor {
     patience: Patience,
     /// See [`Layout::closed`](freewheel_model::Layout::closed).
     is_closed: bool,
@@ -164,19 +164,19 @@ impl Supervisor {
             return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
         }
         if !residual.is_finite() {
-            return Verdict::Failed("diverged");
+            return Verdict::Diverged;
         }
         if let Some(why) = hopeless::inconsistency(residual, demands).filter(|_| self.is_closed) {
             return Verdict::Hopeless(why);
         }
         if let Some(why) = hopeless::below_rounding(residual, demands) {
-            return if is_oversized(residual) { Verdict::Failed("diverged") } else { Verdict::Hopeless(why) };
+            return if is_oversized(residual) { Verdict::Diverged } else { Verdict::Hopeless(why) };
         }
         if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
             return Verdict::Rough;
         }
         if self.stands_still(here, residual.worst_row) {
-            return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
+            return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { Verdict::Stalled(norm) };
         }
         let anchor = *self.anchor.get_or_insert(here);
         let passed = rounds.saturating_sub(anchor.rounds);
@@ -187,9 +187,9 @@ impl Supervisor {
         if norm < self.patience.factor * anchor.norm || rounds < anchor.rounds {
             self.anchor = Some(here);
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
-            return Verdict::Failed("diverged");
+            return Verdict::Diverged;
         } else if passed >= self.patience.rounds && grown_for.is_none() {
-            return if norm > JITTER * anchor.norm { Verdict::Failed("diverged") } else { Verdict::Stalled };
+            return if norm > JITTER * anchor.norm { Verdict::Diverged } else { Verdict::Stalled(norm) };
         }
         Verdict::CarryOn
     }

@@ -11,7 +11,7 @@ const AT_THE_FLOOR: f64 = 100.0;
 const OUTWEIGHED: f64 = 1.0 + 1e-9;
 
 #[derive(Clone, Debug, Default)]
-pub(super) enum Diagnosis {
+pub(crate) enum Diagnosis {
     #[default]
     NotNeeded,
     Wanted,

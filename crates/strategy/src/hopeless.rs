@@ -8,7 +8,7 @@ const NEAR_THE_FLOOR: f64 = 10.0;
 const FAR_FROM_THE_FLOOR: f64 = 1e3;
 
 /// For a system in which no `x` changes the sum of the residuals.
-pub(super) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<String> {
+pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<String> {
     let (rows, imbalance) = (residual.rows as f64, residual.imbalance);
     demands.iter().find_map(|demand| {
         let least = match demand.on {
@@ -27,7 +27,7 @@ pub(super) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<S
     })
 }
 
-pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<String> {
+pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<String> {
     let is_beyond = |Demand { size, limit, .. }: &&Demand| {
         size.rounding > *limit && size.computed <= NEAR_THE_FLOOR * size.rounding
     };
@@ -45,12 +45,12 @@ pub(super) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
 }
 
 /// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.
-pub(super) fn has_met_the_floor(residual: &Residual) -> bool {
+pub(crate) fn has_met_the_floor(residual: &Residual) -> bool {
     residual.is_finite()
         && residual.norm <= NEAR_THE_FLOOR * residual.rounding_bound
         && residual.relative_to_rhs() < 1e-6
 }
 
-pub(super) fn has_left_the_floor(residual: &Residual) -> bool {
+pub(crate) fn has_left_the_floor(residual: &Residual) -> bool {
     !(residual.norm <= FAR_FROM_THE_FLOOR * residual.rounding_bound)
 }

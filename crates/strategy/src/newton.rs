@@ -5,9 +5,8 @@
 //! residual, and is a checkpoint.
 
 use freewheel_certificate::Residual;
-use freewheel_model::BlockId;
 
-use crate::notice::Progress;
+use crate::{Live, Next, Purpose, Sighting, Strategy, supervisor::Verdict};
 
 /// How far a step's live residual must fall. A step's set-up and snapshot cost as much as gaining some digits.
 const FORCING: f64 = 1e-2;
@@ -28,49 +27,84 @@ const BLOW_UP: f64 = 1e13;
 const MOST_EXCUSES: u32 = 3;
 
 /// Whether a step's end is no place to go on from.
-pub(super) fn has_blown_up(residual: &Residual) -> bool {
+fn has_blown_up(residual: &Residual) -> bool {
     !residual.is_finite() || residual.rhs_norm > 0.0 && residual.norm > BLOW_UP * residual.rhs_norm
 }
 
-pub(super) struct Newton {
+pub(crate) struct Newton {
     least_norm: f64,
     pub futile_steps: u32,
     /// The norm after the latest stride, and the steps since.
     stride_norm: f64,
     pub steps_since_stride: u32,
-    /// The sweeps of the steps before this one.
-    pub sweeps: f64,
     /// The largest live residual of this step.
     peak: f64,
     /// Whether its linear method has stalled, and whether the last step's did.
     has_stalled: bool,
     had_stalled: bool,
-    /// The blocks of its origin that have no copy, and so start where their kind would have them. Only the coordinator
-    /// that began the step knows.
-    gaps: Option<Vec<BlockId>>,
-    /// Whether units may have had successors in this step.
+    /// Whether blocks may have had successors in this step.
     pub is_unsettled: bool,
     excuses: u32,
 }
 
-impl Newton {
-    /// For a job that has made so many sweeps already.
-    pub fn after(sweeps: f64) -> Self {
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// Whether the run is a step that should end now. To be called only with estimates from every block.
+    pub fn has_stepped(&mut self) -> bool {
+        let origin_norm = self.findings.origin().map_or(self.live.rhs, |origin| origin.residual_norm);
+        self.is_linearised() && self.newton.has_stepped(self.live, origin_norm)
+    }
+
+    /// Whether the next step is to start from this vector.
+    pub(crate) fn ends_step(&self, sighting: &Sighting) -> bool {
+        self.is_last_of_step(sighting) && !has_blown_up(&sighting.residual)
+    }
+
+    fn is_last_of_step(&self, sighting: &Sighting) -> bool {
+        self.is_linearised() && sighting.purpose == Purpose::Finish
+    }
+
+    /// Follows the verdict on a vector, unless that is the end of a step.
+    pub(crate) fn follow_step(&mut self, verdict: Verdict, sighting: &Sighting) -> Next {
+        match verdict {
+            Verdict::Hopeless(_) => self.follow(verdict),
+            _ if self.ends_step(sighting) => self.step_on(sighting.residual.norm),
+            Verdict::CarryOn if self.is_last_of_step(sighting) => self.follow(Verdict::Diverged),
+            _ => self.follow(verdict),
+        }
+    }
+
+    /// Starts the next step from its origin, whose residual has this norm.
+    fn step_on(&mut self, norm: f64) -> Next {
+        self.earlier_sweeps = self.sweeps();
+        match self.methods_left().last().copied() {
+            _ if self.newton.goes_on(norm) => self.restart(true),
+            // Every method but the last would take the same steps.
+            Some(last) => {
+                self.news.push(format!("Newton's steps did not settle, so the job stepped down to {last}"));
+                self.change_method(last, true)
+            }
+            None => self.give_up("Newton's steps did not settle; the equations may have no solution".into()),
+        }
+    }
+}
+
+impl Default for Newton {
+    fn default() -> Self {
         Self {
             least_norm: f64::INFINITY,
             futile_steps: 0,
             stride_norm: f64::INFINITY,
             steps_since_stride: 0,
-            sweeps,
             peak: 0.0,
             has_stalled: false,
             had_stalled: false,
-            gaps: Some(Vec::new()),
             is_unsettled: false,
             excuses: 0,
         }
     }
+}
 
+impl Newton {
     pub fn handle_run(&mut self) {
         (self.peak, self.has_stalled, self.is_unsettled) = (0.0, false, false);
     }
@@ -89,32 +123,14 @@ impl Newton {
         self.has_stalled
     }
 
-    pub fn gaps(&self) -> &[BlockId] {
-        self.gaps.as_deref().unwrap_or_default()
-    }
-
-    /// Another coordinator began this step.
-    pub fn handle_inheritance(&mut self) {
-        self.gaps = None;
-    }
-
-    /// Returns whether they may be other than when the step began.
-    pub fn handle_gaps(&mut self, gaps: Vec<BlockId>) -> bool {
-        self.gaps.replace(gaps) != self.gaps
-    }
-
-    /// Whether the step should end. To be called with progress from every block, and the residual of the origin if known.
-    pub fn has_stepped(&mut self, progress: &Progress, origin_norm: Option<f64>) -> bool {
-        let (estimate, origin_norm) =
-            (progress.residual_squared.sqrt(), origin_norm.unwrap_or(progress.rhs_squared.sqrt()));
-        self.peak = self.peak.max(estimate);
+    fn has_stepped(&mut self, live: Live, origin_norm: f64) -> bool {
+        self.peak = self.peak.max(live.residual);
         let enough = (FORCING * self.peak).max(SURELY_ENOUGH * origin_norm);
-        self.has_stalled || progress.rounds >= LEAST_ROUNDS && estimate <= enough
+        self.has_stalled || live.rounds >= LEAST_ROUNDS && live.residual <= enough
     }
 
     /// Notes the true residual at the end of a step, and says whether another is worth taking.
-    pub fn goes_on(&mut self, norm: f64) -> bool {
-        self.gaps = Some(Vec::new());
+    fn goes_on(&mut self, norm: f64) -> bool {
         self.had_stalled = self.has_stalled;
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
@@ -134,7 +150,7 @@ mod tests {
 
     #[test]
     fn a_step_that_diverges_is_taken_again_only_if_units_moved_in_it_and_not_for_ever() {
-        let mut newton = Newton::after(0.0);
+        let mut newton = Newton::default();
         let mut is_excused = |have_units_moved| {
             newton.handle_run();
             newton.is_unsettled |= have_units_moved;

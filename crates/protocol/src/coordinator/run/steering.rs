@@ -1,0 +1,32 @@
+//! Doing as the job's strategy says.
+
+use std::sync::Arc;
+
+use freewheel_strategy::{Findings, Next, Strategy};
+
+use crate::{Dataset, JobState, Time, coordinator::Coordinator};
+
+impl Coordinator {
+    /// Has the strategy decide, records what it has found and acts on its decision. Does nothing if no job is running.
+    pub(in crate::coordinator) fn steer(&mut self, now: Time, decide: impl FnOnce(&mut Strategy<Dataset>) -> Next) {
+        let Some(run) = &mut self.run else { return };
+        let before = *run.job.strategy.findings();
+        let next = decide(&mut run.job.strategy);
+        run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
+        let (model, Findings { start, checkpoint, enclosing, amplification, witness, .. }) =
+            (run.order.model, *run.job.strategy.findings());
+        if amplification != before.amplification {
+            let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
+            (model.amplification, model.witness) = (amplification, witness);
+        }
+        if (start, checkpoint, enclosing) != (before.start, before.checkpoint, before.enclosing) {
+            let job = self.edit_running_job(now);
+            (job.start, job.checkpoint, job.enclosing) = (start, checkpoint, enclosing);
+        }
+        match next {
+            Next::CarryOn => {}
+            Next::Begin { set_up_anew } => self.start_again(now, set_up_anew),
+            Next::GiveUp(why) => self.end(now, JobState::NotCertified, Some(why)),
+        }
+    }
+}

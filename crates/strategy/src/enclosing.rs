@@ -1,0 +1,148 @@
+//! Bounding the error of one vector, the *centre*: by fences if the system is nonlinear, and else by a tailored witness.
+//!
+//! The job first solves, and stores the centre as its checkpoint. The run then turns aside to solve for the fence above and
+//! the one below, or for the witness. Last, the centre is frozen again, and ends the job as any certified snapshot does.
+//! Each stage follows from the job's findings, so a new driver carries on from there.
+
+use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity, Residual, Side};
+
+use crate::{
+    Aim, Checkpoint, Enclosing, Next, Sighting, Strategy, hopeless, solving::from_scratch, witness::SEEKING_WITNESS,
+};
+
+/// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
+pub(crate) const TAILORED_AT: f64 = 1e-8;
+/// A centre may be worse by this factor for each of Newton's steps that has gained little.
+const LENIENCE: f64 = 1.3;
+/// After so many of them, a fence is sought twice as far out.
+const UNLUCKY_STEPS: u32 = 10;
+
+const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// Part of the centre is no longer stored. It can be found again, so the job does not wait for it.
+    pub fn abandon_centre(&mut self) -> Next {
+        self.news.push("went back to solving, since part of the answer whose error it was bounding was lost".into());
+        self.findings.enclosing = None;
+        self.reconsider()
+    }
+
+    /// Only a quick method can afford digits that a loose bound would not need, and only on the witness's own set-up.
+    pub(crate) fn can_tailor(&self) -> bool {
+        let is_plain = self.diagnosis.dominance().is_some_and(|matrix| !matrix.has_like_signs);
+        is_plain && self.layout.nonlinear.is_none() && self.stage.method.lets_blocks_rest() && !self.is_troubled()
+    }
+
+    /// Whether the job asks for a bound that only fences can give.
+    pub(crate) fn needs_fences(&self) -> bool {
+        let has_no_margin = self.layout.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.margin <= 0.0);
+        has_no_margin && self.tolerance.max_error.is_some()
+    }
+
+    /// What the job should be seeking, if it has a centre. Once that is bounded, what it sought last.
+    pub(crate) fn aim_around_centre(&self) -> Option<Aim<V>> {
+        let (Enclosing { shift, above, .. }, centre) = (self.findings.enclosing?, self.findings.checkpoint?.vector);
+        let side = if above.is_none() { Side::Above } else { Side::Below };
+        Some(match self.layout.nonlinear {
+            Some(_) => Aim::Fence { fence: Fence { side, shift }, centre },
+            None => Aim::TailoredWitness { unit: shift, centre },
+        })
+    }
+
+    /// What a vector must meet to be the centre, if the job wants one.
+    pub(crate) fn demands_on_centre(&self, residual: &Residual) -> Option<Vec<Demand>> {
+        let on_centre = if !self.stage.aim.is_solution() {
+            return None;
+        } else if self.needs_fences() {
+            // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
+            let demand = Fence::demand_on_centre(residual);
+            Demand { limit: demand.limit * LENIENCE.powf(self.newton.steps_since_stride.into()), ..demand }
+        } else if self.needs_amplification() && self.can_tailor() {
+            let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
+            Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
+        } else {
+            return None;
+        };
+        let on_residual = self.criterion().demands(residual).filter(|demand| demand.on != Quantity::Error);
+        Some(on_residual.chain([on_centre]).collect())
+    }
+
+    /// The checkpoint, which has this residual, is to be the centre.
+    pub(crate) fn begin_enclosing(&mut self, centre: &Residual) -> Next {
+        let (shift, news) = match self.diagnosis.dominance().filter(|_| self.layout.nonlinear.is_none()) {
+            Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
+            None => (Fence::shift_around(centre), SEEKING_FENCES),
+        };
+        self.news.push(news.into());
+        self.findings.enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
+        self.reconsider()
+    }
+
+    /// If the witness does not bound a centre closely enough, the job goes on by its amplification, as any later one does.
+    pub(crate) fn handle_witness(&mut self, enclosure: Option<Enclosure>) -> Next {
+        let enclosure = enclosure.filter(|&enclosure| is_within(enclosure, self.tolerance.max_error));
+        let enclosing = self.findings.enclosing.filter(|_| enclosure.is_some());
+        self.findings.enclosing = enclosing.map(|enclosing| Enclosing { enclosure, ..enclosing });
+        self.reconsider()
+    }
+
+    /// Whether the next run starts from this vector. The fence above is where the search for the other begins.
+    pub(crate) fn is_origin_of_fence(&self, sighting: &Sighting) -> bool {
+        sighting.clearance.map_or(self.ends_step(sighting), |clearance| clearance.side == Side::Above)
+    }
+
+    pub(crate) fn judge_fence(&mut self, sighting: &Sighting, fence: Fence, stored: impl Fn() -> V) -> Next {
+        let (trial, demand) = (&sighting.residual, fence.demand(&sighting.residual));
+        if self.is_origin_of_fence(sighting) {
+            self.enclosing().origin = Some(Checkpoint { vector: stored(), residual_norm: trial.norm });
+        }
+        let verdict = self.supervise(trial, &[demand], from_scratch(trial));
+        // The centre's residual was a lucky draw, and the floor is too high for a fence so near.
+        let is_unlucky =
+            self.ends_step(sighting) && self.newton.futile_steps >= UNLUCKY_STEPS && hopeless::has_met_the_floor(trial);
+        match sighting.clearance {
+            Some(clearance) => self.handle_clearance(clearance),
+            None if trial.meets(demand) => self.give_up("a larger right-hand side does not raise every unknown".into()),
+            None if is_unlucky => {
+                self.enclosing().shift = 2.0 * fence.shift;
+                self.reconsider()
+            }
+            None => self.follow_step(verdict, sighting),
+        }
+    }
+
+    fn handle_clearance(&mut self, clearance: Clearance) -> Next {
+        match self.enclosing().above.map(|above| (above, Enclosure::between(clearance, above))) {
+            None => self.enclosing().above = Some(clearance),
+            Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
+                self.enclosing().enclosure = Some(found)
+            }
+            Some((above, found)) => return self.give_up(shortfall(found, above)),
+        }
+        self.reconsider()
+    }
+
+    fn enclosing(&mut self) -> &mut Enclosing<V> {
+        self.findings.enclosing.as_mut().expect("only a job that has a centre seeks fences")
+    }
+}
+
+/// With room for the slack that a verdict adds to every size.
+fn is_within(enclosure: Enclosure, limit: Option<f64>) -> bool {
+    limit.is_some_and(|limit| 1.001 * enclosure.radius <= limit)
+}
+
+fn shortfall(found: Option<Enclosure>, above: Clearance) -> String {
+    match found {
+        // The shift depends on the centre, and may be twice as large another time.
+        Some(Enclosure { radius, .. }) => format!(
+            "rounding in float64 keeps them too far apart; an error of {:.0e} or more can be certified",
+            3.0 * radius
+        ),
+        None => format!(
+            "the equation of row {} may jump near the answer, or rise with another unknown, as it does in groundwater \
+             where the head drops by more than the water is deep",
+            above.least_reaching_row
+        ),
+    }
+}

@@ -1,0 +1,163 @@
+//! What follows from a verdict on a method: the run goes on, goes back, steps down to a safer method, or ends the job.
+
+use freewheel_iteration::Method;
+
+use crate::{Next, Stage, Strategy, supervisor::Verdict};
+
+/// A method that stalls with a residual this far below `b` has met rounding, and can gain more on the error that is left.
+const REFINED_BELOW: f64 = 1e-4;
+/// It may start again for as long as each start improves on the last by this factor.
+const REFINEMENT_GAIN: f64 = 0.1;
+/// Gauss-Seidel itself may be what drives a vector from the floor, so the job does not go to and fro for ever.
+const MOST_POLISHINGS: u32 = 3;
+
+/// The second chances that a job has used.
+#[derive(Default)]
+pub(crate) struct Chances {
+    /// Some method has diverged or stalled.
+    pub has_failed: bool,
+    /// The last method may diverge once, since nothing follows it.
+    is_reprieved: bool,
+    /// The residual norm of the vector from which a stalled method last started again.
+    refined_from: Option<f64>,
+    polishings: u32,
+    /// Some block of the vector that this run started from could not be found, and started from zero.
+    is_guess_spoilt: bool,
+}
+
+impl Chances {
+    pub fn handle_run(&mut self) {
+        self.is_guess_spoilt = false;
+    }
+
+    pub fn handle_new_aim(&mut self) {
+        self.is_reprieved = false;
+    }
+}
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// Some block cannot go on by the run's method.
+    pub fn handle_unsuited(&mut self) -> Next {
+        if self.stage.method.restarts_after_a_loss() {
+            self.rewind()
+        } else {
+            self.step_down("does not suit this system")
+        }
+    }
+
+    /// Part of the vector that the run started from is lost.
+    pub fn handle_spoilt_guess(&mut self) {
+        self.chances.is_guess_spoilt = true;
+    }
+
+    /// The latest report may be of a vector that has diverged, so the message tells of the best.
+    pub fn give_up(&self, mut why: String) -> Next {
+        if !self.stage.aim.is_solution() {
+            let proof = if self.stage.aim.is_witness() { "a witness" } else { "fences" };
+            why = format!(
+                "no bound on the error could be proved, for want of {proof}: {why}. A tolerance on the residual needs none"
+            );
+        }
+        if let Some(best) = self.findings.best {
+            why +=
+                &format!(". The best relative residual was {:.1e}, largest in row {}", best.relative(), best.worst_row);
+        }
+        Next::GiveUp(why)
+    }
+
+    pub(crate) fn follow(&mut self, verdict: Verdict) -> Next {
+        match verdict {
+            Verdict::CarryOn => Next::CarryOn,
+            Verdict::Rewind => self.rewind(),
+            Verdict::Diverged => self.follow_divergence(),
+            Verdict::Stalled(norm) if self.chances.is_guess_spoilt && self.chances.refined_from.is_some() => {
+                // From a spoilt vector it was no refinement, and could only reach the same floor again.
+                let method = self.stage.method;
+                self.news
+                    .push(format!("a part of its best vector had been lost, so the {method} method started again"));
+                self.start_over(method, 2.0 * norm)
+            }
+            Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
+            Verdict::Stalled(_) => self.refine().unwrap_or_else(|| self.fail("stalled")),
+            Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
+            Verdict::Scratched(norm) => self.leave_polishing(norm),
+            Verdict::Hopeless(why) => self.give_up(why),
+        }
+    }
+
+    pub(crate) fn change_method(&mut self, method: Method, set_up_anew: bool) -> Next {
+        self.begin(Stage { method, polishes: None, ..self.stage }, set_up_anew)
+    }
+
+    fn rewind(&mut self) -> Next {
+        self.news.push("went back to the best stored vector, since a fault had spoilt the live one".into());
+        self.restart(false)
+    }
+
+    fn follow_divergence(&mut self) -> Next {
+        if self.is_linearised() && self.newton.excuses_divergence() {
+            self.rewind()
+        } else if self.methods_left().is_empty() && !self.chances.is_reprieved {
+            (self.chances.is_reprieved, self.chances.has_failed) = (true, true);
+            self.restart(false)
+        } else {
+            self.fail("diverged")
+        }
+    }
+
+    fn fail(&mut self, how: &str) -> Next {
+        self.chances.has_failed = true;
+        self.step_down(how)
+    }
+
+    fn step_down(&mut self, how: &str) -> Next {
+        let method = self.stage.method;
+        let Some(&next) = self.methods_left().first() else {
+            let advice = self.diagnosis.likely_cause(self.findings.best);
+            return self.give_up(format!("the {method} method {how}, and none is left to try; {advice}"));
+        };
+        self.news.push(format!("the {method} method {how}, so the job stepped down to {next}"));
+        self.change_method(next, false)
+    }
+
+    /// Iterative refinement: the same method starts again from its best vector, if that is far better than its last start.
+    fn refine(&mut self) -> Option<Next> {
+        let to_beat = self.chances.refined_from.unwrap_or(f64::INFINITY).min(REFINED_BELOW * self.live.rhs);
+        let origin = self.findings.origin().filter(|_| !self.stage.aim.is_witness())?;
+        (origin.residual_norm < REFINEMENT_GAIN * to_beat).then(|| {
+            let method = self.stage.method;
+            self.chances.refined_from = Some(origin.residual_norm);
+            self.news.push(format!("the {method} method reached its floor, so it started again from its best vector"));
+            self.restart(false)
+        })
+    }
+
+    /// A run of Gauss-Seidel from the best stored vector. The job keeps its method, in case more than polish is needed.
+    fn polish(&mut self) -> Next {
+        let method = self.stage.method;
+        let news = format!("the {method} method left some rows rough");
+        self.chances.polishings += 1;
+        if self.chances.polishings <= MOST_POLISHINGS {
+            self.news.push(format!("{news}, so sweeps of gauss-seidel began to polish them"));
+            self.begin(Stage { method: Method::GaussSeidel, polishes: Some(method), ..self.stage }, false)
+        } else {
+            self.news.push(format!("{news} again, so the job stepped down to gauss-seidel"));
+            self.change_method(Method::GaussSeidel, false)
+        }
+    }
+
+    fn leave_polishing(&mut self, norm: f64) -> Next {
+        let method = self.stage.polishes.unwrap_or(self.stage.method);
+        self.news.push(format!("the vector needed more than polishing, so the {method} method took it up again"));
+        self.start_over(method, norm)
+    }
+
+    /// The checkpoint may have lost a block. Then no later one should have to beat what it once was, but only this `norm`.
+    fn start_over(&mut self, method: Method, norm: f64) -> Next {
+        self.chances.refined_from = None;
+        if let Some(checkpoint) = self.findings.checkpoint.as_mut().filter(|_| norm.is_finite()) {
+            checkpoint.residual_norm = norm;
+        }
+        self.change_method(method, false)
+    }
+}

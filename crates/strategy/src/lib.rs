@@ -1,0 +1,38 @@
+//! The outer loops of a job: from a stage and a residual to what to do next.
+//!
+//! A job is a sequence of *runs*. Each is at one [`Stage`]: it solves for one [`Aim`] by one method. Whoever drives the job
+//! takes snapshots of the run, and shows each that is not certified to the job's [`Strategy`], which answers with what is
+//! [`Next`]: to carry on, to begin another run, or to give up.
+//!
+//! | Loop | Begins another run when | In |
+//! | --- | --- | --- |
+//! | The ladder | a method diverges or stalls, so that a safer one is needed | `ladder`, on the verdict of `supervisor` |
+//! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
+//! | Newton's method | a linearised run has gained enough | `newton` |
+//! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing` |
+//!
+//! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
+//!
+//! Nothing here knows of sites, messages, clocks or storage. A stored vector is only a name, of the driver's type `V`. What must
+//! outlive the driver is in the [`Findings`], from which a successor makes a strategy that carries on.
+//!
+//! A strategy never certifies. A mistake in it can cost time or end a job too soon, and all that it hands to a
+//! [`Criterion`](freewheel_certificate::Criterion) is proofs that the certificate's own code has made.
+
+mod diagnosis;
+mod enclosing;
+mod findings;
+mod hopeless;
+mod ladder;
+mod newton;
+mod solving;
+mod stage;
+mod strategy;
+mod supervisor;
+mod target;
+mod witness;
+
+pub use findings::{Checkpoint, Enclosing, Findings};
+pub use stage::{Aim, Live, Next, Purpose, Sighting, Stage, Subject, Worth};
+pub use strategy::Strategy;
+pub use target::Target;

@@ -1,0 +1,249 @@
+//! A strategy's state, and all the ways in which its driver talks to it.
+
+use std::sync::Arc;
+
+use freewheel_certificate::{Criterion, Demand, Residual, Tolerance};
+use freewheel_iteration::Method;
+use freewheel_model::{Hash, Layout};
+
+use crate::{
+    Aim, Findings, Live, Next, Sighting, Stage, Subject, Target, Worth,
+    diagnosis::Diagnosis,
+    hopeless,
+    ladder::Chances,
+    newton::Newton,
+    supervisor::{Patience, Supervisor, Verdict},
+};
+
+pub struct Strategy<V> {
+    pub(crate) layout: Arc<Layout>,
+    pub(crate) matrix_hash: Hash,
+    pub(crate) tolerance: Tolerance,
+    /// The methods to try, in order: the usual ones, or the one that the user chose.
+    pub(crate) ladder: Vec<Method>,
+    pub(crate) findings: Findings<V>,
+
+    pub(crate) stage: Stage<V>,
+    pub(crate) live: Live,
+    pub(crate) supervisor: Supervisor,
+
+    pub(crate) chances: Chances,
+    pub(crate) newton: Newton,
+    pub(crate) diagnosis: Diagnosis,
+    pub(crate) shown_target: Option<Target>,
+    /// The sweeps of Newton's earlier steps, and of the runs for earlier aims.
+    pub(crate) earlier_sweeps: f64,
+    pub(crate) news: Vec<String>,
+}
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// For a job whose run at this stage has begun, or is about to.
+    pub fn new(
+        layout: Arc<Layout>,
+        matrix_hash: Hash,
+        tolerance: Tolerance,
+        chosen: Option<Method>,
+        findings: Findings<V>,
+        stage: Stage<V>,
+    ) -> Self {
+        let ladder = chosen.map_or_else(|| Method::ladder(&layout), |method| vec![method]);
+        Self {
+            supervisor: supervisor_of(stage, &ladder, &layout),
+            layout,
+            matrix_hash,
+            tolerance,
+            ladder,
+            findings,
+            stage,
+            live: Live::default(),
+            chances: Chances::default(),
+            newton: Newton::default(),
+            diagnosis: Diagnosis::default(),
+            shown_target: None,
+            earlier_sweeps: 0.0,
+            news: Vec::new(),
+        }
+    }
+
+    pub fn stage(&self) -> Stage<V> {
+        self.stage
+    }
+
+    /// The driver must record any change in these before it acts on the decision that came with it.
+    pub fn findings(&self) -> &Findings<V> {
+        &self.findings
+    }
+
+    /// Where a new run starts. Without one it starts from zero, as a witness always does.
+    pub fn guess(&self) -> Option<V> {
+        let given = self.findings.guess.filter(|_| !self.needs_exact_zero());
+        self.findings.origin().map(|origin| origin.vector).or(given).filter(|_| !self.stage.aim.is_witness())
+    }
+
+    /// What has been decided since the last call, in sentences for the user.
+    pub fn take_news(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.news)
+    }
+
+    /// The mean over blocks, in all that has led to the present vector.
+    pub fn sweeps(&self) -> f64 {
+        self.earlier_sweeps + self.live.sweeps
+    }
+
+    /// Whether the run is one step of Newton's.
+    pub fn is_linearised(&self) -> bool {
+        self.stage.method.linearises(&self.layout)
+    }
+
+    /// Whether a verdict may be near, so that there had better be a stored vector to go on from.
+    pub fn is_worried(&self) -> bool {
+        self.supervisor.is_worried(self.live.rounds)
+    }
+
+    /// Whether snapshots are worth more of the workers' time than usual, since the method is in doubt.
+    pub fn is_in_doubt(&self) -> bool {
+        self.chances.has_failed || self.supervisor.is_at_the_floor()
+    }
+
+    /// What the next snapshot must be of. The premises of the tolerance come first.
+    pub fn subject(&self) -> Subject {
+        let Criterion { tolerance, start, enclosure, .. } = self.criterion();
+        match self.stage.aim {
+            Aim::Solution if tolerance.reduction > 0.0 && start.is_none() => Subject::Guess,
+            Aim::Solution if self.needs_fences() => Subject::Iterate,
+            Aim::Solution if self.needs_amplification() && self.diagnosis.dominance().is_none() => Subject::Matrix,
+            Aim::Solution if matches!(self.diagnosis, Diagnosis::Wanted) => Subject::Matrix,
+            _ if enclosure.is_some() => Subject::Centre,
+            _ => Subject::Iterate,
+        }
+    }
+
+    pub fn observe(&mut self, live: Live) {
+        self.live = live;
+    }
+
+    /// The residual may be rising for reasons that are no fault of the method's.
+    pub fn handle_upset(&mut self) {
+        self.supervisor.handle_upset();
+    }
+
+    /// Some blocks have been taken over, and have started again from what was stored.
+    pub fn handle_takeover(&mut self) {
+        self.newton.is_unsettled = true;
+    }
+
+    /// A snapshot of the iterate has been called. It shows this moment, however much later it is judged.
+    pub fn handle_call(&mut self) {
+        self.supervisor.handle_call(self.live.rounds);
+    }
+
+    /// The residual of the user's guess, or of zero if there is none.
+    pub fn handle_start(&mut self, residual: &Residual) -> Next {
+        if !residual.is_finite() {
+            return Next::GiveUp(
+                "the residual of the starting guess overflows, so nothing can be relative to it".into(),
+            );
+        }
+        self.findings.start = Some(residual.at_least(self.tolerance.norm));
+        Next::CarryOn
+    }
+
+    /// What should become of a vector that is not certified.
+    pub fn worth(&self, sighting: &Sighting) -> Worth {
+        let keep_if = |is_needed| if is_needed { Worth::Keeping } else { Worth::Telling };
+        match self.stage.aim {
+            _ if sighting.is_of_solution => self.role_of(sighting).worth(),
+            Aim::Fence { .. } => keep_if(self.is_origin_of_fence(sighting)),
+            _ => keep_if(self.amplification_by(&sighting.residual).is_some()),
+        }
+    }
+
+    /// Learns from a vector that is not certified. It must have been `stored` if it is [worth](Self::worth) keeping.
+    pub fn judge(&mut self, sighting: &Sighting, stored: Option<V>) -> Next {
+        let stored = || stored.expect("a vector that is worth keeping is stored before it is judged");
+        match self.stage.aim {
+            _ if sighting.is_of_solution => self.judge_solution(sighting, stored),
+            Aim::Fence { fence, .. } => self.judge_fence(sighting, fence, stored),
+            _ => self.judge_witness(sighting, stored),
+        }
+    }
+
+    /// Turns to what the findings call for. A run that was inherited from another driver may be seeking something else.
+    pub fn reconsider(&mut self) -> Next {
+        let is_seeking = matches!(self.stage.aim, Aim::Witness | Aim::WitnessByComparison);
+        let aim = self.aim_around_centre().unwrap_or(Aim::Solution);
+        match self.diagnosis.dominance() {
+            _ if is_seeking && self.findings.amplification.is_none() => Next::CarryOn,
+            _ if aim != self.stage.aim => self.turn_to(aim),
+            Some(dominance) if aim.is_solution() && self.needs_amplification() => self.seek_amplification(dominance),
+            _ => Next::CarryOn,
+        }
+    }
+
+    /// Another run at the same stage, from the best stored vector.
+    pub fn restart(&mut self, set_up_anew: bool) -> Next {
+        self.begin(self.stage, set_up_anew)
+    }
+
+    pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
+        (self.stage, self.live) = (stage, Live::default());
+        self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
+        self.newton.handle_run();
+        self.chances.handle_run();
+        Next::Begin { set_up_anew }
+    }
+
+    /// A run with another aim. What the methods did on the comparison matrix says nothing of the matrix itself.
+    pub(crate) fn turn_to(&mut self, aim: Aim<V>) -> Next {
+        let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { self.stage.method };
+        (self.earlier_sweeps, self.newton, self.shown_target) = (self.sweeps(), Newton::default(), None);
+        self.chances.handle_new_aim();
+        self.begin(Stage { aim, method, polishes: None }, false)
+    }
+
+    pub(crate) fn criterion(&self) -> Criterion {
+        self.findings.criterion(self.tolerance)
+    }
+
+    pub(crate) fn methods_left(&self) -> &[Method] {
+        methods_after(self.stage.method, &self.ladder)
+    }
+
+    /// Whether it may soon give up, and so should keep each vector that is its best so far.
+    pub(crate) fn is_troubled(&self) -> bool {
+        self.chances.has_failed || self.is_worried()
+    }
+
+    /// The verdict on the run's method. `fallback_norm` is about the residual of the vector that it would go back to.
+    pub(crate) fn supervise(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
+        self.shown_target = Target::shown_by(residual, demands).or(self.shown_target);
+        if self.diagnosis.is_unpromising(self.methods_left().is_empty()) {
+            self.supervisor.hurry(self.stage.method);
+        }
+        if self.stage.polishes.is_some() && hopeless::has_left_the_floor(residual) {
+            return Verdict::Scratched(residual.norm);
+        }
+        // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
+        let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
+        let verdict = self.supervisor.judge(residual, demands, fallback_norm);
+        let is_going_well =
+            matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough) && !self.is_worried();
+        if !is_going_well && self.layout.nonlinear.is_none() && !hopeless::has_met_the_floor(residual) {
+            self.diagnosis.handle_trouble();
+        }
+        self.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)
+    }
+}
+
+fn methods_after(method: Method, ladder: &[Method]) -> &[Method] {
+    ladder.iter().position(|&rung| rung == method).map_or(&[], |at| &ladder[at + 1..])
+}
+
+fn supervisor_of<V: Copy>(stage: Stage<V>, ladder: &[Method], layout: &Layout) -> Supervisor {
+    let (later, is_linear) = (methods_after(stage.method, ladder), layout.nonlinear.is_none());
+    let can_be_polished = is_linear && stage.aim.is_solution() && later.contains(&Method::GaussSeidel);
+    // A flow that goes round in circles needs a coarse level, so nothing slow is put up with while one is left to try.
+    let is_impatient = is_linear && layout.advective && later.contains(&Method::Tiers);
+    let patience = if is_impatient { Patience::SHORTEST } else { Patience::with_methods_left(later.len()) };
+    Supervisor::new(patience, layout.closed, can_be_polished)
+}

@@ -1,0 +1,66 @@
+//! Proving a model's amplification, which a bound on the error needs and which then serves every later job.
+//!
+//! The matrix is weighed first, while the run goes on. Only if it is not dominant enough does the job turn aside to solve
+//! for a witness, on the same set-up where it can. While all goes well, that is put off until there is an answer to
+//! [tailor it to](crate::enclosing).
+
+use freewheel_certificate::{Amplification, Dominance, Residual};
+use freewheel_model::inspection::Island;
+
+use crate::{Aim, Next, Sighting, Strategy, diagnosis::Diagnosis, solving::from_scratch, supervisor::Verdict};
+
+pub(crate) const SEEKING_WITNESS: &str =
+    "began to solve for a witness, which bounds the error of every job on this model";
+
+impl<V: Copy + PartialEq> Strategy<V> {
+    /// What a snapshot of the matrix showed.
+    pub fn handle_matrix(&mut self, dominance: Dominance, islands: Vec<Island>) -> Next {
+        self.diagnosis = Diagnosis::Known { dominance, islands };
+        match self.diagnosis.singularity().filter(|_| !dominance.is_nonlinear) {
+            _ if !self.needs_amplification() => Next::CarryOn,
+            Some(why) => Next::GiveUp(format!("no bound on the error can be proved: {why}")),
+            None => self.seek_amplification(dominance),
+        }
+    }
+
+    pub(crate) fn needs_amplification(&self) -> bool {
+        self.tolerance.max_error.is_some() && self.findings.amplification.is_none()
+    }
+
+    pub(crate) fn seek_amplification(&mut self, dominance: Dominance) -> Next {
+        self.findings.amplification = Amplification::by_dominance(dominance, self.matrix_hash);
+        if self.findings.amplification.is_some() || self.can_tailor() {
+            Next::CarryOn
+        } else if dominance.is_nonlinear {
+            let why = "no bound on the error can be proved, since the map contracts by less than float64 can show; \
+                       give a tolerance on the residual instead";
+            Next::GiveUp(why.into())
+        } else {
+            self.news.push(SEEKING_WITNESS.into());
+            self.turn_to(if dominance.has_like_signs { Aim::WitnessByComparison } else { Aim::Witness })
+        }
+    }
+
+    /// The tiers leave their rounding on the weakest rows, and there it may stay. Then a rough witness has to do.
+    pub(crate) fn amplification_by(&self, trial: &Residual) -> Option<Amplification> {
+        if self.live.has_missed_often {
+            Amplification::by_rough_witness(trial)
+        } else {
+            Amplification::by_witness(trial)
+        }
+    }
+
+    /// A witness is stored, so that anybody can check it later.
+    pub(crate) fn judge_witness(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
+        let trial = &sighting.residual;
+        if let Some(amplification) = self.amplification_by(trial) {
+            self.news.push(format!("found a witness in {:.0} sweeps", self.live.sweeps));
+            (self.findings.amplification, self.findings.witness) = (Some(amplification), Some(stored()));
+            return self.handle_witness(sighting.enclosure);
+        }
+        let demand = Amplification::demand_on_witness(trial);
+        let verdict = self.supervise(trial, &[demand], from_scratch(trial));
+        let disproved = || Verdict::Hopeless("the matrix is not an H-matrix, so it has none".into());
+        self.follow(if trial.meets(demand) { disproved() } else { verdict })
+    }
+}

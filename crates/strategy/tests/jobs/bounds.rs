@@ -1,0 +1,89 @@
+//! The premises of a tolerance: the starting residual, the amplification, witnesses and fences.
+
+use freewheel_certificate::{Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_model::Hash;
+use freewheel_strategy::{Aim, Next, Purpose, Sighting, Subject};
+
+use crate::job::{AGAIN, Job, ROUNDING, dominance, gives_up, residual};
+
+const BASIN: &str = "basin:side=100";
+const WETLAND: &str = "wetland:side=100";
+
+fn to_a_millimetre() -> Tolerance {
+    Tolerance::of(None, None, None, None, Some(1e-3))
+}
+
+/// A job on the basin that has its centre, and is solving for a witness.
+fn tailoring() -> Job {
+    let mut job = Job::new(BASIN, to_a_millimetre());
+    assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), Next::CarryOn);
+    assert_eq!(job.runs([1e-4, 1e-9]), AGAIN);
+    assert!(matches!(job.strategy.stage().aim, Aim::TailoredWitness { centre: 2, .. }));
+    job
+}
+
+fn witness_of_radius(radius: f64) -> Sighting {
+    let (purpose, enclosure) = (Purpose::Finish, Some(Enclosure { radius, subject_hash: Hash::default() }));
+    let (is_of_solution, is_stored_anyway) = (false, false);
+    Sighting { is_of_solution, purpose, residual: residual(0.01), clearance: None, enclosure, is_stored_anyway }
+}
+
+#[test]
+fn a_reduction_has_the_guess_measured_first() {
+    let mut job = Job::new(BASIN, Tolerance::of(None, None, Some(1e-6), None, None));
+    assert_eq!(job.strategy.subject(), Subject::Guess);
+    assert_eq!((job.strategy.handle_start(&residual(5.0)), job.strategy.subject()), (Next::CarryOn, Subject::Iterate));
+    assert!((4.99..5.0).contains(&job.strategy.findings().start.unwrap()));
+}
+
+#[test]
+fn a_dominant_matrix_needs_no_witness() {
+    let mut job = Job::new(BASIN, to_a_millimetre());
+    assert_eq!(job.strategy.subject(), Subject::Matrix);
+    assert_eq!(job.strategy.handle_matrix(dominance(0.5), Vec::new()), Next::CarryOn);
+    assert_eq!(job.strategy.findings().amplification.unwrap().proof, Proof::DominantRows);
+}
+
+#[test]
+fn a_matrix_with_like_signs_solves_for_a_witness_from_zero_and_then_returns_to_the_solution() {
+    let mut job = Job::new(BASIN, to_a_millimetre());
+    assert_eq!(job.runs([1e-3]), Next::CarryOn);
+    assert_eq!(job.strategy.handle_matrix(Dominance { has_like_signs: true, ..dominance(1.0) }, Vec::new()), AGAIN);
+    assert_eq!((job.strategy.stage().aim, job.strategy.guess()), (Aim::WitnessByComparison, None));
+    assert_eq!((job.runs([0.9, 0.5, 0.01]), job.strategy.findings().witness), (AGAIN, Some(4)));
+    assert_eq!((job.strategy.stage().aim, job.strategy.guess()), (Aim::Solution, Some(1)));
+}
+
+#[test]
+fn a_tailored_witness_ends_in_a_snapshot_of_the_centre_only_if_it_bounds_that_closely_enough() {
+    let mut job = tailoring();
+    assert_eq!((job.sights(witness_of_radius(1e-4)), job.strategy.subject()), (Next::CarryOn, Subject::Centre));
+
+    let mut job = tailoring();
+    assert_eq!((job.sights(witness_of_radius(1e-2)), job.strategy.stage().aim), (AGAIN, Aim::Solution));
+    assert!(job.strategy.findings().amplification.is_some() && job.strategy.findings().enclosing.is_none());
+}
+
+#[test]
+fn a_lost_centre_is_found_again() {
+    let mut job = tailoring();
+    assert_eq!((job.strategy.abandon_centre(), job.strategy.stage().aim), (AGAIN, Aim::Solution));
+}
+
+#[test]
+fn a_new_driver_takes_up_the_search_for_a_fence_from_the_findings_alone() {
+    let mut job = Job::new(WETLAND, to_a_millimetre());
+    assert_eq!(job.steps_to(0.5 * ROUNDING), AGAIN);
+    let aim = job.strategy.stage().aim;
+    assert!(matches!(aim, Aim::Fence { fence, centre: 1 } if fence.side == Side::Above));
+
+    let mut successor = Job::resumed(WETLAND, to_a_millimetre(), None, *job.strategy.findings());
+    assert_eq!((successor.strategy.reconsider(), successor.strategy.stage().aim), (AGAIN, aim));
+}
+
+#[test]
+fn a_vector_that_solves_a_fences_equations_and_is_no_fence_ends_the_job() {
+    let mut job = Job::new(WETLAND, to_a_millimetre());
+    assert_eq!(job.steps_to(0.5 * ROUNDING), AGAIN);
+    assert!(gives_up(job.steps_to(0.0), "for want of fences: a larger right-hand side does not raise every unknown"));
+}

@@ -1,0 +1,6 @@
+//! What a strategy decides, given lists of residuals.
+
+mod bounds;
+mod job;
+mod ladder;
+mod newton;

@@ -1,0 +1,57 @@
+//! Newton's method, one run a step.
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_strategy::{Findings, Live, Next};
+
+use crate::job::{AGAIN, Job, gives_up};
+
+const NEXT_STEP: Next = Next::Begin { set_up_anew: true };
+
+fn job() -> Job {
+    let mut job = Job::new("wetland:side=100", Tolerance::relative(1e-10));
+    while !job.strategy.is_linearised() {
+        assert_eq!(job.strategy.handle_unsuited(), AGAIN);
+    }
+    job
+}
+
+#[test]
+fn a_step_ends_once_news_has_gone_round_and_its_live_residual_has_fallen_a_hundredfold() {
+    let mut job = job();
+    let ends = [(1, 0.5), (2, 1e-3), (3, 1e-2), (4, 4e-3)].map(|(rounds, residual)| {
+        job.strategy.observe(Live { rounds, residual, rhs: 1.0, ..Live::default() });
+        job.strategy.has_stepped()
+    });
+    assert_eq!(ends, [false, false, false, true]);
+}
+
+#[test]
+fn each_step_starts_from_the_end_of_the_last_even_if_that_is_worse_and_never_from_its_middle() {
+    let mut job = job();
+    assert_eq!((job.steps_to(0.1), job.steps_to(3.0)), (NEXT_STEP, NEXT_STEP));
+    assert_eq!((job.runs([1e-3]), job.strategy.guess()), (Next::CarryOn, Some(2)));
+}
+
+#[test]
+fn steps_that_get_nowhere_give_way_to_the_last_method_or_end_the_job() {
+    let mut job = job();
+    assert!((0..21).all(|_| job.strategy.is_linearised() && job.steps_to(0.1) == NEXT_STEP));
+    assert_eq!(job.method(), Method::GaussSeidel);
+
+    let mut job =
+        Job::resumed("wetland:side=100", Tolerance::relative(1e-10), Some(Method::Tiers), Findings::default());
+    assert!((0..20).all(|_| job.steps_to(0.1) == NEXT_STEP));
+    assert!(gives_up(job.steps_to(0.1), "did not settle"));
+}
+
+#[test]
+fn a_step_that_blows_up_is_taken_again_after_a_takeover_and_otherwise_by_another_method() {
+    let mut job = job();
+    let first = job.method();
+    assert_eq!(job.steps_to(0.1), NEXT_STEP);
+    job.strategy.handle_takeover();
+    assert_eq!((job.steps_to(1e20), job.method()), (AGAIN, first));
+    assert_eq!((job.steps_to(1e20), job.strategy.guess()), (AGAIN, Some(1)));
+    assert_ne!(job.method(), first);
+}
