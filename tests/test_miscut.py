@@ -42,7 +42,10 @@ def solve(cluster, name, blocks):
         "nonzeros": 2 * unknowns,
         "overlap": 0,
         "sites": ["site0"],
-        "blocks": [{"site": 0, "rows": len(own), "span": {"start": 0, "end": unknowns}} for own, _, _ in blocks],
+        "blocks": [
+            {"site": 0, "rows": len(own), "cost": len(own), "span": {"start": 0, "end": unknowns}}
+            for own, _, _ in blocks
+        ],
     }
     load = cluster.ask("POST", "/v1/loads", {"name": name, "layout": layout})
     sent = {part: {"dataset": load[part], "blocks": []} for part in ["rows", "rhs"]}

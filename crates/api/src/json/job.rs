@@ -73,6 +73,8 @@ pub struct Milestone {
     pub snapshot: u64,
     pub elapsed_s: f64,
     pub relative_residual: f64,
+    /// In a groundwater model this may fall while the other does not, since the outer flows fall too.
+    pub absolute_residual: f64,
 }
 
 /// A takeover, a change of method or the like.
@@ -139,10 +141,8 @@ impl Job {
 
 impl From<&JobRecord> for Job {
     fn from(record: &JobRecord) -> Self {
-        let milestone = |&protocol::Milestone { snapshot, elapsed_s, relative_residual }| Milestone {
-            snapshot: snapshot.0,
-            elapsed_s,
-            relative_residual,
+        let milestone = |&protocol::Milestone { snapshot, elapsed_s, relative_residual, absolute_residual }| {
+            Milestone { snapshot: snapshot.0, elapsed_s, relative_residual, absolute_residual }
         };
         let event = |event: &protocol::Event| Event { elapsed_s: event.elapsed_s, text: event.text.clone() };
         let Tolerance { relative: rtol, absolute: atol, reduction, norm, max_error, .. } =

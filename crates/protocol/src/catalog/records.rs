@@ -133,6 +133,7 @@ pub struct Milestone {
     pub snapshot: SnapshotNumber,
     pub elapsed_s: f64,
     pub relative_residual: f64,
+    pub absolute_residual: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,7 +185,8 @@ impl JobRecord {
             self.history = self.history.iter().step_by(2).copied().collect();
         }
         let Report { snapshot, called_s: elapsed_s, residual, .. } = report;
-        self.history.push(Milestone { snapshot, elapsed_s, relative_residual: residual.relative() });
+        let (relative_residual, absolute_residual) = (residual.relative(), residual.norm);
+        self.history.push(Milestone { snapshot, elapsed_s, relative_residual, absolute_residual });
         self.audited.extend(audited);
         self.audited.drain(..self.audited.len().saturating_sub(MOST_AUDITED));
     }

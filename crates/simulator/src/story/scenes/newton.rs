@@ -89,7 +89,7 @@ fn a_step_whose_origin_has_lost_a_block_is_taken_again_without_it() {
 /// As in peace.
 async fn see_each_step_gain(client: &Client, job: JobRecord) -> Result<(), Breach> {
     let job = see_certified(client, job).await?;
-    let steps = Vec::from_iter(job.history.iter().map(|milestone| milestone.relative_residual));
+    let steps = Vec::from_iter(job.history.iter().map(|milestone| milestone.absolute_residual));
     assert!(steps.is_sorted_by(|before, after| after < before), "{steps:?} after {:?}", job.events);
     Ok(())
 }
