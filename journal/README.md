@@ -55,6 +55,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
+| [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 

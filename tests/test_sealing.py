@@ -95,6 +95,12 @@ def test_a_stale_copy_at_any_site_is_refused_at_load_by_site_and_variable(tmp_pa
 
         distribute([model] * 3, sealed=True)
         assert cluster.client("load", store, "--blocks", 12)["unknowns"] == np.prod(model.k.shape)
+        distribute([model, old_recharge, model], sealed=False)
+        with pytest.raises(CommandFailed, match="copy at site1 differs in recharge from"):
+            cluster.client("submit", "m", "--stresses", store)
+        assert not cluster.client("jobs")
+
+        distribute([model] * 3, sealed=True)
         shutil.rmtree(tmp_path / "site2/m.zarr/recharge/c")
         with pytest.raises(CommandFailed, match=r"at site2, .* recharge has lost its file"):
             cluster.client("load", store)

@@ -19,7 +19,7 @@ libfuzzer_sys::fuzz_target!(|input: (u8, Vec<(u16, u8)>, &[u8])| {
     let Parts { layout, patches, .. } = &VALID[usize::from(input.0) % VALID.len()];
     for bytes in [freewheel_fuzz::edited(&patches[0].encode(), &input.1), [b"FWPATCH\x01", input.2].concat()] {
         let Ok(patch) = Patch::decode(bytes.clone().into()) else { continue };
-        assert_eq!(patch.encode(), bytes);
+        assert_eq!(patch.encode_with_annex(Patch::annex(&bytes.clone().into()).as_deref().unwrap_or(&[])), bytes);
         let lists = patch.neighbours.iter().flat_map(|neighbour| neighbour.imports.iter().chain(&neighbour.exports));
         let columns = (0..patch.stored_rows()).flat_map(|point| patch.row(point).0);
         assert!(lists.flat_map(|list| list.iter()).chain(columns).all(|&point| (point as usize) < patch.ids.len()));

@@ -64,7 +64,7 @@ fn write(folder: &Path, dimension: &str, [length, chunk]: [u64; 2], values: &[f6
 fn assemble(store: &str) -> Result<()> {
     let aquifer = Aquifer::open(store)?;
     let (summary, cutting) = (aquifer.summary()?, Cutting { blocks: Some(2), ..Cutting::default() });
-    let layout = summary.layout(summary.origin(store.into()), Some(&aquifer.census(1)?), &cutting)?;
+    let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(1)?), &cutting)?;
     for block in layout.block_ids() {
         let (patch, rhs) = Window::read(&aquifer, &layout, block, None)?.assemble()?;
         assert_eq!(rhs.len(), patch.stored_rows());

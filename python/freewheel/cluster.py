@@ -67,6 +67,7 @@ class Cluster:
         max_error: float | None = None,
         x0: Values | Job | None = None,
         night: int | None = None,
+        stresses: str | os.PathLike[str] | None = None,
         edits: Sequence[Edit] = (),
         key: str | None = None,
         time_limit_s: float | None = None,
@@ -78,6 +79,7 @@ class Cluster:
             b: Another right-hand side than the model's own.
             x0: A starting guess, or an earlier job, whose result then never leaves the cluster.
             night: For a gallery model, take this night's right-hand side.
+            stresses: For a model from Zarr, take the recharge and the wells of this store, which the workers read.
             edits: Small changes to the model, which the workers apply. See also `freewheel.series`.
             key: Submitting again with the same key gives the same job.
         """
@@ -94,6 +96,7 @@ class Cluster:
                 norm=norm,
                 max_error=max_error,
                 night=night,
+                stresses=stresses,
                 edits=files.json("edits", list(edits)) if edits else None,
                 key=key,
                 time_limit=time_limit_s,

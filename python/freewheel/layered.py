@@ -5,6 +5,7 @@ head, and `simulate` leaves them on a cluster, for a model that is too large for
 """
 
 import contextlib
+import functools
 import os
 import uuid
 import warnings
@@ -22,7 +23,7 @@ from .cluster import Cluster
 from .errors import BadInput
 from .files import temporary_files
 from .progress import Count
-from .records import Certificate, Job
+from .records import Certificate, Job, Model
 
 AXES = ("y", "x", "layer")
 """In the order in which cells are numbered."""
@@ -103,10 +104,14 @@ class State:
 
     time: float | None
     certificate: Certificate
-    budget: xr.Dataset = field(repr=False)
-    """`inflow` and `outflow` by kind of `boundary`."""
     job: Job = field(repr=False)
     cluster: Cluster = field(repr=False)
+    _flows: dict[str, Any] | None = field(default=None, repr=False)
+
+    @functools.cached_property
+    def budget(self) -> xr.Dataset:
+        """`inflow` and `outflow` by kind of `boundary`. For a `night`, the workers read the model's store to find it."""
+        return _budget(self._flows or self.cluster._run("budget", self.job.id))
 
     def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
@@ -156,8 +161,35 @@ def simulate(
         time_limit=time_limit_s,
     )
     return [
-        State(it["time"], job.certified(), _budget(it), job, cluster) for it in lines for job in [Job.from_json(it)]
+        State(it["time"], job.certified(), job, cluster, it["budget"]) for it in lines for job in [Job.from_json(it)]
     ]
+
+
+def night(
+    model: Model | str,
+    stresses: str | os.PathLike[str],
+    cluster: Cluster,
+    *,
+    start: State | None = None,
+    rtol: float | None = None,
+    atol: float = 0.0,
+    max_error: float | None = None,
+    time_limit_s: float | None = None,
+    progress: bool | None = None,
+) -> State:
+    """Solves a stored steady model under the recharge and the wells of another Zarr store, without loading it again.
+
+    Args:
+        model: A stored model, or its name.
+        stresses: A store with the model's coordinates, which every worker must find by this path.
+        start: An earlier night, whose heads are then the starting guess.
+    """
+    x0 = start.job if start else None
+    job = cluster.submit(
+        model, stresses=stresses, x0=x0, rtol=rtol, atol=atol, max_error=max_error, time_limit_s=time_limit_s
+    )
+    job = cluster.watch(job, progress=progress)
+    return State(None, job.certified(), job, cluster)
 
 
 def _simulate(
@@ -201,12 +233,12 @@ def _result(dataset: xr.Dataset, line: dict[str, Any]) -> xr.Dataset:
         message = f"{dry} cells have heads below their bottoms; water hardly enters them from the side without upstream_weighting"
         warnings.warn(message, RuntimeWarning, stacklevel=4)
     residuals = {"residual": line["absolute_residual"], "relative_residual": line["relative_residual"]}
-    return _budget(line).assign(head=heads.transpose("layer", "y", "x"), **residuals)
+    return _budget(line["budget"]).assign(head=heads.transpose("layer", "y", "x"), **residuals)
 
 
-def _budget(line: dict[str, Any]) -> xr.Dataset:
-    flows = {way: ("boundary", [flow[way] for flow in line["budget"].values()]) for way in ("inflow", "outflow")}
-    return xr.Dataset(flows, {"boundary": np.array(list(line["budget"]), dtype=object)})
+def _budget(budget: dict[str, Any]) -> xr.Dataset:
+    flows = {way: ("boundary", [flow[way] for flow in budget.values()]) for way in ("inflow", "outflow")}
+    return xr.Dataset(flows, {"boundary": np.array(list(budget), dtype=object)})
 
 
 def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:

@@ -45,7 +45,7 @@ pub(crate) fn points<'a>(layout: &'a Layout, block: BlockId, mask: &Field<4>, wi
     Ok(points)
 }
 
-fn is_active(mask: &Field<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
+pub(crate) fn is_active(mask: &Field<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
     let (north, west) = (window.rows.start, window.columns.start);
     move |row, column, layer| mask.at([(row - north) as usize, (column - west) as usize, layer as usize, 0]) > 0.0
 }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use freewheel_model::{
-    Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Tile,
+    BlockId, Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Slab, Tile,
     groundwater::Formulation,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
@@ -17,6 +17,7 @@ use crate::{
     axis::{between, coordinate},
     invalid,
     store::{Chunk, Field, Store, wide},
+    window::Cell,
 };
 
 const OF_COLUMNS: &[&str] = &["y", "x"];
@@ -68,9 +69,9 @@ pub struct Summary {
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
     pub has_mask: bool,
-    /// The hash of each variable, if the store is sealed.
-    pub seals: BTreeMap<String, Hash>,
-    /// If it is not: the variables that lack some chunks, which are taken to hold only the fill value.
+    /// What a model that is made from the store remembers of it.
+    pub origin: Origin,
+    /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
     pub gaps: Vec<String>,
 }
 
@@ -78,6 +79,7 @@ impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
         let store = Store::open(path)?;
         check_variables(&store)?;
+        ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
         let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
         let has = |name| store.get(name).is_some();
         let times = if store.get("time").is_some_and(|time| !time.dimensions.is_empty()) {
@@ -105,6 +107,27 @@ impl Aquifer {
         Ok(Self { store, y, x, layers, times, formulation })
     }
 
+    /// A store of which only the recharge and the wells will be read, for the model with this origin.
+    pub(crate) fn open_stresses(path: &str, origin: &Origin) -> Result<Self> {
+        let store = Store::open(path)?;
+        check_variables(&store)?;
+        if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
+            return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
+        }
+        let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, origin.layers.clone());
+        let stresses = Self { store, y, x, layers, times: Vec::new(), formulation: Formulation::default() };
+        if stresses.plan() != origin.plan {
+            return Err(invalid!("{path} has other coordinates y and x than the model, or other widths dy and dx"));
+        }
+        Ok(stresses)
+    }
+
+    /// The same aquifer under the recharge and the wells of another store.
+    pub fn under_stresses(mut self, path: &str, origin: &Origin) -> Result<Self> {
+        self.store.replace(is_stress, Self::open_stresses(path, origin)?.store);
+        Ok(self)
+    }
+
     pub fn grid(&self) -> Grid {
         let count = |values: &[f64]| values.len() as u32;
         Grid { rows: count(&self.y.centres), columns: count(&self.x.centres), layers: count(&self.layers) }
@@ -123,22 +146,35 @@ impl Aquifer {
         for name in self.store.data() {
             gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));
         }
-        let (grid, times, seals) = (self.grid(), self.times.clone(), self.seals());
-        Ok(Summary { grid, times, nonlinear: has_water_table || switches, has_mask: self.has("active"), seals, gaps })
+        let (store, is_sealed) = (self.store.folder.path.to_string_lossy().into(), !self.store.folder.seals.is_empty());
+        let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
+        let origin = Origin { store, is_sealed, variables, plan, layers, step: None, after: None };
+        let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
+        Ok(Summary { grid, times, nonlinear: has_water_table || switches, has_mask, origin, gaps })
     }
 
-    /// Refuses a store that is not the sealed one from which a model's layout was made.
-    pub fn check_origin(&self, Origin { seals: wanted, .. }: &Origin) -> Result<()> {
-        let found = self.seals();
+    /// Refuses a store that is not the sealed one from which a model's layout was made. Its stresses may differ if
+    /// they are to be replaced.
+    pub fn check_origin(&self, origin: &Origin, with_stresses: bool) -> Result<()> {
+        let (wanted, found) = (&origin.variables, self.hashes());
         let names = BTreeSet::from_iter(wanted.keys().chain(found.keys()));
-        match names.into_iter().find(|&name| !wanted.is_empty() && wanted.get(name) != found.get(name)) {
+        let mut names = names.into_iter().filter(|name| origin.is_sealed && (with_stresses || !is_stress(name)));
+        match names.find(|&name| wanted.get(name) != found.get(name)) {
             Some(name) => Err(invalid!("the store's {name} is not the model's: this copy is stale, or it has changed")),
             None => Ok(()),
         }
     }
 
-    fn seals(&self) -> BTreeMap<String, Hash> {
-        self.store.folder.seals.iter().map(|(name, seal)| (name.clone(), seal.hash)).collect()
+    /// Of each variable, as far as seals give them.
+    fn hashes(&self) -> BTreeMap<String, Option<Hash>> {
+        let hash = |name| self.store.folder.seals.get(name).map(|seal| seal.hash);
+        self.store.variables().map(|variable| (variable.name.clone(), hash(&variable.name))).collect()
+    }
+
+    /// The hash of the cells' centres and widths.
+    fn plan(&self) -> Hash {
+        let lists = [&self.y.centres, &self.y.widths, &self.x.centres, &self.x.widths];
+        Hash::of_list(&lists.map(|list| Hash::of(Slab::from(list.clone()).bytes())))
     }
 
     /// The row, column and layer of the cell that holds a well.
@@ -193,6 +229,35 @@ impl Aquifer {
         Ok(())
     }
 
+    /// The rates of those wells that lie in a block's window, by cell. They must all be active.
+    pub(crate) fn wells_of(
+        &self,
+        wells: &[(Cell, f64)],
+        layout: &Layout,
+        block: BlockId,
+        window: &Tile,
+        is_active: impl Fn(Cell) -> bool,
+    ) -> Result<BTreeMap<Cell, Vec<f64>>> {
+        // A well that lies in no tile would be in nobody's window, so the first block looks for those.
+        let seeks_strays = block.index() == 0 && layout.has_holes();
+        let tiles = layout.blocks.iter().filter_map(|block| block.tile.as_ref());
+        let mut found = BTreeMap::<_, Vec<_>>::new();
+        for &(cell @ [y, x, _], rate) in wells {
+            if window.contains(y, x) && is_active(cell) {
+                found.entry(cell).or_default().push(rate);
+            } else if window.contains(y, x) || (seeks_strays && !tiles.clone().any(|tile| tile.contains(y, x))) {
+                return Err(self.refuse(cell, "has a well, but is inactive"));
+            }
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
+        let (layer, y, x) =
+            (self.layers[layer as usize], self.y.centres[row as usize], self.x.centres[column as usize]);
+        invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}")
+    }
+
     /// Each well's cell and rate.
     pub(crate) fn wells(&self, step: u32) -> Result<Vec<([u32; 3], f64)>> {
         let variables: Vec<_> = WELLS.iter().filter_map(|name| self.store.get(name)).collect();
@@ -222,10 +287,6 @@ impl Summary {
         })
     }
 
-    pub fn origin(&self, store: String) -> Origin {
-        Origin { store, seals: self.seals.clone(), step: None, after: None }
-    }
-
     /// `census` is needed if the model has a mask.
     pub fn layout(&self, origin: Origin, census: Option<&Census>, cutting: &Cutting) -> Result<Layout> {
         let tiled = match census {
@@ -235,6 +296,15 @@ impl Summary {
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
         Ok(Layout { nonlinear, origin: Some(origin), overlap: cutting.overlap.unwrap_or(tiled.overlap), ..tiled })
     }
+}
+
+pub(crate) fn is_stress(name: &str) -> bool {
+    name == "recharge" || WELLS.contains(&name)
+}
+
+/// Whether it is a variable that no night changes.
+pub(crate) fn is_of_the_aquifer(name: &str) -> bool {
+    !is_stress(name) && VARIABLES.iter().any(|(names, _)| names.contains(&name))
 }
 
 fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {
@@ -253,7 +323,6 @@ fn check_variables(store: &Store) -> Result<()> {
         let unknown = unknown.join(", ");
         return Err(invalid!("not supported: the variables {unknown}; drop them, or see docs/python.md for names"));
     }
-    ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
     for (names, axes) in VARIABLES.iter().filter(|(names, _)| names.iter().any(|name| store.get(name).is_some())) {
         names.iter().try_for_each(|name| store.require(name)?.check_axes(axes))?;
     }

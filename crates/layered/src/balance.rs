@@ -65,16 +65,11 @@ impl Window<'_> {
         // The first variable of each kind of stress is NaN where there is none.
         let given = |field| Some(at(field)).filter(|value| !value.is_nan());
         let [row, column, layer] = cell;
-        if !(0..layer).any(|above| self.is_active([row, column, above])) {
-            if let Some(rate) = given(&fields.recharge) {
-                balance.meet(Stress::Recharge { rate })?;
-            }
-            if let Some(rate) = given(&fields.evapotranspiration_rate) {
-                let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
-                balance.meet(Stress::Evapotranspiration { rate, surface, depth })?;
-            }
+        let is_surface = !(0..layer).any(|above| self.is_active([row, column, above]));
+        if let Some(rate) = given(&fields.evapotranspiration_rate).filter(|_| is_surface) {
+            let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
+            balance.meet(Stress::Evapotranspiration { rate, surface, depth })?;
         }
-        self.wells.get(&cell).into_iter().flatten().try_for_each(|&rate| balance.meet(Stress::Well { rate }))?;
         if let Some(stage) = given(&fields.river_stage) {
             let (conductance, bottom) = (at(&fields.river_conductance), at(&fields.river_bottom));
             balance.meet(Stress::River { stage, conductance, bottom })?;
@@ -85,13 +80,19 @@ impl Window<'_> {
         if let Some(head) = given(&fields.general_head) {
             balance.meet(Stress::GeneralHead { head, conductance: at(&fields.general_head_conductance) })?;
         }
-        let Some(duration) = self.duration else { return Ok(()) };
-        balance.meet(Stress::Storage(Storage {
-            coefficient: at(&fields.specific_storage) * own.thickness(),
-            specific_yield: own.is_convertible.then(|| at(&fields.specific_yield)),
-            past_head: self.past_head(cell, point),
-            duration,
-        }))
+        if let Some(duration) = self.duration {
+            balance.meet(Stress::Storage(Storage {
+                coefficient: at(&fields.specific_storage) * own.thickness(),
+                specific_yield: own.is_convertible.then(|| at(&fields.specific_yield)),
+                past_head: self.past_head(cell, point),
+                duration,
+            }))?;
+        }
+        // Recharge and wells come last, which is where an `Intake` puts another night's.
+        if let Some(rate) = given(&fields.recharge).filter(|_| is_surface) {
+            balance.meet(Stress::Recharge { rate })?;
+        }
+        self.wells.get(&cell).into_iter().flatten().try_for_each(|&rate| balance.meet(Stress::Well { rate }))
     }
 
     fn widths(&self, [row, column, _]: Cell) -> [f64; 2] {

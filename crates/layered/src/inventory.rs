@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     invalid,
-    seal::{SEAL_FILE, files_under, hash_of_file},
+    seal::{SEAL_FILE, files_under, hash_of_file, hash_of_variable},
     store::{Store, wide},
 };
 
@@ -51,8 +51,8 @@ impl Inventory {
         Ok(inventory)
     }
 
-    /// Refuses copies that differ. Each part of an inventory comes with the name of its site.
-    pub fn compare(parts: &[(String, Self)]) -> Result<()> {
+    /// The hash of each variable, unless the copies differ. Each part of an inventory comes with the name of its site.
+    pub fn compare(parts: &[(String, Self)]) -> Result<BTreeMap<String, Hash>> {
         let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.0.keys()));
         for &variable in &variables {
             let has_variable = parts.iter().map(|(site, part)| (site.as_str(), part.0.contains_key(variable)));
@@ -60,6 +60,7 @@ impl Inventory {
                 return Err(differs(variable, &odd, &others, "one has no such variable"));
             }
         }
+        let mut hashes = BTreeMap::new();
         for variable in variables {
             let mut files = BTreeMap::<_, Vec<_>>::new();
             for (site, part) in parts {
@@ -67,12 +68,17 @@ impl Inventory {
                     .iter()
                     .for_each(|(file, hash)| files.entry(file).or_default().push((site.as_str(), *hash)));
             }
-            if let Some((file, (odd, others))) = files.into_iter().find_map(|(file, seen)| Some((file, dissent(seen)?)))
+            if let Some((file, (odd, others))) =
+                files.iter().find_map(|(file, seen)| Some((file, dissent(seen.iter().copied())?)))
             {
                 return Err(differs(variable, &odd, &others, &format!("see the file {variable}/{file}")));
             }
+            let agreed =
+                BTreeMap::from_iter(files.iter().filter_map(|(&file, seen)| Some((file, seen[0].1.as_ref()?))));
+            let sealed = agreed.get(&SEAL_FILE.to_owned()).map(|&&hash| hash);
+            hashes.insert(variable.clone(), sealed.unwrap_or_else(|| hash_of_variable(agreed)));
         }
-        Ok(())
+        Ok(hashes)
     }
 }
 

@@ -4,6 +4,8 @@
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
 //! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
 //!
+//! A stored model takes another night's [`Stresses`] through each block's [`Intake`], with no need of its aquifer.
+//!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
 
 mod active;
@@ -11,16 +13,21 @@ mod aquifer;
 mod axis;
 mod balance;
 mod budget;
+mod chunks;
 mod folder;
+mod intake;
 mod inventory;
 mod seal;
 mod store;
+mod stresses;
 mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
+pub use intake::{Intake, Night};
 pub use inventory::Inventory;
 pub use seal::{Sealed, check_seal, seal};
+pub use stresses::Stresses;
 pub use window::Window;
 
 macro_rules! invalid {

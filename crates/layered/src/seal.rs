@@ -23,7 +23,7 @@ pub(crate) struct Seal {
     variables: BTreeSet<String>,
     /// By their paths within the variable's folder.
     files: BTreeMap<String, Hash>,
-    /// Of the seal's own file, and so of the whole variable.
+    /// Of the whole variable.
     #[serde(skip)]
     pub hash: Hash,
 }
@@ -83,7 +83,7 @@ impl Seal {
             if let Some(bytes) = read_if_present(&path)? {
                 let seal: Self = serde_json::from_slice(&bytes)
                     .map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
-                seals.insert(variable.clone(), Self { hash: Hash::of(&bytes), ..seal });
+                seals.insert(variable.clone(), Self { hash: hash_of_variable(&seal.files), ..seal });
             }
         }
         for seal in seals.values() {
@@ -128,6 +128,11 @@ pub(crate) fn files_under(folder: &Path) -> Result<BTreeSet<String>> {
         }
     }
     Ok(files)
+}
+
+/// From those of its files, in order of name. It is the same whether or not the variable is sealed.
+pub(crate) fn hash_of_variable<'a>(files: impl IntoIterator<Item = (&'a String, &'a Hash)>) -> Hash {
+    Hash::of_list(&Vec::from_iter(files.into_iter().flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
 }
 
 pub(crate) fn hash_of_file(path: &Path) -> Result<Option<Hash>> {

@@ -11,11 +11,11 @@ use base64::{Engine, prelude::BASE64_STANDARD};
 use freewheel_model::Result;
 use serde_json::{Map, Value};
 use zarrs::{
-    array::{Array, ArrayBytes, ArrayMetadata, ArraySubset, CodecOptions, data_type},
+    array::{Array, ArrayMetadata, ArraySubset, data_type},
     group::Group,
 };
 
-use crate::{folder::Folder, invalid, seal};
+use crate::{chunks::RecentChunks, folder::Folder, invalid, seal};
 
 /// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
@@ -34,6 +34,7 @@ pub(crate) struct Variable {
     pub name: String,
     pub dimensions: Vec<String>,
     array: Array<Folder>,
+    recent: RecentChunks,
 }
 
 pub(crate) struct Chunk {
@@ -76,7 +77,7 @@ impl Store {
                 return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
             }
             labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
-            variables.insert(name.clone(), Variable { name, dimensions, array });
+            variables.insert(name.clone(), Variable { name, dimensions, array, recent: RecentChunks::default() });
         }
         // Wells' names, say, may be of a type that only Python reads.
         match unopened.iter().find(|(name, _)| !labels.contains(name) || ["dx", "dy", "time"].contains(&&**name)) {
@@ -91,6 +92,12 @@ impl Store {
 
     pub fn require(&self, name: &str) -> Result<&Variable> {
         self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
+    }
+
+    /// Takes some variables from another store, in place of its own.
+    pub fn replace(&mut self, is_taken: impl Fn(&str) -> bool, other: Self) {
+        self.variables.retain(|name, _| !is_taken(name));
+        self.variables.extend(other.variables.into_iter().filter(|(name, _)| is_taken(name)));
     }
 
     pub fn variables(&self) -> impl Iterator<Item = &Variable> {
@@ -141,14 +148,7 @@ impl Variable {
         if stride > MOST_VALUES || self.chunk_values() > MOST_VALUES {
             return Err(invalid!("{} has too many values to read at once; use smaller chunks or blocks", self.name));
         }
-        let mut values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
-        let (missing, number) = (self.missing(), |name| self.attribute(name).and_then(Value::as_f64));
-        let (scale, offset) = (number("scale_factor").unwrap_or(1.0), number("add_offset").unwrap_or(0.0));
-        for value in &mut values {
-            // A marker for single precision may have been written in double.
-            let is_missing = missing.iter().any(|&marker| *value == marker || *value == f64::from(marker as f32));
-            *value = if is_missing { f64::NAN } else { *value * scale + offset };
-        }
+        let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
         Ok(Field { values, strides })
     }
 
@@ -195,23 +195,40 @@ impl Variable {
         shape.iter().fold(1, |values, side| values.saturating_mul(side.get() as usize))
     }
 
-    fn numbers(&self, subset: &ArraySubset) -> Result<Vec<f64>> {
-        // A worker has one core.
-        let options = CodecOptions::default().with_concurrent_target(1);
-        let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {}: {why}", self.name);
-        let bytes =
-            self.array.retrieve_array_subset_opt::<ArrayBytes>(subset, &options).map_err(|why| unreadable(&why))?;
-        let bytes = bytes.into_fixed().map_err(|why| unreadable(&why))?;
+    fn numbers(&self, window: &ArraySubset) -> Result<Vec<f64>> {
         macro_rules! read_as {
             ($($kind:ident: $number:ty),+) => {$(
                 if *self.array.data_type() == data_type::$kind() {
-                    return Ok(bytes.as_chunks().0.iter().map(|&number| <$number>::from_ne_bytes(number) as f64).collect());
+                    return self.unpacked(window, |bytes| <$number>::from_ne_bytes(bytes) as f64);
                 }
             )+};
         }
         read_as!(float64: f64, float32: f32, int8: i8, int16: i16, int32: i32, int64: i64);
         read_as!(bool: u8, uint8: u8, uint16: u16, uint32: u32, uint64: u64);
         Err(invalid!("{} must hold plain numbers", self.name))
+    }
+
+    /// With xarray's packing undone, and its markers for missing values made NaN.
+    fn unpacked<const SIZE: usize>(
+        &self,
+        window: &ArraySubset,
+        number: impl Fn([u8; SIZE]) -> f64,
+    ) -> Result<Vec<f64>> {
+        let mut values = vec![0.0; window.num_elements_usize()];
+        let take = &mut |at: usize, run: &[u8]| {
+            values[at..].iter_mut().zip(run.as_chunks().0).for_each(|(value, &bytes)| *value = number(bytes));
+        };
+        self.recent.read(&self.array, window, take).map_err(|why| invalid!("cannot read {}: {why}", self.name))?;
+        // A marker for single precision may have been written in double.
+        for marker in self.missing().into_iter().filter(|marker| !marker.is_nan()) {
+            let markers = [marker, f64::from(marker as f32)];
+            values.iter_mut().filter(|value| markers.contains(value)).for_each(|value| *value = f64::NAN);
+        }
+        let [scale, offset] = ["scale_factor", "add_offset"].map(|name| self.attribute(name).and_then(Value::as_f64));
+        if scale.or(offset).is_some() {
+            values.iter_mut().for_each(|value| *value = *value * scale.unwrap_or(1.0) + offset.unwrap_or(0.0));
+        }
+        Ok(values)
     }
 
     /// The values that stand for NaN.

@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use freewheel_model::{
     BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile, TilePoints,
     groundwater::Balance,
     kind::{Terms, groundwater::Groundwater},
 };
 
-use crate::{Aquifer, active, invalid, store::Field};
+use crate::{Aquifer, Intake, active, intake::Role, invalid, store::Field};
 
 /// A row, a column and a layer.
 pub(crate) type Cell = [u32; 3];
@@ -43,7 +44,6 @@ macro_rules! fields {
 }
 
 const NONE: f64 = f64::NAN;
-const INACTIVE_WELL: &str = "has a well, but is inactive";
 
 fields! {
     top = NONE, bottom = NONE, k = NONE, k_vertical = NONE, active = 1.0, convertible = 0.0,
@@ -65,27 +65,33 @@ impl<'a> Window<'a> {
         if !aquifer.has("k_vertical") {
             fields.k_vertical = fields.k.clone();
         }
-        let mut wells = BTreeMap::<_, Vec<_>>::new();
-        let all_wells = aquifer.wells(step)?;
-        for &(cell, rate) in all_wells.iter().filter(|&&([y, x, _], _)| tile.contains(y, x)) {
-            wells.entry(cell).or_default().push(rate);
-        }
+        let is_active = active::is_active(&fields.active, &tile);
+        let wells = aquifer
+            .wells_of(&aquifer.wells(step)?, layout, block, &tile, move |[y, x, layer]| is_active(y, x, layer))?;
         let points = active::points(layout, block, &fields.active, &tile)?;
         let window = Self { aquifer, grid, layout, points, tile, fields, wells, duration, past };
         let takes_part = |row, column| (0..grid.layers).any(|layer| window.is_active([row, column, layer]));
         aquifer.check_recharge(&window.tile, step, takes_part)?;
         window.check()?;
-        // A well that lies in no tile would be in nobody's window, so the first block looks for those.
-        if block.index() == 0 && layout.has_holes() {
-            let tiles = Vec::from_iter(layout.blocks.iter().filter_map(|block| block.tile.as_ref()));
-            let stray = all_wells.iter().find(|&&([y, x, _], _)| !tiles.iter().any(|tile| tile.contains(y, x)));
-            stray.map_or(Ok(()), |&(cell, _)| Err(window.refuse(cell, INACTIVE_WELL)))?;
-        }
         Ok(window)
+    }
+
+    /// The block's rows as they are stored, and its right-hand side.
+    pub fn stored(&self) -> Result<(Bytes, Slab<f64>)> {
+        let mut intake = self.duration.is_none().then(|| Intake::new(self.points.stored(), self.grid.layers));
+        let (patch, rhs) = self.assemble_telling(|cell, point, balance| {
+            let Some(intake) = &mut intake else { return };
+            intake.record(cell, point as u32, self.role(cell, balance), balance.unstressed(), balance.withdrawals());
+        })?;
+        Ok((intake.map_or_else(|| patch.encode(), |intake| intake.stored_with(&patch)), rhs))
     }
 
     /// The block's rows and its right-hand side.
     pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
+        self.assemble_telling(|_, _, _| {})
+    }
+
+    fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Balance)) -> Result<(Patch, Slab<f64>)> {
         let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
         let (mut rhs, mut starts, mut numbers) = (Vec::new(), vec![0], Vec::new());
         let patch = self.points.patch(|row, column, layer| {
@@ -93,6 +99,7 @@ impl<'a> Window<'a> {
             if flaw.is_ok() {
                 flaw = self.balance([row, column, layer], rhs.len(), &mut balance).map(|made| stencil = made);
             }
+            tell([row, column, layer], rhs.len(), &balance);
             rhs.push(balance.write(&mut numbers));
             starts.push(numbers.len() as u64);
             stencil
@@ -103,6 +110,18 @@ impl<'a> Window<'a> {
         }
         let terms = Terms { kind: &Groundwater, starts: starts.into(), numbers: numbers.into() };
         Ok((Patch { terms: self.layout.nonlinear.is_some().then_some(terms), ..patch }, rhs.into()))
+    }
+
+    fn role(&self, cell: Cell, balance: &Balance) -> Role {
+        if !balance.is_free() {
+            Role::Fixed
+        } else if balance.is_isolated() {
+            Role::Isolated
+        } else if self.at(&self.fields.convertible, cell) > 0.0 {
+            Role::Convertible
+        } else {
+            Role::Confined
+        }
     }
 
     #[inline]
@@ -125,17 +144,12 @@ impl<'a> Window<'a> {
         self.points.stored_cells().take(self.points.own_rows()).map(Cell::from)
     }
 
-    pub(crate) fn refuse(&self, [row, column, layer]: Cell, claim: &str) -> Error {
-        let Aquifer { y, x, layers, .. } = self.aquifer;
-        let (layer, y, x) = (layers[layer as usize], y.centres[row as usize], x.centres[column as usize]);
-        invalid!("the cell at layer {layer}, y {y:?}, x {x:?} {claim}")
+    pub(crate) fn refuse(&self, cell: Cell, claim: &str) -> Error {
+        self.aquifer.refuse(cell, claim)
     }
 
     /// What a cell's neighbours rely on. Its own boundaries are checked as they are met.
     fn check(&self) -> Result<()> {
-        if let Some(&cell) = self.wells.keys().find(|&&cell| !self.is_active(cell)) {
-            return Err(self.refuse(cell, INACTIVE_WELL));
-        }
         for cell in cells(&self.tile, self.grid).filter(|&cell| self.is_active(cell)) {
             self.ground(cell).check().map_err(|flaw| self.refuse(cell, flaw))?;
             if [&self.fields.barrier_x, &self.fields.barrier_y].into_iter().any(|barrier| self.at(barrier, cell) < 0.0)

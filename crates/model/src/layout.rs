@@ -80,8 +80,12 @@ pub struct BlockInfo {
 pub struct Origin {
     /// The path of the Zarr folder.
     pub store: String,
-    /// The hash of each of its variables, if it is sealed.
-    pub seals: BTreeMap<String, Hash>,
+    pub is_sealed: bool,
+    /// Each of its variables, with a hash if it is sealed or if workers have compared their copies of it.
+    pub variables: BTreeMap<String, Option<Hash>>,
+    /// The hash of its cells' centres and widths, and its layers' numbers. Another night's stresses must fit these.
+    pub plan: Hash,
+    pub layers: Vec<f64>,
     /// Which of its time steps this is, and the job that found the heads before it, unless it is the first.
     pub step: Option<u32>,
     pub after: Option<u64>,

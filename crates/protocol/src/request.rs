@@ -89,6 +89,8 @@ pub enum Rhs {
     /// That of another gallery model with the same matrix, such as another night's.
     Gallery(Gallery),
     Uploaded(Upload),
+    /// The same, with the path of the store that its recharge and wells came from, which is only kept on record.
+    Stressed(Upload, String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -17,18 +17,23 @@ pub(crate) struct Assembly {
 }
 
 impl Assembly {
-    pub async fn open(client: &Client, layout: Arc<Layout>) -> Result<Arc<Self>> {
+    /// `stresses` is a store whose recharge and wells replace the model's own.
+    pub async fn open(client: &Client, layout: Arc<Layout>, stresses: Option<String>) -> Result<Arc<Self>> {
         let origin @ Origin { store, after, .. } = origin(&layout)?;
         let (aquifer, past) = tokio::try_join!(open(store), client.result_to_follow(*after, &layout))?;
-        aquifer.check_origin(origin)?;
+        aquifer.check_origin(origin, stresses.is_none())?;
+        let aquifer = match stresses.map(|store| (store, origin.clone())) {
+            Some((store, origin)) => blocking(move || Ok(aquifer.under_stresses(&store, &origin)?)).await?,
+            None => aquifer,
+        };
         Ok(Arc::new(Self { aquifer, layout, past }))
     }
 
     /// The block's rows and its right-hand side.
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
         self.with_window(block, |window| {
-            let (patch, rhs) = window.assemble()?;
-            Ok([patch.encode(), rhs.bytes().clone()])
+            let (rows, rhs) = window.stored()?;
+            Ok([rows, rhs.bytes().clone()])
         })
         .await
     }

@@ -5,7 +5,8 @@
 use std::sync::Arc;
 
 use freewheel_model::{Edit, Editor, Hash, Layout};
-use serde_json::json;
+use futures::future;
+use serde_json::{Value, json};
 
 use super::{Call, Client, Progress, commission::Commission, upload::Reservation};
 use crate::{
@@ -17,7 +18,12 @@ impl Client {
     /// Returns once the job is acknowledged. The submission has a key, and is on the `original` model.
     pub(crate) async fn submit_edited(&self, original: &Model, mut submission: Submission) -> Result<Job> {
         if submission.rhs.is_some() || submission.x0.is_some() {
-            return Err(Error::invalid("a job with edits takes no uploaded vectors; start it from another job"));
+            return Err(Error::invalid(
+                "a job with edits or stresses takes no uploaded vectors; start it from another job",
+            ));
+        }
+        if let Some(store) = submission.stresses.clone() {
+            return self.submit_stressed(original, store, submission).await;
         }
         let (model, edits, step) = (original.id, std::mem::take(&mut submission.edits), submission.step.take());
         let pastless = || Error::invalid("a time step needs `from_job`, whose result is the state before it");
@@ -35,8 +41,7 @@ impl Client {
             return on(model.to_string()).await;
         }
         let recipe = Recipe::Model { model, edits: of_matrix, step };
-        let hash = Hash::of(json!(recipe).to_string().as_bytes()).to_string();
-        let name = format!("{}+{}", &original.name[..original.name.floor_char_boundary(150)], &hash[..16]);
+        let name = derived_name(original, &json!(recipe));
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
         let must_be_made = match on(name.clone()).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
@@ -53,10 +58,17 @@ impl Client {
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {
         let Some(recipe) = rhs else { return self.ask(Call::post("/v1/jobs", &submission)).await };
-        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe)).await
+        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe, future::ok(()))).await
     }
 
-    async fn submit_made(&self, mut submission: Submission, layout: Arc<Layout>, recipe: &Recipe) -> Result<Job> {
+    /// The job is not submitted before `approval` has come, which may take as long as making the right-hand side.
+    pub(super) async fn submit_made(
+        &self,
+        mut submission: Submission,
+        layout: Arc<Layout>,
+        recipe: &Recipe,
+        approval: impl Future<Output = Result<()>> + Clone,
+    ) -> Result<Job> {
         let begin = BeginUpload { model: submission.model.clone(), key: submission.key.clone().unwrap_or_default() };
         let call = Call::post("/v1/uploads", &begin);
         let uploading: Uploading = self.ask(call.clone()).await?;
@@ -64,6 +76,7 @@ impl Client {
         let (mut commission, mut patience) = (Commission::new(&reservation, recipe, [uploading.rhs]), None);
         loop {
             [submission.rhs] = commission.fulfil(&Progress::default()).await?.map(Some);
+            approval.clone().await?;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
@@ -71,4 +84,10 @@ impl Client {
             }
         }
     }
+}
+
+/// The name of a model that is made from another, by these changes.
+pub(super) fn derived_name(original: &Model, changes: &Value) -> String {
+    let hash = Hash::of(changes.to_string().as_bytes());
+    format!("{}+{hash:.16}", &original.name[..original.name.floor_char_boundary(150)])
 }

@@ -29,15 +29,15 @@ impl Layered {
     /// Opens a store that this process can read. So can its workers, if they are threads of it.
     pub async fn here(store: String, read_by: ReadBy) -> Result<Self> {
         let summary = open(&store).await?.summary()?;
-        Ok(Self { origin: summary.origin(store), summary, read_by })
+        Ok(Self { origin: summary.origin.clone(), summary, read_by })
     }
 }
 
 impl Client {
     /// Has a worker open a store, which all the workers must find by this path.
     pub async fn layered(&self, store: String) -> Result<Layered> {
-        let summary: Summary = self.ask(Call::post("/v1/stores", &Store { path: store.clone() })).await?;
-        Ok(Layered { origin: summary.origin(store), summary, read_by: ReadBy::Workers })
+        let summary: Summary = self.ask(Call::post("/v1/stores", &Store { path: store })).await?;
+        Ok(Layered { origin: summary.origin.clone(), summary, read_by: ReadBy::Workers })
     }
 
     /// Finds the steady state, or the state at each time, and tells `hear` of each job's end. It stops at one that is
@@ -59,7 +59,8 @@ impl Client {
                 None => self.load(&name, Source::Layered(model.clone()), Cut::default(), &quietly).await?,
                 Some(job) => {
                     let layout = Layout::clone(&*self.layout(job.model).await?);
-                    let layout = Layout { origin: Some(model.origin.clone()), ..layout };
+                    let origin = layout.origin.map(|origin| Origin { step: model.origin.step, after, ..origin });
+                    let layout = Layout { origin, ..layout };
                     self.store_layered(&name, layout, model.read_by, &quietly).await?
                 }
             };

@@ -92,9 +92,9 @@ impl Client {
                 if model.origin.step.is_none() && !model.summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }
-                let layout = self.cut_layered(model, cutting).await?;
+                let mut layout = self.cut_layered(model, cutting).await?;
                 if read_by == ReadBy::Workers {
-                    self.compare_copies(&layout).await?;
+                    self.pin_store(&mut layout).await?;
                 }
                 self.store_layered(name, layout, read_by, progress).await
             }
@@ -113,7 +113,7 @@ impl Client {
         match read_by {
             ReadBy::Workers => self.store_made(name, layout, &Recipe::Layered(shared), progress).await,
             ReadBy::Client => {
-                let sent = Sent::Layered(Assembly::open(self, shared).await?);
+                let sent = Sent::Layered(Assembly::open(self, shared, None).await?);
                 self.store(BeginLoad { name: name.into(), layout, gallery: None }, Some(sent), progress).await
             }
         }

@@ -19,6 +19,7 @@ mod patience;
 mod points;
 mod read;
 mod series;
+mod stresses;
 mod submit;
 mod transport;
 mod upload;

@@ -29,7 +29,7 @@ impl Reader {
     pub async fn budget(&self, client: &Client, read_by: ReadBy, progress: &Progress) -> Result<Budget> {
         origin(&self.layout)?;
         let here = match read_by {
-            ReadBy::Client => Some(Assembly::open(client, self.layout.clone()).await?),
+            ReadBy::Client => Some(Assembly::open(client, self.layout.clone(), self.job.stresses.clone()).await?),
             ReadBy::Workers => None,
         };
         let part = async |block| match &here {
@@ -54,7 +54,7 @@ impl Reader {
         let (pinned, job) = (self.rows.pinned().blob(block).hash, self.job.id);
         let budget = move |window: Window| {
             let vectors = Slab::<f64>::from_bytes(heads).zip(Slab::<f64>::from_bytes(rhs));
-            let is_same = Hash::of(&window.assemble()?.0.encode()) == pinned;
+            let is_same = Hash::of(&window.stored()?.0) == pinned;
             let (heads, rhs) = vectors.filter(|_| is_same).ok_or_else(|| {
                 Error::conflict(format!(
                     "job {job} has other coefficients than its store: they were edited, or it has changed"

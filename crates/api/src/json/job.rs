@@ -16,6 +16,8 @@ pub struct Job {
     pub version: u64,
     pub key: String,
     pub model: u64,
+    /// The store that its recharge and wells came from, if they are not the model's own.
+    pub stresses: Option<String>,
     pub state: JobState,
     /// Whether the report is a certificate. True exactly when the job has converged.
     pub certified: bool,
@@ -152,6 +154,7 @@ impl From<&JobRecord> for Job {
             version: record.version,
             key: record.key.clone(),
             model: record.model.0,
+            stresses: record.stresses.clone(),
             state: record.state.into(),
             certified: record.certificate.is_some(),
             message: record.message.clone(),

@@ -21,6 +21,8 @@ pub struct Submission {
     pub night: Option<u32>,
     /// Take the right-hand side of this gallery model, which must have the same matrix.
     pub gallery: Option<String>,
+    /// For a steady model from Zarr: take the recharge and the wells of this store, which the workers read.
+    pub stresses: Option<String>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.

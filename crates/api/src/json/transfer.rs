@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Job;
+use crate::Error;
 
 /// A dataset, and the BLAKE3 hash of each of its blocks. No other bytes count as a copy.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -104,6 +105,10 @@ pub enum Recipe {
     Model { model: u64, edits: Vec<Edit>, step: Option<TimeStep> },
     /// A stored model's right-hand side, or a gallery model's, edited. A step comes with the job that it follows.
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
+    /// A stored layered model's right-hand side under the recharge and the wells of a store, edited.
+    Stressed { model: u64, store: String, edits: Vec<Edit> },
+    /// Its rows and its right-hand side under those, if they change the wells that are terms of its rows.
+    Repumped { model: u64, store: String },
     /// The rows and the right-hand side of a layered model, from the store that its layout names.
     Layered(Arc<Layout>),
 }
@@ -206,6 +211,13 @@ pub struct Check {
 pub enum Checked {
     Borders(Vec<(BlockId, Bytes)>),
     Tally(Box<Tally>),
+}
+
+impl Recipe {
+    /// What a worker answers to [`Self::Stressed`] if [`Self::Repumped`] must come first.
+    pub(crate) fn needs_repumping() -> Error {
+        Error::conflict("these stresses change wells that pump from a water table, which are part of the model's rows")
+    }
 }
 
 impl Pinned {

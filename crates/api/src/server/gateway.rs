@@ -5,6 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use freewheel_layered::Intake;
 use freewheel_model::{Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
@@ -44,6 +45,8 @@ pub(crate) struct Gateway {
     /// Those of models that are being loaded, and so are not in the catalog yet.
     pub(super) offered_layouts: Cache<Hash, Arc<Layout>>,
     pub(super) outlines: Cache<Hash, Outline>,
+    /// By the hash of the rows that they are annexed to. Each is a byte a cell, and saves reading a hundred.
+    pub(super) intakes: Cache<Hash, Arc<Intake>>,
     layouts: Cache<ModelId, Arc<Layout>>,
     manifests: Cache<Hash, Manifest>,
 }
@@ -61,6 +64,7 @@ impl Gateway {
             models: Cache::new(256),
             offered_layouts: Cache::new(8),
             outlines: Cache::new(16),
+            intakes: Cache::new(64),
             layouts: Cache::new(8),
             manifests: Cache::new(32),
         })
@@ -132,6 +136,14 @@ impl Gateway {
             blocking(|| Ok(Outline::of(&Patch::decode(bytes)?))).await
         };
         self.outlines.get_or_insert_async(&rows.hash, read).await
+    }
+
+    pub(super) async fn intake(&self, rows: BlobName) -> Result<Arc<Intake>> {
+        let read = async {
+            let bytes = self.blob(rows).await?;
+            blocking(move || Ok(Arc::new(Intake::of(&bytes)?))).await
+        };
+        self.intakes.get_or_insert_async(&rows.hash, read).await
     }
 
     /// A blob from this worker's disk, or else from another at its site.

@@ -5,7 +5,7 @@ use axum::{
     extract::{Path, State},
 };
 use freewheel_layered::{Aquifer, Inventory, Summary};
-use freewheel_model::groundwater::Budget;
+use freewheel_model::{Layout, groundwater::Budget};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
@@ -48,7 +48,7 @@ async fn census(State(gateway): Worker, Json(CountCells { origin, window }): Jso
     let _turn = gateway.makings.acquire().await;
     let count = move || {
         let aquifer = Aquifer::open(&origin.store)?;
-        aquifer.check_origin(&origin)?;
+        aquifer.check_origin(&origin, true)?;
         postcard::to_stdvec(&aquifer.count(&window)?).map_err(Error::invalid)
     };
     blocking(count).await.map_err(|error| gateway.locate(error))
@@ -59,6 +59,11 @@ impl Gateway {
     pub(super) fn locate(&self, error: Error) -> Error {
         let (site, machine) = (&self.handle.config().site, &self.handle.config().machine);
         Error::new(error.kind, format!("at {site}, on machine {machine}: {error}"))
+    }
+
+    /// The same, if a model has more sites than one to blame.
+    pub(super) fn locate_in(&self, layout: &Layout, error: Error) -> Error {
+        if layout.sites.len() > 1 { self.locate(error) } else { error }
     }
 }
 
@@ -97,6 +102,6 @@ async fn block_budget(
         return Err(Error::invalid(format!("the model has no block {block}")));
     }
     let _turn = gateway.makings.acquire().await;
-    let assembly = Assembly::open(&client, reader.layout().clone().into()).await?;
+    let assembly = Assembly::open(&client, reader.layout().clone().into(), reader.job().stresses.clone()).await?;
     Ok(Json(reader.block_budget(assembly, block).await?))
 }

@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
+use freewheel_layered::{Intake, Night, Stresses};
 use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Slab, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
-use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::sync::Mutex;
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
@@ -42,13 +44,29 @@ async fn make(
             gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&edited.layout))?;
             batch.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
         }
+        Recipe::Stressed { model, store, edits } => {
+            let edited = Edited::open(&gateway, model, edits, None).await?;
+            let stresses = edited.stresses(store).await?;
+            batch.each(&edited.layout, |block| edited.clone().stressed(block, stresses.clone())).await
+        }
+        Recipe::Repumped { model, store } => {
+            let edited = Edited::open(&gateway, model, Vec::new(), None).await?;
+            let stresses = edited.stresses(store).await?;
+            batch.each(&edited.layout, |block| edited.clone().repumped(block, stresses.clone())).await
+        }
         Recipe::Layered(layout) => {
             layout.validate()?;
             let make = async {
-                let assembly = Assembly::open(&client, layout.clone()).await?;
-                batch.each(&layout, |block| assembly.clone().block(block).map_ok(Vec::from)).await
+                let assembly = Assembly::open(&client, layout.clone(), None).await?;
+                // One at a time, while those before are being saved. A worker has one core, and fresh memory is dear.
+                let turn = Mutex::new(());
+                let in_turn = async |block| {
+                    let _turn = turn.lock().await;
+                    assembly.clone().block(block).await.map(Vec::from)
+                };
+                batch.each(&layout, &in_turn).await
             };
-            make.await.map_err(|error| if layout.sites.len() > 1 { gateway.locate(error) } else { error })
+            make.await.map_err(|error| gateway.locate_in(&layout, error))
         }
     }
 }
@@ -80,8 +98,9 @@ impl Batch<'_> {
     }
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {
-        let hashed = bytes.clone();
-        let hash = blocking(move || Ok(Hash::of(&hashed))).await?;
+        let made = bytes.clone();
+        let (hash, intake) = blocking(move || Ok((Hash::of(&made), Intake::of(&made).ok()))).await?;
+        intake.into_iter().for_each(|intake| self.gateway.intakes.insert(hash, intake.into()));
         self.gateway.handle.save(BlobName { dataset: DatasetId(dataset), block, hash }, bytes, mirror).await?;
         Ok(hash)
     }
@@ -117,6 +136,35 @@ impl Edited {
             Ok(vec![edited.map_or(rows, |patch| patch.encode()), rhs])
         })
         .await
+    }
+
+    async fn stresses(&self, store: String) -> Result<Arc<Stresses>> {
+        let layout = self.layout.clone();
+        let stresses = blocking(move || Ok(Arc::new(Stresses::open(&store, &layout)?))).await;
+        stresses.map_err(|error| self.gateway.locate_in(&self.layout, error))
+    }
+
+    async fn night(self: &Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<(Arc<Intake>, Night)> {
+        let (intake, layout) = (self.gateway.intake(self.rows.blob(block)).await?, self.layout.clone());
+        let night = blocking(move || Ok((intake.clone(), intake.night(&layout, block, &stresses)?))).await;
+        night.map_err(|error| self.gateway.locate_in(&self.layout, error))
+    }
+
+    async fn stressed(self: Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<Vec<Bytes>> {
+        let (intake, night) = self.night(block, stresses).await?;
+        if !intake.suits(&night) {
+            return Err(Recipe::needs_repumping());
+        } else if self.edits.is_empty() {
+            return Ok(vec![night.rhs.bytes().clone()]);
+        }
+        let outline = self.gateway.outline(self.rows.blob(block)).await?;
+        blocking(move || Ok(vec![self.editor()?.rhs(block, &outline.ids, &night.rhs, None)?.bytes().clone()])).await
+    }
+
+    async fn repumped(self: Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<Vec<Bytes>> {
+        let ((intake, night), rows) =
+            tokio::try_join!(self.night(block, stresses), self.gateway.blob(self.rows.blob(block)))?;
+        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.rhs.bytes().clone()])).await
     }
 
     async fn rhs(self: Arc<Self>, block: BlockId, night: Option<Gallery>, past: Option<&Reader>) -> Result<Vec<Bytes>> {

@@ -13,7 +13,7 @@ use serde::Serialize;
 
 use super::{
     following::{Follower, TimedJob},
-    options::{JobOptions, gallery_named, open_vector, read_json},
+    options::{JobOptions, gallery_named, open_vector, read_json, store_path},
 };
 use crate::{
     connection::Connection,
@@ -31,6 +31,7 @@ Examples:
   freewheel submit basin --wait
   freewheel submit basin --night 2 --from-job 17 --wait     Start from last night's heads
   freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
+  freewheel submit valley --stresses tonight.zarr --wait    Another night's recharge and wells
   freewheel submit basin --edits wells.json --from-job 17   The workers apply the edits
 
 With --wait the exit status is 0 if certified and 3 if not. Ctrl-C stops the waiting, not the job.")]
@@ -43,6 +44,9 @@ pub struct Submit {
     /// Another right-hand side: a file, or a gallery model with the same matrix
     #[arg(long, value_name = "FILE")]
     rhs: Option<PathBuf>,
+    /// For a model from Zarr: take the recharge and the wells of this store, which the workers read
+    #[arg(long, value_name = "STORE", conflicts_with_all = ["night", "rhs", "x0"])]
+    stresses: Option<PathBuf>,
     /// Changes to the model, as a JSON list. `freewheel series --help` describes them
     #[arg(long, value_name = "FILE")]
     edits: Option<PathBuf>,
@@ -69,12 +73,14 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> Result {
-        let Self { model, night, rhs, edits, job, from_job, key, audit, wait, live, connection } = self;
+        let Self { model, night, rhs, stresses, edits, job, from_job, key, audit, wait, live, connection } = self;
         let (started, client) = (Instant::now(), connection.client()?);
         let gallery = rhs.as_deref().map(gallery_named).transpose()?.flatten().map(|gallery| gallery.to_string());
         let rhs = rhs.filter(|_| gallery.is_none());
         let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
-        let submission = Submission { key, night, gallery, edits, from_job, audit, ..job.submission(&model)? };
+        let stresses = stresses.as_deref().map(store_path).transpose()?;
+        let submission =
+            Submission { key, night, gallery, stresses, edits, from_job, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let unknowns = client.model(&model).await?.unknowns;

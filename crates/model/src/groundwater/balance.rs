@@ -139,18 +139,33 @@ impl Balance {
         if let Some(head) = self.cell.fixed_head {
             return self.diagonal * head;
         }
-        let sources = self.sources.iter().map(|(_, rate)| rate).sum::<f64>();
-        let folded = |(_, term): &(_, Term)| match *term {
-            Term::Boundary { conductance, stage, floor: NO_FLOOR, .. } => Some(conductance * stage),
-            _ => None,
-        };
-        if let Some(inflow) = self.terms.iter().map(folded).sum::<Option<f64>>() {
+        // From +0, since a plain sum of nothing is −0, which takes room when it is stored.
+        let sources = self.sources.iter().fold(0.0, |sum, (_, rate)| sum + rate);
+        if let Some(inflow) = self.folded() {
             return sources + inflow;
         }
         let needs_extent = self.terms.iter().any(|(_, term)| term.needs_extent());
         let extent = needs_extent.then_some(Term::Cell(self.cell.extent()));
         extent.into_iter().chain(self.terms.iter().map(|&(_, term)| term)).for_each(|term| term.write(numbers));
         sources
+    }
+
+    /// What the right-hand side would be with no recharge and no wells.
+    #[inline]
+    pub fn unstressed(&self) -> f64 {
+        self.cell.fixed_head.map_or_else(|| self.folded().unwrap_or(0.0), |head| self.diagonal * head)
+    }
+
+    /// The rates of the withdrawals that are terms.
+    #[inline]
+    pub fn withdrawals(&self) -> impl Iterator<Item = f64> {
+        self.terms.iter().filter_map(|&(_, term)| if let Term::Well { rate } = term { Some(rate) } else { None })
+    }
+
+    /// Whether the cell that has just ended is joined to nothing.
+    #[inline]
+    pub fn is_isolated(&self) -> bool {
+        self.diagonal == 0.0
     }
 
     /// What the cell gains at this head from each thing that is not a free cell.
@@ -199,6 +214,16 @@ impl Balance {
             return;
         };
         self.terms.push((other.fixed_head.map(|_| Exchange::FixedHeads), term));
+    }
+
+    /// What the terms add to the right-hand side, if they are all linear.
+    #[inline]
+    fn folded(&self) -> Option<f64> {
+        let folded = |(_, term): &(_, Term)| match *term {
+            Term::Boundary { conductance, stage, floor: NO_FLOOR, .. } => Some(conductance * stage),
+            _ => None,
+        };
+        self.terms.iter().map(folded).sum()
     }
 
     /// A withdrawal from a water table is a term, since it must fail as the cell dries.

@@ -4,6 +4,9 @@
 //! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `starts`, `columns`, `values`,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear) and any terms' two arrays, and any
 //! remedy's three arrays. Equal patches have equal bytes.
+//!
+//! A stored patch may begin with an *annex*: one more array, of bytes that whoever made the patch wants kept as safely as
+//! its rows. It is no part of the equations, and neither the iteration nor the certificate reads it.
 
 use bytemuck::Pod;
 use bytes::Bytes;
@@ -16,15 +19,21 @@ use crate::{
 
 const MAGIC: &[u8; 7] = b"FWPATCH";
 const VERSION: u8 = 1;
+const VERSION_WITH_ANNEX: u8 = 2;
 
 impl Patch {
     pub fn encode(&self) -> Bytes {
+        self.encode_with_annex(&[])
+    }
+
+    pub fn encode_with_annex(&self, annex: &[u8]) -> Bytes {
         fn array<T: Pod>(elements: &[T]) -> (usize, &[u8]) {
             (elements.len(), bytemuck::cast_slice(elements))
         }
         let others = self.neighbours.iter().map(|neighbour| neighbour.block);
         let blocks: Vec<u32> = [self.block].into_iter().chain(others).map(|block| block.0).collect();
-        let mut arrays = vec![array(&blocks), array(&self.within), array(&self.ids), array(&self.starts)];
+        let mut arrays = Vec::from_iter((!annex.is_empty()).then(|| array(annex)));
+        arrays.extend([array(&blocks), array(&self.within), array(&self.ids), array(&self.starts)]);
         arrays.extend([array(&self.columns), array(&self.values)]);
         for neighbour in &self.neighbours {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
@@ -41,7 +50,7 @@ impl Patch {
 
         let mut bytes = Vec::with_capacity(8 + arrays.iter().map(|(_, bytes)| 16 + bytes.len()).sum::<usize>());
         bytes.extend(MAGIC);
-        bytes.push(VERSION);
+        bytes.push(if annex.is_empty() { VERSION } else { VERSION_WITH_ANNEX });
         for (count, elements) in arrays {
             bytes.extend((count as u64).to_le_bytes());
             bytes.extend_from_slice(elements);
@@ -55,12 +64,21 @@ impl Patch {
     /// Nothing is copied if the bytes begin at a multiple of 8, as those of a whole buffer or file do.
     pub fn decode(bytes: Bytes) -> Result<Self> {
         ensure!(bytes.len() >= 8 && bytes.starts_with(MAGIC), "this is not a stored patch; load the model again");
-        let version = bytes[7];
-        ensure!(version == VERSION, "the patch has format {version}, but this build reads {VERSION}; load it again");
-        let patch = Arrays(bytes.slice(8..)).patch();
+        let (version, mut arrays) = (bytes[7], Arrays(bytes.slice(8..)));
+        ensure!(
+            [VERSION, VERSION_WITH_ANNEX].contains(&version),
+            "the patch has format {version}, which this build cannot read; load it again"
+        );
+        let is_past_annex = version == VERSION || arrays.next::<u8>().is_some_and(|annex| !annex.is_empty());
+        let patch = is_past_annex.then(|| arrays.patch()).flatten();
         let patch = patch.ok_or_else(|| invalid!("a stored patch is cut short or damaged; load the model again"))??;
         patch.check().map_err(|flaw| invalid!("block {} is damaged ({flaw}); load the model again", patch.block))?;
         Ok(patch)
+    }
+
+    /// The annex of a stored patch, if it has one.
+    pub fn annex(bytes: &Bytes) -> Option<Slab<u8>> {
+        bytes.strip_prefix(MAGIC)?.starts_with(&[VERSION_WITH_ANNEX]).then(|| Arrays(bytes.slice(8..)).next())?
     }
 }
 

@@ -78,7 +78,7 @@ impl<'a> TilePoints<'a> {
     }
 
     /// The tile whose rows are stored.
-    pub(crate) fn stored(&self) -> Tile {
+    pub fn stored(&self) -> Tile {
         self.grid.around(self.own, self.layout.overlap)
     }
 

@@ -60,6 +60,8 @@ pub struct JobRecord {
     pub rhs: Dataset,
     /// If the right-hand side was generated, and so can be again.
     pub rhs_gallery: Option<Gallery>,
+    /// The store that its recharge and wells came from, if they are not the model's own.
+    pub stresses: Option<String>,
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
     pub from_job: Option<JobId>,
@@ -154,6 +156,7 @@ impl JobRecord {
             model: spec.model,
             rhs,
             rhs_gallery: None,
+            stresses: if let crate::Rhs::Stressed(_, store) = &spec.rhs { Some(store.clone()) } else { None },
             guess: None,
             from_job: if let Guess::Result(earlier) = spec.guess { Some(earlier) } else { None },
             options: spec.options,

@@ -100,7 +100,7 @@ pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Laye
 }
 
 /// The absolute path that the workers will be told. The folder need not exist on this machine.
-fn store_path(store: &Path) -> Result<String> {
+pub fn store_path(store: &Path) -> Result<String> {
     let path = std::path::absolute(store).ok().and_then(|path| path.into_os_string().into_string().ok());
     path.ok_or_else(|| Failure::bad_input(format!("the workers cannot be told the path {}", store.display())))
 }

@@ -1,0 +1,72 @@
+//! Reading windows of one array, with a memory of the last few chunks.
+//!
+//! A chunk is decoded whole, and a block's window is about as large as a chunk and meets four of them. A worker's blocks
+//! lie side by side, so each finds half of its chunks already decoded for the one before.
+
+use std::{
+    collections::VecDeque,
+    error::Error,
+    sync::{Arc, Mutex},
+};
+
+use zarrs::array::{Array, ArrayBytes, ArraySubset, CodecOptions};
+
+use crate::folder::Folder;
+
+/// For each variable. That is four chunks of 256 x 256 x 8 doubles.
+const KEPT_BYTES: usize = 16 << 20;
+/// Smaller chunks waste little anyway.
+const MOST_KEPT: usize = 64;
+
+type Outcome<T> = Result<T, Box<dyn Error>>;
+
+/// By their indices, with the newest last.
+#[derive(Default)]
+pub(crate) struct RecentChunks(Mutex<VecDeque<(Vec<u64>, Arc<ArrayBytes<'static>>)>>);
+
+impl RecentChunks {
+    /// Hands over a window in runs of consecutive elements, each with its place in the window.
+    pub fn read(&self, array: &Array<Folder>, window: &ArraySubset, take: &mut dyn FnMut(usize, &[u8])) -> Outcome<()> {
+        // A worker has one core.
+        let options = CodecOptions::default().with_concurrent_target(1);
+        let size = array.data_type().fixed_size().ok_or("its elements vary in size")?;
+        let chunks = array.chunks_in_array_subset(window)?.ok_or("its chunks do not cover it")?;
+        let mut chunks = Vec::from_iter(chunks.indices().into_iter().map(|indices| indices.to_vec()));
+        // Those that are at hand go first, before the others push them out.
+        chunks.sort_by_cached_key(|indices| self.find(indices).is_none());
+        for indices in chunks {
+            let whole = array.chunk_subset(&indices)?;
+            let part = whole.overlap(window)?;
+            let bytes = if whole.num_elements_usize().saturating_mul(size) > KEPT_BYTES {
+                // Such as a shard, of which only the parts that are needed are decoded.
+                array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?
+            } else {
+                let chunk = match self.find(&indices) {
+                    Some(chunk) => chunk,
+                    None => self.keep(&indices, array.retrieve_chunk_opt(&indices, &options)?),
+                };
+                chunk
+                    .extract_array_subset(&part.relative_to(whole.start())?, whole.shape(), array.data_type())?
+                    .into_owned()
+            };
+            let bytes = bytes.into_fixed()?;
+            let runs = part.relative_to(window.start())?.contiguous_linearised_indices(window.shape())?;
+            let length = runs.contiguous_elements_usize() * size;
+            runs.iter().zip(bytes.chunks(length.max(1))).for_each(|((at, _), run)| take(at as usize, run));
+        }
+        Ok(())
+    }
+
+    fn find(&self, indices: &[u64]) -> Option<Arc<ArrayBytes<'static>>> {
+        self.0.lock().expect("no holder panics").iter().find(|(kept, _)| kept == indices).map(|(_, it)| it.clone())
+    }
+
+    fn keep(&self, indices: &[u64], chunk: ArrayBytes<'static>) -> Arc<ArrayBytes<'static>> {
+        let (chunk, mut kept) = (Arc::new(chunk), self.0.lock().expect("no holder panics"));
+        kept.push_back((indices.to_vec(), chunk.clone()));
+        if kept.len() > (KEPT_BYTES / chunk.size().max(1)).min(MOST_KEPT) {
+            kept.pop_front();
+        }
+        chunk
+    }
+}

@@ -1,0 +1,58 @@
+//! Another night's *stresses*, its recharge and its wells, for a model that is already stored.
+
+use std::collections::BTreeMap;
+
+use freewheel_model::{Hash, Layout, Origin, Result, Tile};
+
+use crate::{
+    Aquifer,
+    aquifer::{is_of_the_aquifer, is_stress},
+    invalid,
+    window::Cell,
+};
+
+pub struct Stresses {
+    /// Only its coordinates and its stresses are read.
+    pub(crate) store: Aquifer,
+    pub(crate) wells: Vec<(Cell, f64)>,
+}
+
+impl Stresses {
+    /// The store may hold nothing else but coordinates. If it has the rest of a model, see [`Self::check_aquifer`].
+    pub fn open(path: &str, layout: &Layout) -> Result<Self> {
+        let origin = layout.origin.as_ref().filter(|origin| origin.step.is_none());
+        let origin =
+            origin.ok_or_else(|| invalid!("only a steady model from Zarr can take another night's stresses"))?;
+        let store = Aquifer::open_stresses(path, origin)?;
+        if let Some(name) = origin.variables.keys().find(|name| is_stress(name) && !store.has(name)) {
+            return Err(invalid!("the model has {name}, but {path} has not; give all of its recharge and wells"));
+        }
+        Ok(Self { wells: store.wells(0)?, store })
+    }
+
+    /// Nothing may be ignored. So whatever else a night's store has, given here by its hashes, must be what was loaded.
+    pub fn check_aquifer(origin: &Origin, found: &BTreeMap<String, Hash>) -> Result<()> {
+        let differs = |(name, hash): &(&String, &Hash)| origin.variables.get(*name) != Some(&Some(**hash));
+        found.iter().filter(|(name, _)| is_of_the_aquifer(name)).find(differs).map_or(Ok(()), |(name, _)| {
+            Err(invalid!(
+                "the {name} beside these stresses is not known to be the one that was loaded, and only recharge and \
+                 wells can change; leave it out of the store, or load the store as a new model"
+            ))
+        })
+    }
+
+    /// The volume that falls on each place of a tile, if any.
+    pub(crate) fn recharge(
+        &self,
+        tile: &Tile,
+        takes_part: impl Fn(u32, u32) -> bool,
+    ) -> Result<impl Fn(u32, u32) -> Option<f64>> {
+        self.store.check_recharge(tile, 0, takes_part)?;
+        let (depths, Aquifer { y, x, .. }) = (self.store.field("recharge", tile, 0)?, &self.store);
+        Ok(move |row: u32, column: u32| {
+            let depth =
+                depths.as_ref()?.at([row - tile.rows.start, column - tile.columns.start, 0, 0].map(|at| at as usize));
+            Some(depth * (y.widths[row as usize] * x.widths[column as usize])).filter(|volume| !volume.is_nan())
+        })
+    }
+}

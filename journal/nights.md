@@ -1,0 +1,31 @@
+# Another night, without the aquifer
+
+**The problem.** A model from Zarr could only be given new recharge and wells by loading it again as another model. That cost a whole load,
+a second copy of the matrix and a new set-up, every night, for a change to one number in eight.
+
+## Where the rest of the right-hand side comes from
+
+A stored right-hand side is a sum of recharge, wells, and conductances times the heads of linear boundaries. A night replaces the first two, so
+it needs the third. We weighed four ways on paper, and built the last.
+
+| Way | Against it |
+| --- | --- |
+| Assemble each window again, and keep only `b` | It reads and decodes the whole aquifer, which is most of a load. |
+| Add the new stresses less the old to the stored `b` | The old ones are gone if a user writes tonight's over them, and the sum is rounded differently from a load's. |
+| A third dataset for each model | The catalog, repair and the simulator would all have to learn of it. |
+| **An annex to each block's stored rows** | A byte a cell. The rows are a hundred times larger, so each worker caches the annexes that it makes or reads. |
+
+The annex is as durable as the rows, since it is in the same blob, and the protocol knows nothing of it. A night's `b` has the very hash that a load
+of that night gives, and a test holds it to that. It is also what keeps this second statement of where recharge and wells go true to the assembler's.
+
+## Wells in a water table
+
+We first forgot that a well in a convertible cell is a term of its row, so that it can fail as the cell dries. A night that changes one changes the
+stored rows. The workers then answer that it does, and the job is given a model of its own, made from the stored rows with only those terms
+replaced. Blocks with no such well are not stored again. Nobody asks beforehand, since that would cost every other night a trip between sites.
+
+## A whole model given as a night
+
+It is natural to hand over tonight's whole store. Taking its stresses and ignoring the rest would certify the wrong model on the night that a
+river's stage changed too. So a load now notes the hash of each variable, which [comparing the sites' copies](sealing.md) finds anyway, and a night's other
+variables must have the same. That comparison runs while the right-hand side is being made, and the job waits for both.
