@@ -46,6 +46,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [storing-less.md](storing-less.md) | Trimmed and packed vectors, and the rest of a job's end |
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
+| [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | Runs of neighbours, by speed, and one rule for moving them |

@@ -1,5 +1,6 @@
 """etcd as an operator would run it: a member at each site, with mutual TLS."""
 
+import base64
 import json
 
 from .build import program, tool
@@ -46,6 +47,19 @@ class Etcd:
         """Writes a key that is none of the cluster's, as another user of etcd might. Returns the revision, if any."""
         answer = self._ask(self.members[0], "kv/put", key="AA==")
         return answer and int(answer["header"]["revision"])
+
+    def usage(self):
+        """How much the first member holds, and whether it has compacted its history yet."""
+        member = self.members[0]
+        first, last = (base64.b64encode(f"freewheel/catalog/manifest{end}".encode()).decode() for end in "/0")
+        manifests = self._ask(member, "kv/range", key=first, range_end=last, count_only=True)
+        status = self._ask(member, "maintenance/status")
+        return {
+            "etcd_mb": round(int(status["dbSize"]) / 1e6, 1),
+            "manifests_in_etcd": int(manifests.get("count", 0)),
+            "revision": int(status["header"]["revision"]),
+            "has_compacted": self._ask(member, "kv/range", key="AA==", revision=2) is None,
+        }
 
     def _running(self):
         return [member for member in self.members if member.alive and not member.paused]

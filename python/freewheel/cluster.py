@@ -196,8 +196,10 @@ class Cluster:
         """Deletes a job that has ended, with its result, or a model that has no jobs."""
         self._run("delete", **{"job" if isinstance(what, Job) else "model": what.id})
 
-    def jobs(self) -> list[Job]:
-        return [Job.from_json(job) for job in self._run("jobs")]
+    def jobs(self, *, limit: int | None = None, before: Job | int | None = None) -> list[Job]:
+        """The jobs in order of number: all of them, or the newest `limit`; only those older than `before`, if given."""
+        older = None if before is None else _number(before)
+        return [Job.from_json(job) for job in self._run("jobs", all=limit is None, limit=limit, before=older)]
 
     def models(self) -> list[Model]:
         return [read(Model, model) for model in self._run("models")]
@@ -206,7 +208,11 @@ class Cluster:
         # A cluster that cannot tidy up just now must not cost the caller a result, or hide why there is none.
         with contextlib.suppress(Error):
             for model in filter(is_spent, self.models()):
-                for job in (job for job in self.jobs() if job.json["model"] == model.id):
+                # A model's jobs have higher numbers than it has, so the rest of a long history need not be read.
+                jobs = self.jobs(limit=100)
+                while len(jobs) >= 100 and jobs[0].id > model.id and (older := self.jobs(limit=100, before=jobs[0])):
+                    jobs = older + jobs
+                for job in (job for job in jobs if job.json["model"] == model.id):
                     if job.state in UNENDED:
                         with contextlib.suppress(BadInput):
                             self.cancel(job)

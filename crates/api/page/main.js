@@ -5,7 +5,7 @@ import { showCluster } from "./cluster.js";
 import { byId, duration, faint, html, scientific, show } from "./dom.js";
 import { JobView, stateName } from "./job.js";
 
-const MOST_JOBS_LISTED = 200;
+const MOST_JOBS_LISTED = 50;
 
 let [jobs, models, view] = [[], [], null];
 const troubles = new Map();
@@ -33,14 +33,19 @@ function showJobs() {
       html("span", { class: job.state }, stateName(job)),
       html("span", { class: "faint" }, job.snapshot === undefined ? "" : scientific(job.relative_residual)),
       html("span", { class: "faint" }, duration(job.elapsed_s)));
-  const rows = jobs.slice(-MOST_JOBS_LISTED).reverse().map(row);
+  const rows = jobs.toReversed().map(row);
   // Rebuilt only when it differs, so that a click is not lost between the press and the release.
   const list = html("div", {}, rows.length ? rows : faint("None yet. Start one with ", html("code", {}, "freewheel submit"), "."));
   if (list.innerHTML !== byId("jobs").innerHTML) show(byId("jobs"), [...list.children]);
 }
 
 async function refreshJobs() {
-  const listed = await get("jobs");
+  const [newest, named] = [await get(`jobs?limit=${MOST_JOBS_LISTED}`), Number(fragment().get("job"))];
+  // The job at work may be older than a long queue, and the one in the address older than all of them.
+  const isOlder = (job) => job.id < newest[0]?.id;
+  const atWork = newest[0]?.state === "queued" ? (await get("jobs?unended=true")).filter(isOlder).slice(0, 1) : [];
+  const isListed = !named || [...atWork, ...newest].some((job) => job.id === named);
+  const listed = [...(isListed ? [] : await get(`jobs?before=${named + 1}&limit=1`)).filter((job) => job.id === named), ...atWork, ...newest];
   if (listed.some((job) => !models.some((model) => model.id === job.model))) models = await get("models");
   jobs = listed;
   showJobs();

@@ -7,7 +7,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
-use freewheel_protocol::{BlobName, Refusal};
+use freewheel_protocol::{BlobName, Dataset, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -62,8 +62,9 @@ impl Error {
     }
 
     pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName, site: &str) -> Self {
+        let what = if block == Dataset::MANIFEST { "the manifest".into() } else { format!("block {block}") };
         let message = format!(
-            "block {block} of dataset {dataset} is lost: no worker at site {site} has a sound copy. If it is of a \
+            "{what} of dataset {dataset} is lost: no worker at site {site} has a sound copy. If it is of a \
              result, solve that job again; if it is of a model, load that again under the same name"
         );
         Self::new(ErrorKind::Storage, message)
@@ -83,7 +84,7 @@ impl From<Refusal> for Error {
             Refusal::Conflict(_) => ErrorKind::Conflict,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
-            Refusal::Unavailable | Refusal::OutOfReach(_) => ErrorKind::Unavailable,
+            Refusal::Unavailable | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => ErrorKind::Unavailable,
         };
         Self::new(kind, refusal)
     }

@@ -144,7 +144,7 @@ async fn a_key_names_one_job_even_when_its_vectors_are_sent_again() {
     let vectors = Vectors { rhs: Some(system.rhs().clone()), x0: None };
     let first = client.run(keyed.clone(), &vectors, false, |_| {}).await.unwrap();
     assert_eq!(client.submit(keyed, &vectors).await.unwrap().id, first.id);
-    assert_eq!(client.jobs().await.unwrap().len(), 1);
+    assert_eq!(client.jobs(Default::default()).await.unwrap().len(), 1);
 }
 
 #[tokio::test]

@@ -77,6 +77,7 @@ impl Process {
             shares_memory: false,
             checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(86_400),
+            recent_jobs: Config::RECENT_JOBS,
             nonce: (index as u64) << 32,
         };
         // A brisk worker starts first and so leads. Waiting for a slow lead to abdicate would only take longer.

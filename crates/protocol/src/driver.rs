@@ -25,8 +25,15 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// How long it takes over reading and checking all of its blobs, which it does over and over.
     pub scrub_interval: Duration,
+    /// How many of the jobs that ended last are kept out of the archive, where they are quicker to read and start from.
+    pub recent_jobs: usize,
     /// Drawn at random for each start.
     pub nonce: u64,
+}
+
+impl Config {
+    /// Enough for the scenarios that a series runs at once, and the one that is being read.
+    pub const RECENT_JOBS: usize = 4;
 }
 
 pub enum Input {
@@ -126,6 +133,8 @@ pub struct Transaction {
     pub reads: Vec<String>,
     /// Key prefixes, read if it does not.
     pub otherwise: Vec<String>,
+    /// Reads may be answered by the nearest member alone, as of any revision no older than the last that this worker saw.
+    pub may_lag: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -11,7 +11,7 @@ pub struct MemoryStore {
 }
 
 impl MemoryStore {
-    pub fn transact(&mut self, Transaction { guard, writes, reads, otherwise }: Transaction) -> Outcome {
+    pub fn transact(&mut self, Transaction { guard, writes, reads, otherwise, .. }: Transaction) -> Outcome {
         let revision_of = |key| self.entries.get(&key).map_or(0, |entry| entry.revision);
         let held = guard.is_none_or(|(key, revision)| revision_of(key) == revision);
         if held && !writes.is_empty() {

@@ -9,7 +9,7 @@ use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, Freshness, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
+use crate::{Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
 pub const MAX_BLOCKS: usize = 12_000;
@@ -96,8 +96,12 @@ pub enum Rhs {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Guess {
     Zero,
-    /// The result of an earlier job on the same model, or on one that is cut alike.
-    Result(JobId),
+    /// The result of an earlier job on the same model, or on one that is cut alike. Its manifest is needed only after
+    /// [`Refusal::ManifestWanted`].
+    Result {
+        job: JobId,
+        manifest: Option<Manifest>,
+    },
     Uploaded(Upload),
 }
 
@@ -133,6 +137,9 @@ pub enum Refusal {
     Storage(String),
     #[error("the upload was forgotten, because it took too long or the coordinator changed; begin it again")]
     UploadExpired,
+    /// The guess is in the archive. Read its [manifest](Dataset::manifest_blob) from a worker, and ask again with that.
+    #[error("the manifest of dataset {} must be sent along", .0.id)]
+    ManifestWanted(Dataset),
     /// Nothing was done, and nothing can be until a site is heard from again.
     #[error("{0}")]
     OutOfReach(String),

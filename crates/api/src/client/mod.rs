@@ -51,7 +51,7 @@ use transport::Transport;
 
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Job, Loss, Model},
+    json::{Checkup, Cluster, Job, JobPage, Loss, Model},
     server::{Gateway, router},
 };
 
@@ -154,8 +154,8 @@ impl Client {
         self.delete(format!("/v1/models/{}", model.id)).await.map(|()| model)
     }
 
-    pub async fn jobs(&self) -> Result<Vec<Job>> {
-        self.ask(Call::get("/v1/jobs")).await
+    pub async fn jobs(&self, page: JobPage) -> Result<Vec<Job>> {
+        self.ask(Call::get("/v1/jobs").query(page)).await
     }
 
     pub async fn status(&self, job: u64) -> Result<Job> {

@@ -8,7 +8,7 @@ use std::{
 use axum::http::Method;
 use bytes::Bytes;
 use freewheel_model::{BlockId, Hash, Layout};
-use freewheel_protocol::Refusal;
+use freewheel_protocol::{Dataset, Refusal};
 use futures::{
     FutureExt, StreamExt,
     future::{BoxFuture, join_all, try_join_all},
@@ -64,6 +64,7 @@ impl Reservation {
         let calls: Vec<_> = self.layout.distinct_sites().into_iter().map(|site| places_call(dataset, site)).collect();
         let sites = calls.iter().map(|call| self.client.ask_once::<Vec<Place>>(call));
         let mut places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
+        places.retain(|place| BlockId(place.block) != Dataset::MANIFEST);
         places.sort_by_key(|place| place.block);
         let are_whole = places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids());
         if are_whole { Ok(places) } else { Err(Error::unavailable("some site has not yet heard of the upload")) }

@@ -4,7 +4,7 @@ use freewheel_certificate::{Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 use super::{Amplification, Enclosure, Estimate, Report, Residual};
 
@@ -84,6 +84,22 @@ pub struct Milestone {
 pub struct Event {
     pub elapsed_s: f64,
     pub text: String,
+}
+
+/// Which jobs to list.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct JobPage {
+    /// At most so many. The default is 1000, which is also the most.
+    pub limit: Option<usize>,
+    /// Only those with lower numbers than this.
+    pub before: Option<u64>,
+    /// Only those that are queued, running or paused.
+    pub unended: Option<bool>,
+}
+
+impl JobPage {
+    pub const MOST: usize = 1000;
 }
 
 /// What a watcher hears.

@@ -16,7 +16,7 @@ pub use checkup::{Checkup, Disk, EtcdMember};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use freewheel_model::groundwater::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
-pub use job::{Event, Job, JobState, Milestone, News};
+pub use job::{Event, Job, JobPage, JobState, Milestone, News};
 pub(crate) use layered::{BlockBudget, CountCells, Store, TakeInventory};
 pub use layered::{Heads, Selection, Well};
 pub use loss::Loss;

@@ -9,12 +9,12 @@ use freewheel_layered::Intake;
 use freewheel_model::{Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
-    BlobName, Catalog, Dataset, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
+    BlobName, Catalog, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
 };
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Error, Result, blocking, hedge, json::Pinned};
+use crate::{Error, Result, blocking, hedge};
 
 /// How long a route waits for the cluster before it answers "unavailable".
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -48,7 +48,7 @@ pub(crate) struct Gateway {
     /// By the hash of the rows that they are annexed to. Each is a byte a cell, and saves reading a hundred.
     pub(super) intakes: Cache<Hash, Arc<Intake>>,
     layouts: Cache<ModelId, Arc<Layout>>,
-    manifests: Cache<Hash, Manifest>,
+    pub(super) manifests: Cache<Hash, Manifest>,
 }
 
 impl Gateway {
@@ -76,7 +76,12 @@ impl Gateway {
 
     /// A linearizable read of the keys with this prefix.
     pub(super) async fn read(&self, prefix: impl Into<String>) -> Result<Catalog> {
-        let read = tokio::time::timeout(PATIENCE, self.handle.read(vec![prefix.into()])).await;
+        self.read_together(vec![prefix.into()]).await
+    }
+
+    /// The same for several prefixes, all at one revision.
+    pub(super) async fn read_together(&self, prefixes: Vec<String>) -> Result<Catalog> {
+        let read = tokio::time::timeout(PATIENCE, self.handle.read(prefixes)).await;
         read.unwrap_or(Err(Refusal::Unavailable)).map_err(|refusal| match refusal {
             Refusal::Unavailable => Error::unavailable("no majority of etcd answers, and an old answer might be wrong"),
             refusal => refusal.into(),
@@ -84,7 +89,11 @@ impl Gateway {
     }
 
     pub(super) async fn job(&self, id: u64) -> Result<Arc<JobRecord>> {
-        let job = self.read(keys::job(JobId(id))).await?.jobs.remove(&JobId(id));
+        let job = self
+            .read_together(vec![keys::job(JobId(id)), keys::archived_job(JobId(id))])
+            .await?
+            .jobs
+            .remove(&JobId(id));
         job.ok_or_else(|| Error::not_found(format!("there is no job {id}")))
     }
 
@@ -121,15 +130,6 @@ impl Gateway {
         self.layouts.get_or_insert_async(&model, read).await
     }
 
-    pub(super) async fn pinned(&self, Dataset { id, hash }: Dataset) -> Result<Pinned> {
-        let read = async {
-            let manifest = self.read(keys::manifest(id)).await?.manifests.remove(&id);
-            let manifest = manifest.filter(|manifest| Hash::of_list(&**manifest) == hash);
-            manifest.ok_or_else(|| Error::unavailable(format!("dataset {id} has just been replaced or deleted")))
-        };
-        Ok(Pinned { dataset: id.0, blocks: self.manifests.get_or_insert_async(&hash, read).await?.to_vec() })
-    }
-
     pub(super) async fn outline(&self, rows: BlobName) -> Result<Outline> {
         let read = async {
             let bytes = self.blob(rows).await?;
@@ -151,11 +151,15 @@ impl Gateway {
         if let Ok(bytes) = self.handle.load(name).await {
             return Ok(bytes);
         }
-        let locate = Request::Locate { site: self.handle.config().site.clone(), dataset: name.dataset };
+        self.blob_at(&self.handle.config().site, name).await
+    }
+
+    pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {
+        let locate = Request::Locate { site: site.into(), dataset: name.dataset };
         let locations = ask!(self, locate, Reply::Locations(locations) => locations)?;
         let location = locations.into_iter().find(|location| location.block == name.block);
         if location.as_ref().is_some_and(|location| location.is_lost) {
-            return Err(Error::lost(name, &self.handle.config().site));
+            return Err(Error::lost(name, site));
         }
         let copies = location.into_iter().flat_map(|location| location.copies);
         let fetch = |holder| async move { self.handle.fetch(holder, name).await.map_err(Error::unavailable) };

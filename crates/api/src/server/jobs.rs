@@ -1,13 +1,13 @@
 //! Routes that submit, report on and end jobs.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use axum::{
     Extension, Json,
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
-use freewheel_protocol::{Guess, JobId, JobOptions, JobSpec, ModelRecord, Refusal, Reply, Request, Rhs, keys};
+use freewheel_protocol::{Catalog, Guess, JobId, JobOptions, JobSpec, ModelRecord, Refusal, Reply, Request, Rhs, keys};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -20,7 +20,7 @@ use super::{
 use crate::{
     Client, Error, Result,
     client::fresh_key,
-    json::{BeginUpload, Job, Model, Submission, Uploading},
+    json::{BeginUpload, Job, JobPage, Model, Submission, Uploading},
 };
 
 pub(super) fn routes() -> Routes {
@@ -46,10 +46,28 @@ struct Live {
     live: Option<bool>,
 }
 
-/// Every job, read linearizably.
-#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", responses((status = 200, body = Vec<Job>)))]
-async fn jobs(State(gateway): Worker) -> Result<Json<Vec<Job>>> {
-    Ok(Json(gateway.read(keys::JOBS).await?.jobs.values().map(|job| Job::from(&**job)).collect()))
+/// The newest jobs, or the newest before some job, in order of number. Ask for those before the first until there are none.
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(JobPage), responses((status = 200, body = Vec<Job>)))]
+async fn jobs(State(gateway): Worker, Query(page): Query<JobPage>) -> Result<Json<Vec<Job>>> {
+    let limit = page.limit.unwrap_or(JobPage::MOST);
+    if !(1..=JobPage::MOST).contains(&limit) {
+        return Err(Error::invalid(format!("the limit is {limit}, but must be from 1 to {}", JobPage::MOST)));
+    }
+    let is_unended_only = page.unended == Some(true);
+    // Nothing in the archive is unended.
+    let index = (!is_unended_only).then(|| keys::ARCHIVE_INDEX.into());
+    let Catalog { mut jobs, archive, .. } =
+        gateway.read_together(index.into_iter().chain([keys::JOBS.into()]).collect()).await?;
+    jobs.retain(|_, job| !(is_unended_only && job.state.has_ended()));
+    let all = BTreeSet::from_iter(jobs.keys().copied().chain(archive.jobs().map(|job| job.id)));
+    let mut listed = Vec::from_iter(all.range(..JobId(page.before.unwrap_or(u64::MAX))).rev().take(limit));
+    listed.reverse();
+    // Archived records never change, so reading them later can only leave out one that has just been deleted.
+    let archived = Vec::from_iter(listed.iter().filter(|id| !jobs.contains_key(id)).map(|&&id| keys::archived_job(id)));
+    if !archived.is_empty() {
+        jobs.extend(gateway.read_together(archived).await?.jobs);
+    }
+    Ok(Json(listed.iter().filter_map(|id| jobs.get(id)).map(|job| Job::from(&**job)).collect()))
 }
 
 /// Submits a job. It is acknowledged once its record is agreed and its data is on two machines.
@@ -78,10 +96,9 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         let model = if let Some(model) = remembered { model } else { gateway.model(&submission.model).await? };
         return client.submit_edited(&Model::from(&*model), submission).await;
     }
-    let request = |model: &ModelRecord| spec(submission.clone(), model).map(Request::Submit);
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
-    if let Some(Ok(request)) = gateway.models.get(&submission.model).map(|model| request(&model)) {
-        match gateway.handle.request(request, PATIENCE).await {
+    if let Some(Ok(spec)) = gateway.models.get(&submission.model).map(|model| spec(submission.clone(), &model)) {
+        match gateway.handle.request(Request::Submit(spec), PATIENCE).await {
             Ok(Reply::Job(job)) => return Ok(Job::from(&*job)),
             Err(refusal @ (Refusal::Unavailable | Refusal::Storage(_) | Refusal::UploadExpired)) => {
                 return Err(refusal.into());
@@ -90,7 +107,15 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
         }
     }
     let model = gateway.model(&submission.model).await?;
-    ask!(gateway, request(&model)?, Reply::Job(job) => Job::from(&*job))
+    let mut spec = spec(submission, &model)?;
+    match (gateway.handle.request(Request::Submit(spec.clone()), PATIENCE).await, &mut spec.guess) {
+        (Ok(Reply::Job(job)), _) => return Ok(Job::from(&*job)),
+        (Err(Refusal::ManifestWanted(result)), Guess::Result { manifest, .. }) => {
+            *manifest = Some(gateway.manifest(result, model.id).await?);
+        }
+        (answer, _) => drop(answer?),
+    }
+    ask!(gateway, Request::Submit(spec), Reply::Job(job) => Job::from(&*job))
 }
 
 fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
@@ -107,7 +132,7 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     };
     let guess = match (from_job, x0) {
         (None, None) => Guess::Zero,
-        (Some(job), None) => Guess::Result(JobId(job)),
+        (Some(job), None) => Guess::Result { job: JobId(job), manifest: None },
         (None, Some(upload)) => Guess::Uploaded(upload.into()),
         _ => return Err(Error::invalid("give only one of from_job and x0")),
     };
@@ -157,7 +182,7 @@ async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<
 #[utoipa::path(post, path = "/v1/uploads", tag = "transfer", responses((status = 200, body = Uploading)))]
 async fn begin_upload(State(gateway): Worker, Json(upload): Json<BeginUpload>) -> Result<Json<Uploading>> {
     let model = gateway.model(&upload.model).await?;
-    let rows = gateway.pinned(model.rows).await?;
+    let rows = gateway.pinned(model.rows, model.id).await?;
     ask!(gateway, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
         Reply::Uploads { rhs, guess } => Json(Uploading { model: model.id.0, rows, rhs: rhs.0, x0: guess.0 }))
 }

@@ -119,8 +119,11 @@ struct Edited {
 impl Edited {
     async fn open(gateway: &Arc<Gateway>, model: u64, edits: Vec<Edit>, step: Option<TimeStep>) -> Result<Arc<Self>> {
         let record = gateway.remembered_model(&model.to_string()).await?;
-        let (layout, rows, rhs) =
-            tokio::try_join!(gateway.layout(ModelId(model)), gateway.pinned(record.rows), gateway.pinned(record.rhs))?;
+        let (layout, rows, rhs) = tokio::try_join!(
+            gateway.layout(ModelId(model)),
+            gateway.pinned(record.rows, record.id),
+            gateway.pinned(record.rhs, record.id)
+        )?;
         Ok(Arc::new(Self { gateway: gateway.clone(), layout, rows, rhs, edits, step }))
     }
 

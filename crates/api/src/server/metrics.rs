@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::{extract::State, http::header, response::IntoResponse};
-use freewheel_protocol::keys;
+use freewheel_protocol::{ArchiveIndex, keys};
 use prometheus_client::{
     encoding::text,
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -24,7 +24,8 @@ pub(super) fn routes() -> Routes {
 #[utoipa::path(get, path = "/metrics", tag = "cluster",
     responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
-    let (cluster, catalog) = tokio::join!(survey(&gateway), gateway.read(keys::JOBS));
+    let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into()]);
+    let (cluster, catalog) = tokio::join!(survey(&gateway), jobs);
     let mut page = Page(Registry::with_prefix("freewheel"));
     page.gauge(
         "coordinator_reachable",
@@ -36,7 +37,7 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
         page.cluster(&cluster);
     }
     if let Ok(catalog) = catalog {
-        page.jobs(&catalog.jobs.values().map(|job| Job::from(&**job)).collect::<Vec<_>>());
+        page.jobs(&catalog.jobs.values().map(|job| Job::from(&**job)).collect::<Vec<_>>(), &catalog.archive);
     }
     let mut body = String::new();
     text::encode(&mut body, &page.0).expect("a string has room");
@@ -78,8 +79,9 @@ impl Page {
         self.gauge("estimated_relative_residual", "Of the running job, from live values: never certified", estimate);
     }
 
-    fn jobs(&mut self, jobs: &[Job]) {
-        let count = |state| jobs.iter().filter(|job| job.state == state).count() as f64;
+    fn jobs(&mut self, jobs: &[Job], archive: &ArchiveIndex) {
+        let states = || jobs.iter().map(|job| job.state).chain(archive.jobs().map(|job| job.state.into()));
+        let count = |state| states().filter(|&it| it == state).count() as f64;
         let by_state = JobState::ALL.map(|state| (labels([("state", &state.name().replace(' ', "-"))]), count(state)));
         self.gauge("jobs", "Jobs that have not been deleted", by_state);
 

@@ -8,6 +8,7 @@ mod jobs;
 mod layered;
 mod listener;
 mod makings;
+mod manifests;
 mod metrics;
 mod models;
 mod page;

@@ -67,7 +67,8 @@ async fn layout(State(gateway): Worker, Path(model): Path<u64>) -> Result<Json<A
 #[utoipa::path(get, path = "/v1/models/{model}/rows", tag = "transfer", params(("model" = String, Path)),
     responses((status = 200, body = Pinned)))]
 async fn rows(State(gateway): Worker, Path(name): Path<String>) -> Result<Json<Pinned>> {
-    Ok(Json(gateway.pinned(gateway.model(&name).await?.rows).await?))
+    let model = gateway.model(&name).await?;
+    Ok(Json(gateway.pinned(model.rows, model.id).await?))
 }
 
 /// What kind of matrix it is, how it will be solved, and what is guaranteed. Every block is read, where it lies.

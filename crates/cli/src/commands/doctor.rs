@@ -8,7 +8,7 @@ use std::{
 use console::style;
 use freewheel_api::{
     Client,
-    json::{Checkup, Cluster, JobState, Loss, Worker},
+    json::{Checkup, Cluster, JobPage, JobState, Loss, Worker},
 };
 use futures::{StreamExt, stream};
 use indicatif::DecimalBytes;
@@ -193,13 +193,12 @@ fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Findin
 }
 
 async fn jobs(client: &Client) -> Finding {
-    match client.jobs().await {
+    match client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await {
         Ok(jobs) => {
             let paused = jobs.iter().filter(|job| job.state == JobState::Paused);
             let problems =
                 paused.map(|job| format!("job {} is paused: {}", job.id, job.message.as_deref().unwrap_or("")));
-            let unfinished = jobs.iter().filter(|job| !job.state.has_ended()).count();
-            Finding::new("jobs", format!("{} recorded, {unfinished} unfinished", jobs.len()), problems.collect())
+            Finding::new("jobs", format!("{} unfinished", jobs.len()), problems.collect())
         }
         Err(error) => Finding::new("jobs", "they cannot be read".into(), vec![error.message]),
     }

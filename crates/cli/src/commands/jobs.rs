@@ -6,8 +6,8 @@ use std::{
 };
 
 use freewheel_api::{
-    Vectors,
-    json::{Estimate, Job, Loss, Submission},
+    Client, Vectors,
+    json::{Estimate, Job, JobPage, Loss, Submission},
 };
 use serde::Serialize;
 
@@ -176,10 +176,19 @@ impl Watch {
     }
 }
 
-/// List the jobs
+/// List the newest jobs
 #[derive(clap::Args)]
 #[command(after_help = "Examples:\n  freewheel jobs\n  freewheel jobs --json | jq '.[] | select(.certified) | .id'")]
 pub struct Jobs {
+    /// At most so many
+    #[arg(long, value_name = "N", default_value = "1000", conflicts_with = "all")]
+    limit: usize,
+    /// Only those older than this one
+    #[arg(long, value_name = "JOB")]
+    before: Option<u64>,
+    /// However many there are
+    #[arg(long)]
+    all: bool,
     #[command(flatten)]
     connection: Connection,
 }
@@ -188,9 +197,27 @@ impl Jobs {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
         let names = async { if output.json { Ok(Vec::new()) } else { client.models().await } };
-        let (jobs, models) = tokio::try_join!(client.jobs(), names)?;
-        output.result(&jobs, || display::jobs(&jobs, &models));
+        let (jobs, models) = tokio::try_join!(self.list(&client), names)?;
+        let oldest = jobs.first().filter(|_| !self.all && jobs.len() == self.limit);
+        let more = oldest.map(|job| display::hint(format!("For older ones, add `--before {}`.", job.id)));
+        output.result(&jobs, || display::jobs(&jobs, &models) + &more.unwrap_or_default());
         Ok(Exit::Done)
+    }
+
+    async fn list(&self, client: &Client) -> freewheel_api::Result<Vec<Job>> {
+        let (mut jobs, most) = (Vec::<Job>::new(), if self.all { usize::MAX } else { self.limit });
+        while jobs.len() < most {
+            let limit = (most - jobs.len()).min(JobPage::MOST);
+            let before = jobs.first().map(|job| job.id).or(self.before);
+            let page = client.jobs(JobPage { limit: Some(limit), before, unended: None }).await?;
+            // A page lacks the jobs that were deleted while it was read, but those cannot be half of it.
+            let is_last = page.len() <= limit / 2;
+            jobs.splice(..0, page);
+            if is_last {
+                break;
+            }
+        }
+        Ok(jobs)
     }
 }
 

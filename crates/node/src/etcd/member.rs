@@ -58,7 +58,8 @@ impl Member {
             // A member that was cut off must not depose the leader when it returns.
             "--pre-vote",
             "--auto-compaction-mode=revision",
-            "--auto-compaction-retention=10000",
+            // Nothing reads an old revision, and each may hold half a megabyte of manifests.
+            "--auto-compaction-retention=100",
             "--max-txn-ops=4096",
             "--max-request-bytes=10485760",
             "--logger=zap",

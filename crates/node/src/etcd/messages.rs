@@ -34,7 +34,7 @@ impl Compare {
 #[derive(Serialize)]
 pub enum Operation {
     #[serde(rename = "request_range")]
-    Range { key: Base64, range_end: Base64 },
+    Range { key: Base64, range_end: Base64, serializable: bool },
     #[serde(rename = "request_put")]
     Put { key: Base64, value: Base64 },
     #[serde(rename = "request_delete_range")]
@@ -43,12 +43,17 @@ pub enum Operation {
 
 impl Operation {
     pub fn get(key: &str) -> Self {
-        Self::Range { key: key.into(), range_end: Base64::default() }
+        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false }
     }
 
-    pub fn get_prefix(prefix: &str) -> Self {
+    /// A transaction whose reads are all `serializable` is answered without a word to the other members.
+    pub fn get_prefix(prefix: &str, serializable: bool) -> Self {
         // Keys are UTF-8, in which this byte never occurs.
-        Self::Range { key: prefix.into(), range_end: Base64([prefix.as_bytes(), &[0xff]].concat().into()) }
+        Self::Range {
+            key: prefix.into(),
+            range_end: Base64([prefix.as_bytes(), &[0xff]].concat().into()),
+            serializable,
+        }
     }
 
     pub fn put(key: &str, value: Bytes) -> Self {

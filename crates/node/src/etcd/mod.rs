@@ -128,9 +128,9 @@ impl Etcd {
         Ok(Some(Outcome { held, revision, entries: entries.collect() }))
     }
 
-    fn translate(&self, Transaction { guard, writes, reads, otherwise }: &Transaction) -> Txn {
+    fn translate(&self, Transaction { guard, writes, reads, otherwise, may_lag }: &Transaction) -> Txn {
         let full = |key: &str| format!("{}{key}", self.prefix);
-        let read = |prefix: &String| Operation::get_prefix(&full(prefix));
+        let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag);
         let write = |(key, value): &(String, Option<_>)| match value.clone() {
             Some(value) => Operation::put(&full(key), value),
             None => Operation::delete(&full(key)),
@@ -140,7 +140,10 @@ impl Etcd {
         Txn {
             compare: [ours].into_iter().chain(guard).collect(),
             success: writes.iter().map(write).chain(reads.iter().map(read)).collect(),
-            failure: [Operation::get(&full(IDENTITY))].into_iter().chain(otherwise.iter().map(read)).collect(),
+            failure: [Operation::get_prefix(&full(IDENTITY), *may_lag)]
+                .into_iter()
+                .chain(otherwise.iter().map(read))
+                .collect(),
         }
     }
 }

@@ -86,6 +86,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         copies,
         checkpoint_interval,
         scrub_interval,
+        recent_jobs: Config::RECENT_JOBS,
         nonce,
     };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");

@@ -53,6 +53,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             checkpoint_interval: CHECKPOINT_INTERVAL,
             // There is no disk to rot, and no store to restore.
             scrub_interval: Duration::MAX,
+            recent_jobs: Config::RECENT_JOBS,
             nonce: 0,
         };
         let services = Services {

@@ -7,7 +7,13 @@ pub const JOBS: &str = "catalog/job/";
 pub const MODELS: &str = "catalog/model/";
 pub const LAYOUTS: &str = "catalog/layout/";
 pub const MANIFESTS: &str = "catalog/manifest/";
+/// The records of archived jobs, which are read only one by one, and the pages of the index to them.
+pub const ARCHIVED_JOBS: &str = "catalog/archive/job/";
+pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
 pub const LINEAGE: &str = "catalog/lineage";
+
+/// What a new coordinator reads with its claim. It leaves out the two things that are large: manifests and old records.
+pub(crate) const WORKING_SET: [&str; 5] = [JOBS, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -18,6 +24,14 @@ pub const RESERVATION: &str = "reservation";
 
 pub fn job(id: JobId) -> String {
     format!("{JOBS}{:020}", id.0)
+}
+
+pub fn archived_job(id: JobId) -> String {
+    format!("{ARCHIVED_JOBS}{:020}", id.0)
+}
+
+pub(crate) fn archive_page(first: JobId) -> String {
+    format!("{ARCHIVE_INDEX}{:020}", first.0)
 }
 
 pub fn model(id: ModelId) -> String {

@@ -1,7 +1,11 @@
 //! The catalog: every model and job that the cluster has agreed on, and how it is written in the store.
 //!
 //! Records are JSON, for an operator to read. Layouts and manifests are large, and are binary.
+//!
+//! A job that ended some time ago is *archived*. Its record moves to where nobody reads it unasked, its manifests move to
+//! the workers' disks, and a line in the [`ArchiveIndex`] is all that a coordinator keeps of it.
 
+mod index;
 pub mod keys;
 mod lineage;
 mod records;
@@ -10,6 +14,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_model::Layout;
+pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;
 pub use records::{
     Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Report,
@@ -24,6 +29,7 @@ pub struct Catalog {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
+    pub archive: ArchiveIndex,
     pub lineage: Arc<Lineage>,
 }
 
@@ -49,7 +55,10 @@ impl Catalog {
         let number = number.parse().ok()?;
         match kind {
             keys::MODELS => drop(self.models.insert(ModelId(number), serde_json::from_slice(value).ok()?)),
-            keys::JOBS => drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?)),
+            keys::ARCHIVE_INDEX => drop(self.archive.pages.insert(JobId(number), postcard::from_bytes(value).ok()?)),
+            keys::JOBS | keys::ARCHIVED_JOBS => {
+                drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?))
+            }
             keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
             _ => return None,
@@ -57,7 +66,7 @@ impl Catalog {
         Some(())
     }
 
-    /// Every dataset that some record needs, and the model that it belongs to.
+    /// Every dataset that some record outside the archive needs, and the model that it belongs to.
     pub fn datasets(&self) -> impl Iterator<Item = (DatasetId, ModelId)> {
         let of_models = self.models.values().flat_map(|model| model.datasets().map(|it| (it.id, model.id)));
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
@@ -68,6 +77,7 @@ impl Catalog {
         let standing = |job: &Arc<JobRecord>| (job.id, job.state.has_ended());
         self.models.keys().ne(before.models.keys())
             || self.jobs.values().map(standing).ne(before.jobs.values().map(standing))
+            || self.archive != before.archive
     }
 
     /// The writes that turn `before` into this.
@@ -77,6 +87,11 @@ impl Catalog {
         }
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
+        writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
+        // A job is archived only once its end is committed, so `before` has its last record.
+        let archived = self.archive.beyond(&before.archive);
+        writes.extend(archived.map(|id| (keys::archived_job(id), Some(json(&before.jobs[&id])))));
+        writes.extend(before.archive.beyond(&self.archive).map(|id| (keys::archived_job(id), None)));
         writes.extend(changes(&before.layouts, &self.layouts, keys::layout, crate::post::encode));
         writes.extend(changes(&before.manifests, &self.manifests, keys::manifest, crate::post::encode));
         writes.extend((self.lineage != before.lineage).then(|| (keys::LINEAGE.into(), Some(json(&self.lineage)))));

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Gallery, Hash};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
-use crate::{DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
+use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
 
 /// A record is written whole at every change, so its lists are bounded.
 const MOST_MILESTONES: usize = 128;
@@ -23,6 +24,25 @@ pub struct Dataset {
     pub id: DatasetId,
     /// The hash of its manifest.
     pub hash: Hash,
+}
+
+impl Dataset {
+    /// The block that stands for the manifest, once that has left the store for the workers' disks.
+    pub const MANIFEST: BlockId = BlockId(u32::MAX);
+
+    /// That blob is the hashes one after another, so its own hash is the dataset's.
+    pub fn manifest_blob(self) -> BlobName {
+        BlobName { dataset: self.id, block: Self::MANIFEST, hash: self.hash }
+    }
+
+    pub(crate) fn encode_manifest(manifest: &Manifest) -> Bytes {
+        manifest.iter().flat_map(|hash| hash.0).collect()
+    }
+
+    /// `None` unless these bytes are this dataset's manifest.
+    pub fn decode_manifest(self, bytes: &[u8]) -> Option<Manifest> {
+        (Hash::of(bytes) == self.hash).then(|| bytes.as_chunks().0.iter().copied().map(Hash).collect())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,7 +178,7 @@ impl JobRecord {
             rhs_gallery: None,
             stresses: if let crate::Rhs::Stressed(_, store) = &spec.rhs { Some(store.clone()) } else { None },
             guess: None,
-            from_job: if let Guess::Result(earlier) = spec.guess { Some(earlier) } else { None },
+            from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
             options: spec.options,
             start: None,
             state: JobState::Queued,

@@ -27,10 +27,15 @@ impl Coordinator {
             manifests.insert(upload.dataset, upload.manifest.clone());
             Ok(upload.pinned())
         };
-        let guess = match &spec.guess {
-            Guess::Zero => None,
-            Guess::Uploaded(upload) => Some(uploaded(upload, |uploads| uploads.guess)?),
-            Guess::Result(earlier) => Some(self.result_of(*earlier, &layout)?),
+        let (guess, of_result) = match &spec.guess {
+            Guess::Zero => (None, None),
+            Guess::Uploaded(upload) => (Some(uploaded(upload, |uploads| uploads.guess)?), None),
+            Guess::Result { job, manifest: sent } => {
+                let result = self.result_of(*job, &layout)?;
+                let sent = sent.as_ref().filter(|sent| Hash::of_list(sent.iter()) == result.hash);
+                let manifest = self.manifest(result.id).or(sent).ok_or(Refusal::ManifestWanted(result))?;
+                (Some(result), Some((result.id, manifest.clone())))
+            }
         };
         let (rhs, rhs_gallery) = match &spec.rhs {
             Rhs::Model => (model.rhs, None),
@@ -47,6 +52,7 @@ impl Coordinator {
         let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
         let mut needs = vec![model.rows.id, rhs.id];
         needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));
+        manifests.extend(of_result);
         self.drafts.jobs.insert(id, JobDraft { record, manifests, needs, wait: Wait::new(now, id.0) });
         Ok(())
     }

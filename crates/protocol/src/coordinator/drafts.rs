@@ -44,7 +44,7 @@ pub(super) struct Uploads {
 
 pub(super) struct JobDraft {
     pub record: JobRecord,
-    /// The manifests of its own vectors, as far as they are known.
+    /// The manifests of its vectors, as far as they are known.
     pub manifests: BTreeMap<DatasetId, Manifest>,
     /// What must be stored before it is acknowledged.
     pub needs: Vec<DatasetId>,
@@ -142,8 +142,8 @@ impl Coordinator {
             .iter()
             .map(|&dataset| Some((dataset, self.receipts(sites, layout, dataset, draft.wait.since)?)));
         let receipts: Vec<_> = receipts.collect::<Option<_>>()?;
-        let mut record = self.drafts.jobs.remove(&id)?.record;
-        for (dataset, manifest) in receipts {
+        let JobDraft { mut record, manifests, .. } = self.drafts.jobs.remove(&id)?;
+        for (dataset, manifest) in receipts.into_iter().chain(manifests) {
             let pinned = self.ledger.pin(dataset, manifest);
             if dataset == record.rhs.id {
                 record.rhs = pinned;

@@ -6,16 +6,22 @@ use super::{
     requests::{Answer, check_name},
     sites::Sites,
 };
-use crate::{DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time};
+use crate::{
+    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time,
+};
 
 impl Coordinator {
     pub(super) fn begin_upload(&mut self, now: Time, key: &str, model: ModelId, sites: &Sites) -> Answer {
         check_name("a job's key", key)?;
         let own_rhs = self.model(model)?.rhs;
         sites.check_presence(&self.ledger.wanted.layouts[&model])?;
+        if !self.has_key_at_hand(key) {
+            return Ok(None);
+        }
         // The same vectors again restore any blocks of them that were lost, so they go where they went before. Any other
         // vector is sent only to be compared, and must not get among the blocks of a dataset that is not yet pinned.
         let (rhs, guess) = match self.job_with_key(key) {
+            Some(job) if job.model == model && self.ledger.recalled.contains_key(&job.id) => (None, None),
             Some(job) if job.model == model => (
                 Some(job.rhs).filter(|&rhs| rhs != own_rhs && job.rhs_gallery.is_none()),
                 job.guess.filter(|_| job.from_job.is_none() && !job.state.has_ended()),
@@ -36,6 +42,10 @@ impl Coordinator {
 
     pub(super) fn submit(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Answer {
         let model = self.model(spec.model)?;
+        let has_origin = if let Guess::Result { job, .. } = spec.guess { self.ledger.has_at_hand(job) } else { true };
+        if !(self.has_key_at_hand(&spec.key) && has_origin) {
+            return Ok(None);
+        }
         if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
             let presence = sites.check_presence(&self.ledger.wanted.layouts[&model.id]);
             presence.inspect_err(|_| self.drafts.jobs.retain(|_, draft| draft.record.key != spec.key))?;
@@ -67,7 +77,7 @@ impl Coordinator {
         };
         let same_guess = match guess {
             Guess::Zero => job.guess.is_none() && job.from_job.is_none(),
-            Guess::Result(earlier) => job.from_job == Some(*earlier),
+            Guess::Result { job: earlier, .. } => job.from_job == Some(*earlier),
             Guess::Uploaded(upload) => job.guess.is_some_and(|guess| guess.hash == upload.pinned().hash),
         };
         same_rhs
@@ -79,7 +89,7 @@ impl Coordinator {
     /// Whoever submits a job again may be able to restore rows that it has lost, so the answer must tell of them.
     fn acknowledge(&mut self, id: JobId, sites: &Sites) -> Option<Reply> {
         let catalog = &self.ledger.wanted;
-        let job = catalog.jobs.get(&id)?;
+        let Some(job) = catalog.jobs.get(&id) else { return self.agreed_job(id, |_| true) };
         let layout = &catalog.layouts[&job.model];
         let missing = sites.missing(layout, &[catalog.models[&job.model].rows.id]);
         match job.state {
@@ -100,53 +110,58 @@ impl Coordinator {
         }
     }
 
-    pub(super) fn watch(&self, id: JobId, after_version: u64) -> Answer {
+    pub(super) fn watch(&mut self, id: JobId, after_version: u64) -> Answer {
+        if !self.ledger.has_at_hand(id) {
+            return Ok(None);
+        }
         self.job(id).ok_or_else(|| no_such_job(id))?;
         Ok(self.agreed_job(id, |job| job.version > after_version || job.state.has_ended()))
     }
 
     pub(super) fn cancel(&mut self, id: JobId) -> Answer {
-        if !self.ledger.wanted.jobs.get(&id).ok_or_else(|| no_such_job(id))?.state.has_ended() {
+        if !self.ledger.has_at_hand(id) {
+            return Ok(None);
+        }
+        let job = self.ledger.wanted.jobs.get(&id).or(self.ledger.recalled.get(&id));
+        if !job.ok_or_else(|| no_such_job(id))?.state.has_ended() {
             self.ledger.edit_job(id).expect("it was just there").end(JobState::Cancelled, None);
         }
         Ok(self.agreed_job(id, |job| job.state.has_ended()))
     }
 
     pub(super) fn delete_job(&mut self, id: JobId) -> Answer {
-        if let Some(job) = self.job(id) {
-            if !job.state.has_ended() {
-                return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
-            }
-            self.ledger.edit().jobs.remove(&id);
+        if self.job(id).is_some_and(|job| !job.state.has_ended()) {
+            return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
         }
-        Ok((!self.ledger.agreed.jobs.contains_key(&id)).then_some(Reply::Done))
+        let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
+        if has(&self.ledger.wanted) {
+            self.ledger.delete_job(id);
+        }
+        Ok((!has(&self.ledger.agreed)).then_some(Reply::Done))
     }
 
-    /// A job as it is to become, acknowledged or not.
+    /// A job as it is to become, acknowledged or not. One in the archive is found only if it is at hand.
     pub(super) fn job(&self, id: JobId) -> Option<&JobRecord> {
-        self.ledger
-            .wanted
-            .jobs
-            .get(&id)
-            .map(|job| &**job)
-            .or_else(|| self.drafts.jobs.get(&id).map(|draft| &draft.record))
+        let recorded = self.ledger.wanted.jobs.get(&id).or(self.ledger.recalled.get(&id)).map(|job| &**job);
+        recorded.or_else(|| self.drafts.jobs.get(&id).map(|draft| &draft.record))
     }
 
+    /// Those outside the archive.
     pub(super) fn jobs(&self) -> impl Iterator<Item = &JobRecord> {
         self.ledger.wanted.jobs.values().map(|job| &**job).chain(self.drafts.jobs.values().map(|draft| &draft.record))
     }
 
+    fn has_key_at_hand(&mut self, key: &str) -> bool {
+        self.ledger.wanted.archive.with_key(key).is_none_or(|id| self.ledger.has_at_hand(id))
+    }
+
     fn job_with_key(&self, key: &str) -> Option<&JobRecord> {
-        self.jobs().find(|job| job.key == key)
+        self.jobs().chain(self.ledger.recalled.values().map(|job| &**job)).find(|job| job.key == key)
     }
 
     pub(super) fn agreed_job(&self, id: JobId, is_ready: impl Fn(&JobRecord) -> bool) -> Option<Reply> {
-        self.ledger
-            .agreed
-            .jobs
-            .get(&id)
-            .filter(|job| is_ready(job))
-            .map(|job| Reply::Job(Box::new(JobRecord::clone(job))))
+        let job = self.ledger.agreed.jobs.get(&id).or(self.ledger.recalled.get(&id));
+        job.filter(|job| is_ready(job)).map(|job| Reply::Job(Box::new(JobRecord::clone(job))))
     }
 }
 

@@ -5,13 +5,16 @@
 //! is refused, or its outcome is unknown, the coordinator gives up its office: the next claim fences that write off, and
 //! reads what really happened. Clients are told only what is [`Ledger::agreed`].
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 
 use crate::{
-    Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Term, Transaction, TransactionId, keys,
-    worker::Outputs,
+    ArchivedJob, Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Term, Transaction, TransactionId,
+    keys, worker::Outputs,
 };
 
 /// A write at revision `r` reserves this many numbers, from `r` times this. A later coordinator has a later revision.
@@ -20,6 +23,9 @@ const NUMBERS_PER_REVISION: u64 = 100;
 const NUMBERS_PER_STEP: u64 = 8;
 /// Keeps a write well within what the store accepts.
 const MOST_CHANGES: usize = 32;
+/// Records that have been read back from the archive are kept until there are this many.
+const MOST_RECALLED: usize = 256;
+const MOST_READS: usize = 4000;
 
 pub(super) struct Ledger {
     pub term: Term,
@@ -36,12 +42,24 @@ pub(super) struct Ledger {
     pub writes_begun: u64,
     pub writes_confirmed: u64,
     numbers: std::ops::Range<u64>,
+    opening: Opening,
+    /// Records from the archive, and those that the next write is to read.
+    pub recalled: BTreeMap<JobId, Arc<JobRecord>>,
+    to_recall: BTreeSet<JobId>,
+}
+
+/// A claim reads the records. Only then is it known which manifests are needed.
+enum Opening {
+    Due,
+    Reading(TransactionId),
+    Done,
 }
 
 impl Ledger {
     pub fn new(term: Term, nonce: u64, catalog: Catalog) -> Self {
         let (agreed, wanted, numbers) = (catalog.clone(), catalog, reserved_by(term.0));
         let (token, revision) = (nonce ^ term.0, term.0);
+        let opening = if agreed.models.is_empty() { Opening::Done } else { Opening::Due };
         Self {
             term,
             token,
@@ -53,7 +71,47 @@ impl Ledger {
             writes_begun: 0,
             writes_confirmed: 0,
             numbers,
+            opening,
+            recalled: BTreeMap::new(),
+            to_recall: BTreeSet::new(),
         }
+    }
+
+    /// Whether the manifests have been read, without which nothing else may be done. They never change, so the nearest
+    /// member of the store can answer by itself.
+    pub fn open(&mut self, out: &mut Outputs) -> bool {
+        if let Opening::Due = self.opening {
+            let needed = BTreeSet::from_iter(self.agreed.datasets().map(|(dataset, _)| keys::manifest(dataset)));
+            // The store takes only so many reads at once.
+            let reads = if needed.len() <= MOST_READS { Vec::from_iter(needed) } else { vec![keys::MANIFESTS.into()] };
+            self.opening =
+                Opening::Reading(out.transact(|_| Transaction { reads, may_lag: true, ..Transaction::default() }));
+        }
+        matches!(self.opening, Opening::Done)
+    }
+
+    /// Whether this job's record is in memory, if there is such a job. If not, it is read with the next write.
+    pub fn has_at_hand(&mut self, id: JobId) -> bool {
+        let is_at_hand =
+            self.wanted.jobs.contains_key(&id) || self.recalled.contains_key(&id) || !self.wanted.archive.contains(id);
+        if !is_at_hand && self.to_recall.len() < MOST_CHANGES {
+            self.to_recall.insert(id);
+            self.touch();
+        }
+        is_at_hand
+    }
+
+    /// Moves a job to the archive with the next write, whenever that is. A write of its own might stand in a job's way.
+    pub fn archive(&mut self, job: ArchivedJob) {
+        self.wanted.jobs.remove(&job.id);
+        self.wanted.archive.add(job);
+    }
+
+    pub fn delete_job(&mut self, id: JobId) {
+        // Its manifests go in the same write.
+        self.changes += self.wanted.jobs.remove(&id).map_or(0, |job| job.audited.len());
+        self.edit().archive.remove(id);
+        self.recalled.remove(&id);
     }
 
     /// Whether there are numbers left, and room in the next write, for one more step.
@@ -103,14 +161,13 @@ impl Ledger {
         [&self.agreed, &self.wanted].into_iter().chain(self.writing.as_ref().map(|(_, catalog)| catalog))
     }
 
-    /// `also_needed` are datasets that no record mentions yet.
-    pub fn write(&mut self, also_needed: impl Iterator<Item = DatasetId>, out: &mut Outputs) {
+    pub fn write(&mut self, out: &mut Outputs) {
         if self.writing.is_some() || (self.changes == 0 && !self.is_short_of_numbers()) {
             return;
         }
-        let needed: BTreeSet<_> = self.wanted.datasets().map(|(dataset, _)| dataset).chain(also_needed).collect();
-        let unneeded = self.wanted.manifests.extract_if(.., |dataset, _| !needed.contains(dataset));
-        self.changes = usize::from(unneeded.take(MOST_CHANGES).count() == MOST_CHANGES);
+        let needed: BTreeSet<_> = self.wanted.datasets().map(|(dataset, _)| dataset).collect();
+        self.wanted.manifests.retain(|dataset, _| needed.contains(dataset));
+        self.changes = 0;
 
         if self.wanted.confirms_more_than(&self.agreed) {
             Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
@@ -118,23 +175,39 @@ impl Ledger {
         let mut writes = self.wanted.changes_since(&self.agreed);
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
         let guard = Some((keys::RESERVATION.into(), self.revision));
-        let id =
-            out.transact(|_| Transaction { guard, writes, reads: Vec::new(), otherwise: vec![keys::SEATS.into()] });
+        let reads = std::mem::take(&mut self.to_recall).into_iter().map(keys::archived_job).collect();
+        let otherwise = vec![keys::SEATS.into()];
+        let id = out.transact(|_| Transaction { guard, writes, reads, otherwise, may_lag: false });
         self.writing = Some((id, self.wanted.clone()));
         self.writes_begun += 1;
     }
 
     /// False if this was the outstanding write, and it is not known to have been made.
     pub fn handle_outcome(&mut self, id: TransactionId, held: Option<&Outcome>) -> bool {
+        if matches!(self.opening, Opening::Reading(reading) if reading == id) {
+            return held.is_some_and(|outcome| self.handle_manifests(outcome));
+        }
         let Some((_, catalog)) = self.writing.take_if(|(writing, _)| *writing == id) else { return true };
         let Some(outcome) = held else { return false };
         (self.agreed, self.revision) = (catalog, outcome.revision);
         tracing::debug!(target: "timeline", "committed");
         self.writes_confirmed += 1;
+        if self.recalled.len() >= MOST_RECALLED {
+            self.recalled.clear();
+        }
+        let recalled = Catalog::decode(&outcome.entries).map(|read| read.jobs).unwrap_or_default();
+        self.recalled.extend(recalled.into_iter().filter(|&(id, _)| self.wanted.archive.contains(id)));
         if self.is_short_of_numbers() {
             self.numbers = reserved_by(outcome.revision);
         }
         true
+    }
+
+    /// False if one is gone, which only a later coordinator can have caused.
+    fn handle_manifests(&mut self, outcome: &Outcome) -> bool {
+        self.agreed.manifests = Catalog::decode(&outcome.entries).map(|read| read.manifests).unwrap_or_default();
+        (self.wanted, self.opening) = (self.agreed.clone(), Opening::Done);
+        self.agreed.datasets().all(|(dataset, _)| self.agreed.manifests.contains_key(&dataset))
     }
 
     fn is_short_of_numbers(&self) -> bool {

@@ -14,7 +14,8 @@ impl Coordinator {
             (!blocks.is_empty()).then(|| Loss { model, job, blocks, is_for_good: sites.has_lost(layout, datasets) })
         };
         let of_models = catalog.models.values().filter_map(|it| loss(it.id, None, &[it.rows.id, it.rhs.id]));
-        let of_results = catalog.jobs.values().filter_map(|it| loss(it.model, Some(it.id), &[it.result?.id]));
-        of_models.chain(of_results).collect()
+        let archived = catalog.archive.jobs().filter_map(|it| loss(it.model, Some(it.id), &[it.result?]));
+        let recent = catalog.jobs.values().filter_map(|it| loss(it.model, Some(it.id), &[it.result?.id]));
+        of_models.chain(archived).chain(recent).collect()
     }
 }

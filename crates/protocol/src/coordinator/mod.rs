@@ -7,6 +7,7 @@
 //! leads what is running, and carries on.
 
 mod admission;
+mod archiving;
 mod calling;
 mod conclusion;
 mod drafts;
@@ -25,6 +26,7 @@ mod vigil;
 
 use std::{collections::BTreeMap, time::Duration};
 
+use archiving::Archiving;
 use drafts::Drafts;
 use ledger::Ledger;
 pub(crate) use ledger::reserved_by;
@@ -45,11 +47,13 @@ pub(crate) struct Coordinator {
     me: WorkerId,
     copies: usize,
     checkpoint_interval: Duration,
+    recent_jobs: usize,
     took_office: Time,
     /// Lower numbers were given out by earlier coordinators.
     first_number: u64,
     ledger: Ledger,
     drafts: Drafts,
+    archiving: Archiving,
     sites_heard_at: BTreeMap<String, Time>,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
@@ -67,10 +71,12 @@ impl Coordinator {
             me: config.id,
             copies: config.copies,
             checkpoint_interval: config.checkpoint_interval,
+            recent_jobs: config.recent_jobs,
             took_office: now,
             first_number: ledger.horizon(),
             ledger,
             drafts: Drafts::default(),
+            archiving: Archiving::default(),
             sites_heard_at: BTreeMap::new(),
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
@@ -91,13 +97,16 @@ impl Coordinator {
 
     /// Returns the errands that it has answered.
     pub fn poll(&mut self, now: Time, directory: &Directory, post: &mut Post, out: &mut Outputs) -> Vec<Errand> {
+        if !self.ledger.open(out) {
+            return Vec::new();
+        }
         let sites = Sites::survey(now, directory, post, &mut self.sites_heard_at);
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
         self.tend_run(now, &sites);
-        let drafted = self.drafts.jobs.values().flat_map(|draft| draft.record.datasets()).map(|dataset| dataset.id);
-        self.ledger.write(drafted, out);
+        self.archive_old_jobs(now, &sites);
+        self.ledger.write(out);
         self.give_orders(now, &sites, post);
         answered
     }

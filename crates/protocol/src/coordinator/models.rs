@@ -93,8 +93,9 @@ impl Coordinator {
     }
 
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {
-        if let Some(job) = self.jobs().find(|job| job.model == id) {
-            return Err(Refusal::Conflict(format!("job {} uses this model; delete its jobs first", job.id)));
+        let archived = self.ledger.wanted.archive.jobs().map(|job| (job.id, job.model));
+        if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
+            return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));
         }
         self.drafts.loads.remove(&id);
         self.drafts.uploads.retain(|_, uploads| uploads.model != id);

@@ -12,9 +12,11 @@ use crate::{
 };
 
 impl Coordinator {
-    pub(super) fn give_orders(&self, now: Time, sites: &Sites, post: &mut Post) {
-        let (layouts, datasets) = (self.layouts(), self.datasets());
-        let numbers = layouts.keys().map(|model| model.0).chain(datasets.keys().map(|dataset| dataset.0)).collect();
+    pub(super) fn give_orders(&mut self, now: Time, sites: &Sites, post: &mut Post) {
+        let datasets = self.datasets();
+        let numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
+        self.list_archive(&numbers);
+        let (layouts, archive) = (self.layouts(), &self.archiving.list);
         let job = self.run.as_ref().and_then(|run| self.job(run.order.job));
         let snapshot = self.run.as_ref().and_then(|run| run.snapshot.as_ref());
         // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
@@ -27,10 +29,13 @@ impl Coordinator {
             live: Arc::new(Live {
                 horizon: self.ledger.horizon(),
                 numbers,
+                archived_below: archive.below,
                 lineage: self.ledger.agreed.lineage.clone(),
             }),
             models: layouts.iter().map(|(&model, (order, _))| (model, *order)).collect(),
             datasets,
+            filing: self.archiving.filing.clone(),
+            archive_edition: archive.edition,
             work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order), ample },
             underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
             guessing,
@@ -40,13 +45,17 @@ impl Coordinator {
         if snapshot.is_some_and(|snapshot| now < snapshot.heard_everywhere) {
             Arc::make_mut(&mut own_orders).work.snapshot = None;
         }
+        let guesses = self.jobs().filter(|job| !job.state.has_ended()).filter_map(|job| Some((job.guess?.id, job.id)));
+        let recalled_by: BTreeMap<_, _> = guesses.filter(|(guess, _)| archive.datasets.contains_key(guess)).collect();
         for lead in sites.0.values().map(|site| site.lead) {
             for (&model, (_, layout)) in &layouts {
                 post.tell(lead, Notice::Layout(model, Arc::clone(layout)));
             }
             for (&dataset, manifest) in orders.datasets.keys().filter_map(|id| Some((id, self.manifest(*id)?))) {
-                post.tell(lead, Notice::Manifest(dataset, manifest.clone()));
+                let since = recalled_by.get(&dataset).map_or(dataset.0, |job| job.0);
+                post.tell(lead, Notice::Manifest { dataset, since, manifest: manifest.clone() });
             }
+            post.tell(lead, Notice::Archive(archive.clone()));
             post.tell(lead, Notice::Orders(if lead == self.me { &own_orders } else { &orders }.clone()));
         }
     }
@@ -71,7 +80,7 @@ impl Coordinator {
             .collect()
     }
 
-    /// Every dataset that is or may come to be needed. Any other is deleted.
+    /// Every dataset that is or may come to be needed, outside the archive. Any other is deleted.
     pub(super) fn datasets(&self) -> BTreeMap<DatasetId, DatasetOrder> {
         let mut datasets = BTreeMap::new();
         let mut need = |dataset, model, awaited, recipe: Option<Recipe>| {

@@ -117,6 +117,12 @@ impl Sites {
         layout.block_ids().map(|block| receipts.get_mut(layout.site_of(block))?.next().copied()).collect()
     }
 
+    /// Whether every site has the manifests of these datasets on enough machines.
+    pub fn have_filed(&self, layout: &Layout, datasets: &[DatasetId]) -> bool {
+        let has_filed = |site: &String, dataset| self.state(site).is_some_and(|it| it.storage.filed.contains(dataset));
+        layout.sites.iter().all(|site| datasets.iter().all(|dataset| has_filed(site, dataset)))
+    }
+
     pub fn missing(&self, layout: &Layout, datasets: &[DatasetId]) -> Vec<BlockId> {
         let lists =
             self.states(layout).flat_map(|(_, state)| datasets.iter().filter_map(|id| state.storage.missing.get(id)));

@@ -8,6 +8,7 @@ mod due;
 mod effort;
 mod held;
 mod idling;
+mod inventory;
 mod outcome;
 mod posed;
 mod reporting;
@@ -33,7 +34,7 @@ pub use task::{Computed, Task};
 
 use crate::{
     BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time, Vitals, WorkerId,
-    notice::{Briefing, Progress, Subject},
+    notice::{Briefing, Holdings, Progress, Subject},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
 };
@@ -46,6 +47,7 @@ pub(crate) struct Host {
     briefing: Arc<Briefing>,
     residents: BTreeMap<UnitId, Resident>,
     shelf: Shelf,
+    holdings: Holdings,
     scrub: Scrub,
     /// What came of each recipe, and when.
     made: BTreeMap<(DatasetId, BlockId), (Option<BlobName>, Time)>,
@@ -99,6 +101,7 @@ impl Host {
             briefing: Arc::default(),
             residents: BTreeMap::new(),
             shelf: Shelf::new(holdings, lineage),
+            holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
             unsaved: Vec::new(),
@@ -151,6 +154,9 @@ impl Host {
 
     /// What the driver has to say about the disk and the machine.
     pub fn handle(&mut self, now: Time, input: Input) {
+        if let Input::Saved(name) | Input::Lost(name) = input {
+            self.note_surprise(name, matches!(input, Input::Saved(_)));
+        }
         match input {
             Input::Saved(name) => self.shelf.handle_saved(name),
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
@@ -188,7 +194,7 @@ impl Host {
             self.effort.snapshot_s = 0.0;
         }
         self.rest.follow(briefing.work.snapshot);
-        self.made.retain(|(dataset, _), _| !briefing.live.is_dead(dataset.0));
+        self.made.retain(|(dataset, _), _| !briefing.live.omits(dataset.0));
         post.discard_dead(&briefing.live);
         (self.briefing, self.changed) = (briefing, true);
     }
@@ -205,9 +211,13 @@ impl Host {
         for (name, bytes, mirror) in self.unsaved.drain(..) {
             self.shelf.save(name, bytes, mirror, out);
         }
-        if std::mem::take(&mut self.changed) | beat | (lead != self.reported_to) {
+        let has_changed = std::mem::take(&mut self.changed);
+        if has_changed | beat | (lead != self.reported_to) {
             self.age(now);
             self.tend_storage(now, out);
+            if has_changed {
+                self.take_inventory();
+            }
             self.reported_to = lead;
             lead.into_iter().for_each(|lead| self.report(now, beat, lead, post));
         }
@@ -229,7 +239,7 @@ impl Host {
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, work, copies, released, duties, warm, .. } = &*self.briefing;
+        let Briefing { live, work, copies, released, duties, warm, filings, review, .. } = &*self.briefing;
         for resident in self.residents.values_mut() {
             resident.cut.take_if(|cut| work.snapshot.is_none_or(|order| order.number > cut.snapshot));
             if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), work.snapshot)
@@ -240,7 +250,8 @@ impl Host {
             }
         }
         self.shelf.offer(now, copies, out);
-        self.shelf.discard_dead(live, out);
+        filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
+        self.shelf.discard_dead(live, review, out);
         self.scrub.poll(now, self.shelf.on_disk(), out);
         self.shelf.keep_in_memory(warm.as_ref(), out, |name| {
             let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };

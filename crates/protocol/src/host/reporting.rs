@@ -14,7 +14,7 @@ const DISK_HALF_LIFE: Duration = Duration::from_secs(2);
 
 impl Host {
     pub(super) fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
-        post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, blobs: self.shelf.on_disk().clone() }));
+        post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
         if let Some(tallied) = self.tallied() {
             post.tell(lead.worker, Notice::Tallied(Arc::new(tallied)));

@@ -2,16 +2,17 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
-use freewheel_model::Patch;
+use freewheel_model::{BlockId, Hash, Patch};
 
 use crate::{
-    BlobName, DatasetId, Lineage, Output, Time, WorkerId,
-    notice::{Live, Warm},
+    BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, WorkerId,
+    notice::{Live, Review, Warm},
     worker::Outputs,
 };
 
@@ -53,6 +54,22 @@ impl Shelf {
 
     pub fn on_disk(&self) -> &Arc<BTreeSet<BlobName>> {
         &self.on_disk
+    }
+
+    /// The blobs on disk whose datasets have these numbers.
+    pub fn numbered(&self, numbers: Range<u64>) -> impl Iterator<Item = BlobName> {
+        let first = BlobName { dataset: DatasetId(numbers.start), block: BlockId(0), hash: Hash::default() };
+        self.on_disk.range(first..).copied().take_while(move |name| name.dataset.0 < numbers.end)
+    }
+
+    /// Stores a manifest as a blob. After a failure it is left to the lead to ask another worker.
+    pub fn file(&mut self, now: Time, dataset: DatasetId, manifest: &Manifest, out: &mut Outputs) {
+        let is_filed = |name: &BlobName| (name.dataset, name.block) == (dataset, Dataset::MANIFEST);
+        let held = self.numbered(dataset.0..dataset.0.saturating_add(1)).chain(self.saving.iter().copied());
+        if held.filter(is_filed).count() == 0 && self.trouble(now).is_none() {
+            let name = Dataset { id: dataset, hash: Hash::of_list(manifest.iter()) }.manifest_blob();
+            self.save(name, Dataset::encode_manifest(manifest), None, out);
+        }
     }
 
     pub fn trouble(&self, now: Time) -> Option<String> {
@@ -113,7 +130,9 @@ impl Shelf {
         let is_warm = |name: &BlobName| warm.is_some_and(|warm| warm.includes(name));
         self.in_memory.retain(|name, _| is_warm(name) || in_use(name));
         self.patches.retain(|name, _| self.in_memory.contains_key(name));
-        for &name in self.on_disk.clone().iter().filter(|name| is_warm(name)) {
+        let datasets = warm.iter().flat_map(|warm| [warm.datasets.rows.0, warm.datasets.rhs.0]);
+        let blobs = datasets.flat_map(|number| self.numbered(number..number.saturating_add(1)));
+        for name in Vec::from_iter(blobs.filter(is_warm)) {
             self.fetch(name, out);
         }
     }
@@ -136,7 +155,7 @@ impl Shelf {
     }
 
     /// A list from earlier in this disk's history is old news, and one from another history is no licence at all.
-    pub fn discard_dead(&mut self, live: &Live, out: &mut Outputs) {
+    pub fn discard_dead(&mut self, live: &Live, review: &Review, out: &mut Outputs) {
         if !live.lineage.includes(&self.lineage) {
             if !self.lineage.includes(&live.lineage) || self.horizon.is_some_and(|horizon| live.horizon > horizon) {
                 out.push(Output::StoreRolledBack);
@@ -148,8 +167,9 @@ impl Shelf {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));
         }
-        let dead: Vec<_> = self.on_disk.iter().filter(|name| live.is_dead(name.dataset.0)).copied().collect();
-        for name in dead {
+        let recent = self.numbered(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
+        let reviewed = self.numbered(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
+        for name in BTreeSet::from_iter(recent.chain(reviewed)) {
             Arc::make_mut(&mut self.on_disk).remove(&name);
             out.push(Output::Delete(name));
         }

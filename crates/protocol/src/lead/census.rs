@@ -6,7 +6,7 @@
 use freewheel_model::{BlockId, Hash};
 
 use super::members::Members;
-use crate::{BlobName, DatasetId, WorkerId, post::Post};
+use crate::{BlobName, DatasetId, WorkerId, notice::Scope, post::Post};
 
 #[derive(Default)]
 pub(super) struct Census {
@@ -15,9 +15,16 @@ pub(super) struct Census {
 }
 
 impl Census {
-    pub fn take(members: &Members, post: &Post) -> Self {
+    /// A worker that has just started tells of all its blobs, but only those within the `scope` are counted.
+    pub fn take(members: &Members, scope: &Scope, post: &Post) -> Self {
         let holdings = |&id| Some(post.heard(id)?.holdings.as_ref()?.blobs.iter().map(move |&name| (name, id)));
-        let mut copies: Vec<_> = members.alive.keys().filter_map(holdings).flatten().collect();
+        let mut copies: Vec<_> = members
+            .alive
+            .keys()
+            .filter_map(holdings)
+            .flatten()
+            .filter(|(name, _)| scope.covers(name.dataset))
+            .collect();
         copies.sort_unstable();
         Self { copies }
     }

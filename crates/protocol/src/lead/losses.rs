@@ -4,7 +4,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use freewheel_model::BlockId;
+use freewheel_model::{BlockId, Hash};
 
 use super::members::Members;
 use crate::{BlobName, DatasetId, Time, notice::Storage, post::Post};
@@ -20,7 +20,11 @@ pub(super) struct Losses {
     settled_at: Time,
 }
 
+/// A block of a dataset: with this hash, or with any.
+type Sought = (DatasetId, BlockId, Option<Hash>);
+
 impl Losses {
+    /// Which of the missing blocks are lost.
     pub fn judge(
         &mut self,
         now: Time,
@@ -28,21 +32,28 @@ impl Losses {
         members: &Members,
         post: &Post,
     ) -> BTreeSet<(DatasetId, BlockId)> {
-        let first_horizon = *self.first_horizon.get_or_insert(storage.horizon);
+        self.first_horizon.get_or_insert(storage.horizon);
         if std::mem::replace(&mut self.known_workers, members.known.len()) != members.known.len() {
             self.settled_at = now + SETTLING;
         }
-        let down = members.known.iter().filter(|id| !members.alive.contains_key(id)).map(|&id| post.heard(id));
-        let last_holdings: Vec<_> = down.map(|heard| heard?.holdings.as_ref()).collect();
         let is_lost = |&(dataset, block): &(DatasetId, BlockId)| {
-            let Some(manifest) = post.library.manifests.get(&dataset) else { return false };
-            let name = manifest.get(block.index()).map(|&hash| BlobName { dataset, block, hash });
-            (dataset.0 >= first_horizon || now >= self.settled_at)
-                && name
-                    .is_some_and(|name| last_holdings.iter().all(|it| it.is_some_and(|it| !it.blobs.contains(&name))))
+            let hash = post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
+            self.is_lost(now, (dataset, block, hash.copied()), members, post)
         };
         let missing = storage.missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
         missing.filter(is_lost).collect()
+    }
+
+    /// Whether every worker, alive or not, last said that it lacks this block.
+    pub fn is_lost(&self, now: Time, (dataset, block, hash): Sought, members: &Members, post: &Post) -> bool {
+        let [first, last] =
+            [[0; 32], [u8::MAX; 32]].map(|any| BlobName { dataset, block, hash: hash.unwrap_or(Hash(any)) });
+        let lacks = |&id| {
+            let holdings = post.heard(id).and_then(|heard| heard.holdings.as_ref());
+            holdings.is_some_and(|it| it.scope.covers(dataset) && it.blobs.range(first..=last).next().is_none())
+        };
+        let has_met_all = self.first_horizon.is_some_and(|horizon| dataset.0 >= horizon) || now >= self.settled_at;
+        has_met_all && members.known.iter().all(lacks)
     }
 
     /// Whether a blob that is missing may yet be judged lost, merely because time has passed.

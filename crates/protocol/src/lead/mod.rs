@@ -5,9 +5,11 @@
 //! and can do no other harm.
 
 mod abdication;
+mod archive;
 mod awaiting;
 mod cast;
 mod census;
+mod curator;
 mod health;
 mod hedging;
 mod lateness;
@@ -32,6 +34,7 @@ use std::{
 use abdication::Abdication;
 use cast::Cast;
 use census::Census;
+use curator::Curator;
 use freewheel_iteration::UnitId;
 use freewheel_model::Layout;
 use hedging::Arrivals;
@@ -88,6 +91,7 @@ pub(crate) struct Lead {
     routes: Option<Arc<Routes>>,
     storage: Storage,
     losses: Losses,
+    curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
@@ -135,6 +139,7 @@ impl Lead {
             routes: None,
             storage: Storage::default(),
             losses: Losses::default(),
+            curator: Curator::default(),
             roll_called_at: now,
             awaits_roll_call: false,
             leaving: BTreeSet::new(),
@@ -178,6 +183,7 @@ impl Lead {
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
         let needs_review = self.storage.short_of_copies > 0
             || !self.requests.is_empty()
+            || self.curator.needs_attention()
             || self.losses.is_pending(self.next_plan, &self.storage);
         let review = if self.arrivals.is_empty() { REVIEW } else { REVIEW / HASTE };
         self.plan_is_stale |= news || (needs_review && now >= self.next_plan + review);

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use super::{Lead, census::Census, plan::Plan, share};
 use crate::{
     DatasetId, Time,
-    notice::{Briefing, Notice, Orders, RunOrder, Warm},
+    notice::{Briefing, Notice, Orders, RunOrder, Scope, Warm},
     post::Post,
     worker::Directory,
 };
@@ -13,7 +13,9 @@ use crate::{
 impl Lead {
     pub(super) fn plan(&mut self, now: Time, directory: &Directory, post: &mut Post) {
         let Some(orders) = self.orders(directory, post).filter(|_| self.mustering.is_empty()) else { return };
-        self.census = Census::take(&self.members, post);
+        self.look_at_archive(now, &orders, directory, post);
+        let review = self.curator.review.clone();
+        self.census = Census::take(&self.members, &Scope::new(&orders.live, &review), post);
         self.place(&orders, post);
 
         let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
@@ -26,6 +28,7 @@ impl Lead {
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
         self.storage.lost = self.losses.judge(now, &self.storage, &self.members, post);
+        self.tend_archive(now, &orders, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
 
         let routes = share(&mut self.routes, self.cast.routes());
@@ -39,10 +42,13 @@ impl Lead {
                 && own.duties.is_empty()
                 && self.storage.short_of_copies == 0
                 && !self.awaits_roll_call
+                && self.curator.is_settled()
+                && self.curator.archive.edition >= orders.archive_edition
                 && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
             let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
             post.tell(worker, Notice::Routes(routes.clone()));
-            post.tell(worker, Notice::Briefing(Arc::new(Briefing { incarnation, live, work, released, ..own })));
+            let briefing = Briefing { incarnation, live, work, review: review.clone(), released, ..own };
+            post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }
 
@@ -51,12 +57,14 @@ impl Lead {
         let can_follow = |orders: &&Arc<Orders>| {
             let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
             let has_layout =
-                |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.is_dead(run.model.0);
+                |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.omits(run.model.0);
             // Orders overtake manifests. Without this one, blocks would start as if there were no guess.
             let is_on_its_way = |guess: &DatasetId| {
                 orders.datasets.get(guess).is_some_and(|it| it.pinned) && !post.library.manifests.contains_key(guess)
             };
-            let is_known = |run: RunOrder| has_layout(run) && !run.guess.iter().any(is_on_its_way);
+            let is_known = |run: RunOrder| {
+                has_layout(run) && !run.guess.iter().any(is_on_its_way) && self.guess_out_of_view(run, post).is_none()
+            };
             rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(is_known)
         };
         let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());

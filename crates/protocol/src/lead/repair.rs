@@ -25,7 +25,7 @@ const GRACE: Duration = Duration::from_millis(1500);
 const TAKERS: usize = 4;
 
 /// The workers that could take a copy. The blocks of a dataset are spread over the brisk ones.
-struct Takers {
+pub(super) struct Takers {
     brisk: Vec<WorkerId>,
     others: Vec<WorkerId>,
 }
@@ -115,7 +115,7 @@ impl Lead {
     pub(super) fn is_looked_after(&self, name: BlobName, orders: &Orders) -> bool {
         let has_no_rival = || self.census.versions(name.dataset, name.block).iter().all(|(other, _)| *other == name);
         let order = orders.datasets.get(&name.dataset);
-        order.map_or(orders.live.is_dead(name.dataset.0), |order| order.pinned || has_no_rival())
+        order.map_or(orders.live.omits(name.dataset.0), |order| order.pinned || has_no_rival())
     }
 
     /// A worker that died just before may not be suspected yet, so a receipt or a release needs a sign of life.
@@ -131,7 +131,7 @@ impl Lead {
         holders
     }
 
-    fn takers(&self) -> Takers {
+    pub(super) fn takers(&self) -> Takers {
         let least_speed = SLUGGISH * self.members.brisk_speed();
         let is_brisk =
             |(id, profile): &(_, &Profile)| profile.speed >= least_speed && !self.members.aside.contains_key(id);
@@ -142,7 +142,7 @@ impl Lead {
     }
 
     /// Workers on different machines that lack this blob. Its home and its mirror come first, since they would take it over.
-    fn takers_of(&self, name: BlobName, place: &Place, Takers { brisk, others }: &Takers) -> Vec<WorkerId> {
+    pub(super) fn takers_of(&self, name: BlobName, place: &Place, Takers { brisk, others }: &Takers) -> Vec<WorkerId> {
         let mut machines = self.members.machines(self.census.holders(name));
         let suits = |&id: &WorkerId| {
             let profile = self.members.usable_profile(id);

@@ -1,7 +1,7 @@
 //! What a lead tells clients about its site.
 
 use super::Lead;
-use crate::{DatasetId, LinkView, Location, Time, WorkerView, post::Post, worker::Directory};
+use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, post::Post, worker::Directory};
 
 impl Lead {
     pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
@@ -33,11 +33,25 @@ impl Lead {
         others.filter_map(|(site, lead)| post.link_view(now, lead.worker, site)).collect()
     }
 
-    /// `None` until it has planned for this dataset.
-    pub fn locate(&self, dataset: DatasetId) -> Option<Vec<Location>> {
-        let placement = self.placements.get(&self.planned.as_ref()?.datasets.get(&dataset)?.model)?;
-        let locations = placement.units.iter().filter_map(|(unit, place)| {
-            let block = unit.block()?;
+    /// `None` until it has planned for this dataset. An archived one is first brought into view, and has its manifest
+    /// as a last block.
+    pub fn locate(&mut self, now: Time, dataset: DatasetId, post: &Post) -> Option<Vec<Location>> {
+        let working = self.planned.as_ref()?.datasets.get(&dataset).map(|order| order.model);
+        let model = working.or(self.curator.archive.datasets.get(&dataset).copied())?;
+        if working.is_none() {
+            self.plan_is_stale |= self.curator.want(now, dataset);
+            if !self.curator.has_seen(dataset) {
+                return None;
+            }
+        }
+        let is_lost = |block| match working {
+            Some(_) => self.storage.lost.contains(&(dataset, block)),
+            None => self.losses.is_lost(now, (dataset, block, None), &self.members, post),
+        };
+        let blocks = self.placements.get(&model)?.units.iter().filter_map(|(unit, it)| Some((unit.block()?, *it)));
+        let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();
+        let manifest = is_filed.then(|| (Dataset::MANIFEST, Default::default()));
+        let locations = blocks.chain(manifest).map(|(block, place)| {
             // A reader that turned to a sick worker would only have to turn away again.
             let versions = self.census.versions(dataset, block);
             let is_aside = |holder| self.members.aside.contains_key(holder);
@@ -49,13 +63,13 @@ impl Lead {
             let has_detours = |worker| self.members.usable_profile(worker).is_some_and(|it| !it.detours.is_empty());
             let goes_round = place.home.is_some_and(has_detours) && place.mirror.is_some_and(|it| !has_detours(it));
             let (home, mirror) = if goes_round { (place.mirror, place.home) } else { (place.home, place.mirror) };
-            Some(Location {
+            Location {
                 block,
                 home: home.and_then(|home| self.members.contact(home)),
                 mirror,
                 copies,
-                is_lost: self.storage.lost.contains(&(dataset, block)),
-            })
+                is_lost: is_lost(block),
+            }
         });
         Some(locations.collect())
     }

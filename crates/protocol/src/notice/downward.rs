@@ -11,9 +11,10 @@ use freewheel_model::{BlockId, Gallery, Hash};
 pub(crate) use freewheel_strategy::Subject;
 use serde::{Deserialize, Serialize};
 
+use super::Review;
 use crate::{
-    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, ModelId, RunId, SetupId, SnapshotNumber, Term, WorkerId,
-    lead::Ailment,
+    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, RunId, SetupId, SnapshotNumber, Term,
+    WorkerId, lead::Ailment,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +23,10 @@ pub(crate) struct Orders {
     pub live: Arc<Live>,
     pub models: BTreeMap<ModelId, ModelOrder>,
     pub datasets: BTreeMap<DatasetId, DatasetOrder>,
+    /// Those of them whose manifests are to be stored as blobs, so that they can be archived.
+    pub filing: BTreeSet<DatasetId>,
+    /// That of the [`Archive`](super::Archive) which has the live datasets that these orders leave out.
+    pub archive_edition: (Term, u64),
     pub work: Work,
     /// Blocks have swept, so any unit that starts now is late.
     pub underway: bool,
@@ -136,15 +141,23 @@ pub(crate) enum Recipe {
 pub(crate) struct Live {
     /// The list says nothing about this number or higher ones.
     pub horizon: u64,
-    /// Models and datasets.
+    /// Models and datasets, except those of archived jobs.
     pub numbers: BTreeSet<u64>,
+    /// Those all have lower numbers than this. Under it, only a [`Review`] says what is dead.
+    pub archived_below: u64,
     /// All of that holds only within one history of the store: this one, as far as it is committed.
     pub lineage: Arc<Lineage>,
 }
 
 impl Live {
-    pub fn is_dead(&self, number: u64) -> bool {
+    /// Whether it is dead or in the archive.
+    pub fn omits(&self, number: u64) -> bool {
         number < self.horizon && !self.numbers.contains(&number)
+    }
+
+    /// An archived dataset may be needed again, which a list from before `since` cannot know.
+    pub fn is_done_with(&self, dataset: DatasetId, since: u64) -> bool {
+        since < self.horizon && self.omits(dataset.0)
     }
 }
 
@@ -177,6 +190,9 @@ pub(crate) struct Briefing {
     pub warm: Option<Warm>,
     pub makes: Vec<Make>,
     pub copies: Vec<(BlobName, WorkerId)>,
+    /// Manifests to store as blobs.
+    pub filings: Vec<(DatasetId, Manifest)>,
+    pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
 }

@@ -9,11 +9,13 @@
 //!               ◀── SiteState, SitePulse ──────      ◀── Profile, Holdings, Pulse, Tallied ───
 //! ```
 
+mod archive;
 mod downward;
 mod upward;
 
 use std::sync::Arc;
 
+pub(crate) use archive::*;
 pub(crate) use downward::*;
 use freewheel_model::Layout;
 use serde::{Deserialize, Serialize};
@@ -27,14 +29,15 @@ macro_rules! notices {
         pub(crate) enum Notice {
             $($variant($content),)*
             Layout(ModelId, Arc<Layout>),
-            Manifest(DatasetId, Manifest),
+            /// It is needed `since` that number was given out: its own, or that of a job which starts from the archive.
+            Manifest { dataset: DatasetId, since: u64, manifest: Manifest },
         }
 
         #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
         pub(crate) enum Topic {
             $($variant,)*
             Layout(ModelId),
-            Manifest(DatasetId),
+            Manifest(DatasetId, u64),
         }
 
         /// The notices that stand from one peer.
@@ -48,7 +51,7 @@ macro_rules! notices {
                 match self {
                     $(Self::$variant(_) => Topic::$variant,)*
                     Self::Layout(model, _) => Topic::Layout(*model),
-                    Self::Manifest(dataset, _) => Topic::Manifest(*dataset),
+                    Self::Manifest { dataset, since, .. } => Topic::Manifest(*dataset, *since),
                 }
             }
 
@@ -57,7 +60,7 @@ macro_rules! notices {
                 match self {
                     $(Self::$variant(content) => heard.$field = Some(content),)*
                     Self::Layout(model, layout) => library.shelve_layout(model, layout),
-                    Self::Manifest(dataset, manifest) => drop(library.manifests.insert(dataset, manifest)),
+                    Self::Manifest { dataset, since, manifest } => library.shelve_manifest(dataset, since, manifest),
                 }
             }
         }
@@ -67,6 +70,7 @@ macro_rules! notices {
 notices! {
     Greeting greeting: Directory,
     Orders orders: Arc<Orders>,
+    Archive archive: Arc<Archive>,
     Bulletin bulletin: Arc<Bulletin>,
     Routes routes: Arc<Routes>,
     Briefing briefing: Arc<Briefing>,
@@ -83,6 +87,7 @@ notices! {
 pub(crate) struct Library {
     pub layouts: std::collections::BTreeMap<ModelId, Arc<Layout>>,
     pub manifests: std::collections::BTreeMap<DatasetId, Manifest>,
+    needed_since: std::collections::BTreeMap<DatasetId, u64>,
 }
 
 impl Library {
@@ -92,8 +97,15 @@ impl Library {
         }
     }
 
+    fn shelve_manifest(&mut self, dataset: DatasetId, since: u64, manifest: Manifest) {
+        self.manifests.insert(dataset, manifest);
+        let latest = self.needed_since.entry(dataset).or_default();
+        *latest = since.max(*latest);
+    }
+
     pub fn discard_dead(&mut self, live: &Live) {
-        self.layouts.retain(|model, _| !live.is_dead(model.0));
-        self.manifests.retain(|dataset, _| !live.is_dead(dataset.0));
+        self.layouts.retain(|model, _| !live.omits(model.0));
+        self.needed_since.retain(|&dataset, since| !live.is_done_with(dataset, *since));
+        self.manifests.retain(|dataset, _| self.needed_since.contains_key(dataset));
     }
 }

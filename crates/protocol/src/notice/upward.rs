@@ -11,7 +11,7 @@ use freewheel_model::inspection::Islands;
 use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
-use super::{RunOrder, Tenure};
+use super::{RunOrder, Scope, Tenure};
 use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term, Time, Vitals, WorkerId};
 
 /// What a new lead needs in order to carry on where the last one stopped.
@@ -34,11 +34,15 @@ pub(crate) struct Profile {
 }
 
 /// What is synced on a worker's disk.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Holdings {
     /// As in its profile. A lead that had the one without the other would take the disk for empty, or for what it was.
     pub term: Term,
+    pub scope: Arc<Scope>,
+    /// All that it has within that scope.
     pub blobs: Arc<BTreeSet<BlobName>>,
+    /// Counts the archived blobs that it has lost, or been sent unasked. The lead does not see those come and go.
+    pub surprises: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -164,5 +168,7 @@ pub(crate) struct Storage {
     pub missing: BTreeMap<DatasetId, Vec<BlockId>>,
     /// Those of them that no worker which is down had either.
     pub lost: BTreeSet<(DatasetId, BlockId)>,
+    /// Receipts for the manifests that were to be filed.
+    pub filed: BTreeSet<DatasetId>,
     pub short_of_copies: u32,
 }

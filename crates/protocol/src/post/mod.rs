@@ -100,7 +100,7 @@ impl Post {
     /// Makes a notice stand. Costs nothing if it does already.
     pub fn tell(&mut self, to: WorkerId, notice: Notice) {
         let (peer, topic) = (self.peers.entry(to).or_default(), notice.topic());
-        let immutable = matches!(topic, Topic::Layout(_) | Topic::Manifest(_));
+        let immutable = matches!(topic, Topic::Layout(_) | Topic::Manifest(..));
         if peer.told.get(&topic).is_some_and(|told| immutable || *told == notice) {
             return;
         }
@@ -134,8 +134,8 @@ impl Post {
         self.library.discard_dead(live);
         for peer in self.peers.values_mut() {
             peer.told.retain(|topic, _| match topic {
-                Topic::Layout(model) => !live.is_dead(model.0),
-                Topic::Manifest(dataset) => !live.is_dead(dataset.0),
+                Topic::Layout(model) => !live.omits(model.0),
+                Topic::Manifest(dataset, since) => !live.is_done_with(*dataset, *since),
                 _ => true,
             });
         }
@@ -196,8 +196,10 @@ impl Post {
     fn file(&mut self, from: WorkerId, notice: Notice) {
         let topic = notice.topic();
         self.news.notices |= !matches!(topic, Topic::Pulse | Topic::SitePulse);
-        self.news.plans |=
-            matches!(topic, Topic::Orders | Topic::Profile | Topic::Holdings | Topic::Layout(_) | Topic::Manifest(_));
+        self.news.plans |= matches!(
+            topic,
+            Topic::Orders | Topic::Profile | Topic::Holdings | Topic::Archive | Topic::Layout(_) | Topic::Manifest(..)
+        );
         notice.file(&mut self.peers.entry(from).or_default().heard, &mut self.library);
     }
 

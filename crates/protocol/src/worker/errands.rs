@@ -73,12 +73,14 @@ impl Running {
     }
 
     fn deal_with(&mut self, now: Time, errand: Errand) {
-        let reply = match (&errand.request, &self.lead, &mut self.coordinator) {
+        let reply = match (&errand.request, &mut self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
             (Some(Request::Workers { .. }), Some(lead), _) => {
                 Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))
             }
-            (Some(Request::Locate { dataset, .. }), Some(lead), _) => lead.locate(*dataset).map(Reply::Locations),
+            (Some(Request::Locate { dataset, .. }), Some(lead), _) => {
+                lead.locate(now, *dataset, &self.post).map(Reply::Locations)
+            }
             (Some(_), Some(_), Some(coordinator)) => return coordinator.receive(now, errand),
             _ => None,
         };

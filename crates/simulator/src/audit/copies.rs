@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Hash};
-use freewheel_protocol::{BlobName, Dataset, DatasetId};
+use freewheel_protocol::{BlobName, Dataset, DatasetId, keys};
 
 use super::{Auditor, Breach, require};
 use crate::{Node, world::World};
@@ -22,6 +22,23 @@ impl Auditor {
         Ok(())
     }
 
+    /// A manifest that has just been `removed` from the store must be of no more use, or else be on the workers' disks.
+    pub(super) fn judge_filing(&mut self, removed: &[String], world: &World) -> Result<(), Breach> {
+        let needed = self.needed();
+        for dataset in self.filed.extract_if(.., |dataset| !needed.contains(dataset)) {
+            self.catalog.manifests.remove(&dataset);
+        }
+        for &dataset in self.filed.iter().filter(|&&dataset| removed.contains(&keys::manifest(dataset))) {
+            let machines = machines(self.manifest_blob(dataset), world.all_nodes(), Duration::ZERO, world);
+            require!(Durable, machines >= 2, "the manifest of {dataset} left the store when on {machines} machines");
+        }
+        Ok(())
+    }
+
+    fn manifest_blob(&self, id: DatasetId) -> BlobName {
+        Dataset { id, hash: Hash::of_list(self.catalog.manifests[&id].iter()) }.manifest_blob()
+    }
+
     pub(super) fn judge_drain(&mut self, drained: Node, asked_at: Duration, world: &World) -> Result<(), Breach> {
         self.count("workers drained");
         let needed = self.needed().into_iter().flat_map(|dataset| self.names(dataset));
@@ -35,7 +52,8 @@ impl Auditor {
     /// Whether repair and collection are complete.
     pub fn judge_disks(&self, world: &World) -> Result<(), Breach> {
         let needed = self.needed();
-        for name in needed.iter().flat_map(|&dataset| self.names(dataset)) {
+        let manifests = self.filed.iter().map(|&dataset| self.manifest_blob(dataset));
+        for name in needed.iter().flat_map(|&dataset| self.names(dataset)).chain(manifests) {
             let machines = machines(name, world.nodes(), Duration::MAX, world);
             require!(Durable, machines != 1, "the last copy of {name:?} was never copied again");
         }

@@ -81,8 +81,9 @@ pub(crate) use require;
 
 #[derive(Default)]
 pub(crate) struct Auditor {
-    /// What the store holds now.
+    /// What the store holds now, archive and all, and the manifests that are `filed` on the workers' disks instead.
     pub catalog: Catalog,
+    filed: BTreeSet<DatasetId>,
     pub counts: BTreeMap<String, u64>,
     pub longest_stall: Duration,
     /// Blobs that workers were sent under a restored store. The true one has yet to reach their numbers and end them.
@@ -163,14 +164,23 @@ impl Auditor {
             "with no fault and no news for {stall:.0?}, {}",
             self.unfinished()
         );
-        let mut entries = Vec::new();
-        for (key, value) in writes {
+        let (mut entries, mut removed) = (Vec::new(), Vec::new());
+        for (key, value) in writes.into_iter().filter(|(key, _)| !key.starts_with(keys::ARCHIVE_INDEX)) {
             match value {
                 Some(value) => entries.push(Entry { key, value, revision: 0 }),
-                None => self.judge_removal(&key)?,
+                None => removed.push(key),
             }
         }
+        let archived = Vec::from_iter(entries.extract_if(.., |entry| entry.key.starts_with(keys::ARCHIVED_JOBS)));
+        for (id, job) in Catalog::decode(&archived).map_err(|error| Promise::Durable.broken(error.to_string()))?.jobs {
+            let is_unchanged = job.state.has_ended() && self.catalog.jobs.get(&id) == Some(&job);
+            require!(EndsOnce, is_unchanged, "job {id} was archived with another record than its last");
+            removed.retain(|key| *key != keys::job(id));
+            self.count("jobs archived");
+        }
+        removed.iter().try_for_each(|key| self.judge_removal(key))?;
         let written = Catalog::decode(&entries).map_err(|error| Promise::Durable.broken(error.to_string()))?;
+        self.filed.retain(|dataset| !written.manifests.contains_key(dataset));
         self.catalog.manifests.extend(written.manifests);
         self.catalog.models.extend(written.models.clone());
         for model in written.models.values() {
@@ -182,6 +192,7 @@ impl Auditor {
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
             self.catalog.jobs.insert(id, job);
         }
+        self.judge_filing(&removed, world)?;
         let unpinned = self.needed().into_iter().find(|dataset| !self.catalog.manifests.contains_key(dataset));
         require!(Durable, unpinned.is_none(), "dataset {unpinned:?} is needed and has no manifest");
         Ok(())
@@ -191,8 +202,8 @@ impl Auditor {
         let (kind, number) = key.split_at(key.rfind('/').map_or(0, |slash| slash + 1));
         let number = number.parse().expect("only numbered entries are removed");
         match kind {
-            keys::MANIFESTS => drop(self.catalog.manifests.remove(&DatasetId(number))),
-            keys::JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
+            keys::MANIFESTS => drop(self.filed.insert(DatasetId(number))),
+            keys::JOBS | keys::ARCHIVED_JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
             _ => drop(self.catalog.models.remove(&ModelId(number))),
         }
         require!(Durable, kind == keys::MANIFESTS || self.deleted.contains(&number), "{key} was removed unasked");

@@ -18,7 +18,7 @@ use freewheel_protocol::{
 use futures::future::{Either, select};
 pub use problem::Problem;
 
-use crate::{Breach, Dice, Node, Promise, Simulation};
+use crate::{Breach, Dice, Node, Promise, Simulation, world::World};
 
 const PATIENCE: Duration = Duration::from_secs(2);
 const BACKOFF: Duration = Duration::from_millis(100);
@@ -98,9 +98,11 @@ impl Client {
     /// Returns once the job is acknowledged.
     pub async fn submit(&self, model: ModelId, order: &Rc<Order>) -> Result<JobRecord, Breach> {
         self.simulation.auditor().expect_job(order, self.simulation.now());
+        let mut manifest = None;
         loop {
-            match self.ask_once(Request::Submit(self.specify(model, order).await?)).await? {
+            match self.ask_once(Request::Submit(self.specify(model, order, manifest.clone()).await?)).await? {
                 Ok(Reply::Job(job)) => return Ok(*job),
+                Err(Refusal::ManifestWanted(guess)) => manifest = self.filed_manifest(&order.problem, guess).await?,
                 Err(Refusal::Unavailable | Refusal::UploadExpired) => {}
                 Err(Refusal::Storage(_)) => _ = self.load(&order.problem).await?,
                 other => return Err(unexpected("a submission", other)),
@@ -108,8 +110,25 @@ impl Client {
         }
     }
 
+    /// The manifest of an archived vector, from a worker that some lead says has it.
+    async fn filed_manifest(&self, problem: &Problem, vector: Dataset) -> Result<Option<Manifest>, Breach> {
+        let (site, name) = (self.dice.borrow_mut().pick(&problem.layout.sites), vector.manifest_blob());
+        let is_on_a_disk = |world: &World| world.nodes().any(|node| world[node].disk.synced.contains_key(&name));
+        if !is_on_a_disk(&self.simulation.world()) {
+            // More machines were destroyed than the promises allow. As in `fetch`, the story goes on regardless.
+            return Ok(self.simulation.auditor().catalog.manifests.get(&vector.id).cloned());
+        }
+        let answer = self.ask_once(Request::Locate { site, dataset: vector.id }).await?;
+        let (Ok(Reply::Locations(locations)), world) = (answer, self.simulation.world()) else { return Ok(None) };
+        let mut holders = locations.iter().filter(|it| it.block == name.block).flat_map(|it| &it.copies);
+        let bytes = holders.find_map(|(_, holder)| world[Node::of(holder.worker)].disk.synced.get(&name));
+        let manifest = bytes.and_then(|bytes| vector.decode_manifest(bytes));
+        manifest.iter().for_each(|_| self.simulation.auditor().count("guesses from the archive"));
+        Ok(manifest)
+    }
+
     /// Uploads whatever vectors the order has.
-    async fn specify(&self, model: ModelId, order: &Order) -> Result<JobSpec, Breach> {
+    async fn specify(&self, model: ModelId, order: &Order, manifest: Option<Manifest>) -> Result<JobSpec, Breach> {
         let Order { key, problem, options, .. } = order;
         let mut spec = JobSpec { key: key.clone(), model, rhs: Rhs::Model, guess: Guess::Zero, options: *options };
         let upload = async |vector: &[f64], is_rhs| {
@@ -128,7 +147,7 @@ impl Client {
         }
         match &order.guess {
             Source::File(vector) => spec.guess = Guess::Uploaded(upload(vector, false).await?),
-            Source::ResultOf(job) => spec.guess = Guess::Result(*job),
+            Source::ResultOf(job) => spec.guess = Guess::Result { job: *job, manifest },
             _ => {}
         }
         Ok(spec)
@@ -143,7 +162,7 @@ impl Client {
             else {
                 break;
             };
-            for location in locations {
+            for location in locations.into_iter().filter(|location| location.block != Dataset::MANIFEST) {
                 let (block, mirror) = (location.block, location.mirror.map(Node::of));
                 let name = BlobName { dataset, block, hash: manifest[block.index()] };
                 if let Some(home) = location.home.filter(|_| location.copies.iter().all(|copy| copy.0 != name.hash)) {

@@ -62,6 +62,8 @@ impl World {
             shares_memory: false,
             checkpoint_interval: self.fleet.checkpoint_interval,
             scrub_interval: SCRUB_INTERVAL,
+            // Stories have few jobs, and some must reach the archive.
+            recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
             nonce: life << 32,
         };
         let worker = Worker::new(config, self[node].disk.scrub(now), self[node].disk.lineage.clone());

@@ -82,6 +82,10 @@ impl Placement {
         self.choose_mirrors(&loads, &holders);
     }
 
+    pub fn blocks(&self) -> usize {
+        self.line.len()
+    }
+
     pub fn weight(&self, units: impl Iterator<Item = UnitId>) -> f64 {
         units.filter_map(|unit| self.units.get(&unit)).map(|place| place.weight).sum()
     }

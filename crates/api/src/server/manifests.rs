@@ -1,0 +1,34 @@
+//! Finding a dataset's manifest: in etcd, or on the workers' disks once its job has been archived.
+
+use freewheel_model::Hash;
+use freewheel_protocol::{Dataset, Manifest, ModelId, keys};
+
+use super::Gateway;
+use crate::{Error, Result, hedge, json::Pinned};
+
+impl Gateway {
+    pub(super) async fn pinned(&self, dataset: Dataset, model: ModelId) -> Result<Pinned> {
+        Ok(Pinned { dataset: dataset.id.0, blocks: self.manifest(dataset, model).await?.to_vec() })
+    }
+
+    pub(super) async fn manifest(&self, dataset: Dataset, model: ModelId) -> Result<Manifest> {
+        let read = async {
+            let in_etcd = self.read(keys::manifest(dataset.id)).await?.manifests.remove(&dataset.id);
+            match in_etcd.filter(|manifest| Hash::of_list(&**manifest) == dataset.hash) {
+                Some(manifest) => Ok(manifest),
+                None => self.filed_manifest(dataset, model).await,
+            }
+        };
+        self.manifests.get_or_insert_async(&dataset.hash, read).await
+    }
+
+    /// Each site of the model has it. Our own is asked first.
+    async fn filed_manifest(&self, dataset: Dataset, model: ModelId) -> Result<Manifest> {
+        let layout = self.layout(model).await?;
+        let mut sites = Vec::from_iter(layout.distinct_sites());
+        sites.sort_by_key(|&site| site != self.handle.config().site);
+        let fetches = sites.into_iter().map(|site| self.blob_at(site, dataset.manifest_blob()));
+        let bytes = hedge::first_success(fetches.collect()).await?;
+        dataset.decode_manifest(&bytes).ok_or_else(|| Error::unavailable("a worker gave the wrong manifest"))
+    }
+}

@@ -1,0 +1,66 @@
+//! The index to the archive: the little that a coordinator must know of each old job without reading its record.
+//!
+//! It is kept in pages, so that a new coordinator reads few keys and a change rewrites only one of them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_model::Hash;
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, JobId, JobState, ModelId};
+
+const JOBS_PER_PAGE: usize = 128;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ArchivedJob {
+    pub id: JobId,
+    /// The hash of its key.
+    pub key: Hash,
+    pub model: ModelId,
+    pub state: JobState,
+    /// Those that are kept for its sake alone.
+    pub datasets: Vec<DatasetId>,
+    pub result: Option<DatasetId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ArchiveIndex {
+    /// Each page is named after the first job that was put in it.
+    pub(super) pages: BTreeMap<JobId, Arc<Vec<ArchivedJob>>>,
+}
+
+impl ArchiveIndex {
+    pub fn jobs(&self) -> impl DoubleEndedIterator<Item = &ArchivedJob> {
+        self.pages.values().flat_map(|page| page.iter())
+    }
+
+    pub(crate) fn contains(&self, id: JobId) -> bool {
+        self.jobs().rev().any(|job| job.id == id)
+    }
+
+    pub(crate) fn with_key(&self, key: &str) -> Option<JobId> {
+        let key = Hash::of(key.as_bytes());
+        self.jobs().find(|job| job.key == key).map(|job| job.id)
+    }
+
+    pub(crate) fn add(&mut self, job: ArchivedJob) {
+        let with_room = self.pages.iter().rev().find(|(_, page)| page.len() < JOBS_PER_PAGE).map(|(&name, _)| name);
+        Arc::make_mut(self.pages.entry(with_room.unwrap_or(job.id)).or_default()).push(job);
+    }
+
+    pub(crate) fn remove(&mut self, id: JobId) {
+        for page in self.pages.values_mut().filter(|page| page.iter().any(|job| job.id == id)) {
+            Arc::make_mut(page).retain(|job| job.id != id);
+        }
+        self.pages.retain(|_, page| !page.is_empty());
+    }
+
+    /// The jobs that are here and not in the other. Only the pages that differ are looked at.
+    pub(super) fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = JobId> + 'a {
+        let changed = self.pages.iter().filter(|(name, page)| other.pages.get(name) != Some(page));
+        changed.flat_map(|(name, page)| {
+            let is_new = |id: &JobId| other.pages.get(name).is_none_or(|theirs| theirs.iter().all(|job| job.id != *id));
+            page.iter().map(|job| job.id).filter(is_new)
+        })
+    }
+}

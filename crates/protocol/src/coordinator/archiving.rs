@@ -1,0 +1,97 @@
+//! Moving old jobs to the archive, so that what the cluster has done before costs it nothing now.
+//!
+//! A job's manifests are first *filed*: stored as blobs at each of its sites, beside the blocks that they pin. Then one
+//! write takes them out of the store and the job out of the working set. From there on the leads
+//! [look after](crate::lead) its data a part at a time, by the list that is kept here.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use freewheel_model::Hash;
+
+use super::{Coordinator, sites::Sites};
+use crate::{ArchiveIndex, ArchivedJob, DatasetId, JobRecord, Time, notice::Archive};
+
+/// So many jobs are filed at a time, which also bounds what one write moves.
+const AT_ONCE: usize = 8;
+/// How long a move waits for some other write to take it along.
+const HITCHING: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Archiving {
+    /// The datasets whose manifests the leads are to file.
+    pub filing: BTreeSet<DatasetId>,
+    moved_at: Time,
+    /// What the leads are told, and the indexes that it was drawn up from.
+    pub list: Arc<Archive>,
+    listed: Vec<ArchiveIndex>,
+}
+
+impl Coordinator {
+    pub(super) fn archive_old_jobs(&mut self, now: Time, sites: &Sites) {
+        let due = Vec::from_iter(self.jobs_to_archive(sites).take(AT_ONCE).map(|job| self.index_entry(job)));
+        self.archiving.filing = due.iter().flat_map(|job| job.datasets.iter().copied()).collect();
+        if self.ledger.wanted.archive != self.ledger.agreed.archive {
+            if now >= self.archiving.moved_at + HITCHING && self.ledger.writes_begun == self.ledger.writes_confirmed {
+                self.ledger.touch();
+            }
+            return;
+        }
+        for job in due {
+            if sites.have_filed(&self.ledger.wanted.layouts[&job.model], &job.datasets) {
+                self.ledger.archive(job);
+                self.archiving.moved_at = now;
+            }
+        }
+    }
+
+    /// Those whose end is committed, except the latest few and those that the others start from.
+    fn jobs_to_archive<'a>(&'a self, sites: &'a Sites) -> impl Iterator<Item = &'a JobRecord> {
+        let (wanted, agreed) = (&self.ledger.wanted, &self.ledger.agreed);
+        let ended = agreed.jobs.values().filter(|job| job.state.has_ended() && wanted.jobs.contains_key(&job.id));
+        let mut old = Vec::from_iter(ended.map(|job| &**job));
+        let recent = old.split_off(old.len().saturating_sub(self.recent_jobs));
+        let in_use = recent.into_iter().chain(self.jobs().filter(|job| !job.state.has_ended()));
+        let origins = BTreeSet::from_iter(in_use.filter_map(|job| job.from_job));
+        old.into_iter()
+            .filter(move |job| !origins.contains(&job.id) && sites.absent(&wanted.layouts[&job.model]).is_none())
+    }
+
+    fn index_entry(&self, job: &JobRecord) -> ArchivedJob {
+        let of_the_model = self.ledger.wanted.models[&job.model].rhs.id;
+        let datasets = BTreeSet::from_iter(job.datasets().map(|it| it.id).filter(|&id| id != of_the_model));
+        ArchivedJob {
+            id: job.id,
+            key: Hash::of(job.key.as_bytes()),
+            model: job.model,
+            state: job.state,
+            datasets: Vec::from_iter(datasets),
+            result: job.result.map(|result| result.id),
+        }
+    }
+
+    /// Brings the leads' list up to date. `working` are the live numbers outside the archive.
+    pub(super) fn list_archive(&mut self, working: &BTreeSet<u64>) {
+        let Archiving { list, listed, .. } = &mut self.archiving;
+        let indexes = || self.ledger.possible_catalogs().map(|catalog| &catalog.archive);
+        let mut datasets = list.datasets.clone();
+        if !indexes().all(|index| listed.contains(index)) || !listed.iter().all(|it| indexes().any(|index| index == it))
+        {
+            *listed = indexes().cloned().collect();
+            listed.dedup();
+            let jobs = listed.iter().flat_map(ArchiveIndex::jobs);
+            let all: BTreeMap<_, _> = jobs.flat_map(|job| job.datasets.iter().map(|&id| (id, job.model))).collect();
+            if all != *datasets {
+                datasets = Arc::new(all);
+            }
+        }
+        let below = datasets.last_key_value().map_or(0, |(last, _)| last.0 + 1);
+        let spared = working.range(..below).copied().collect();
+        if (&datasets, &spared, self.ledger.term) != (&list.datasets, &list.spared, list.edition.0) {
+            *list = Arc::new(Archive { edition: (self.ledger.term, list.edition.1 + 1), below, datasets, spared });
+        }
+    }
+}

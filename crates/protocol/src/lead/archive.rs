@@ -1,0 +1,122 @@
+//! Looking after the data of archived jobs, as far as the [curator](super::curator) has brought it into view.
+//!
+//! A lead has no manifest for such data. So it keeps two copies of whatever versions of a block there are, and leaves it
+//! to the reader to pick the one with the right hash.
+
+use freewheel_model::BlockId;
+
+use super::{
+    Lead,
+    curator::{Flaws, Roll},
+    placement::Placement,
+    plan::{Plan, ROUTINE_COPY},
+};
+use crate::{
+    Dataset, DatasetId, Time, WorkerId,
+    notice::{Holdings, Orders, RunOrder},
+    post::Post,
+    worker::Directory,
+};
+
+/// A window has at least this many blocks, and else a quarter as many as the rest of the census has copies.
+const LEAST_WINDOW: usize = 1024;
+
+impl Lead {
+    /// Decides what the workers are to be asked about. This comes before the census, which takes in their answers.
+    pub(super) fn look_at_archive(&mut self, now: Time, orders: &Orders, directory: &Directory, post: &Post) {
+        let heard = directory.coordinator.and_then(|holder| post.heard(holder.worker));
+        let next_run = heard.and_then(|heard| heard.orders.as_ref()?.work.run);
+        if let Some(guess) = next_run.and_then(|run| self.guess_out_of_view(run, post)) {
+            self.curator.want(now, guess);
+        }
+        let told = heard.and_then(|heard| heard.archive.as_ref());
+        // A list that is ahead of the orders would have a blob deleted which they then have stored again.
+        if let Some(archive) = told.filter(|it| it.edition.0 == orders.term && it.edition <= orders.archive_edition) {
+            self.curator.handle_archive(archive);
+        }
+        let standing = |(id, _)| Some((id, (post.incarnation_of(id)?, holdings_of(id, post)?.surprises)));
+        self.curator.handle_roll(now, self.members.usable().filter_map(standing).collect::<Roll>());
+        let blocks_of = |model| self.placements.get(&model).map_or(0, Placement::blocks);
+        self.curator.aim(now, orders.work.running, LEAST_WINDOW.max(self.census.len() / 4), blocks_of);
+    }
+
+    /// Files manifests, and repairs the datasets in view. Both come after all other copies.
+    pub(super) fn tend_archive(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) {
+        for &dataset in &orders.filing {
+            self.file_manifest(dataset, orders, post, plan);
+        }
+        let (mut repairs, mut has_seen_all) = (0, true);
+        for (dataset, model) in self.curator.in_view() {
+            let Some(placement) = self.placements.get(&model).filter(|_| self.have_all_told_of(dataset, post)) else {
+                has_seen_all &= !self.curator.review.window.contains(&dataset.0);
+                continue;
+            };
+            let mut flaws = Flaws::default();
+            for block in placement.units.keys().filter_map(|unit| unit.block()).chain([Dataset::MANIFEST]) {
+                let (short, asked) = self.replicate(dataset, block, placement, plan);
+                (flaws.short_of_copies, repairs) = (flaws.short_of_copies + short, repairs + asked);
+                if block != Dataset::MANIFEST && self.census.versions(dataset, block).is_empty() {
+                    flaws.missing.push(block);
+                    flaws
+                        .lost
+                        .extend(self.losses.is_lost(now, (dataset, block, None), &self.members, post).then_some(block));
+                }
+            }
+            self.curator.record(now, dataset, flaws);
+        }
+        // A worker that died just before may not be suspected yet, so its standing word is not enough.
+        let has_answered = |&id: &WorkerId| {
+            holdings_of(id, post).is_some_and(|holdings| holdings.scope.window == self.curator.review.window)
+                && post.has_answered_since(id, self.curator.opened_at)
+        };
+        if has_seen_all && self.members.alive.keys().all(has_answered) {
+            self.plan_is_stale |= self.curator.finish(now, repairs);
+        }
+        self.curator.report(&mut self.storage);
+    }
+
+    /// A new run's guess, if it comes from the archive and some worker has yet to say which blocks of it it has. The run
+    /// must wait for that, or they would be taken for lost.
+    pub(super) fn guess_out_of_view(&self, run: RunOrder, post: &Post) -> Option<DatasetId> {
+        let followed = self.planned.as_ref()?.work.run.map(|run| run.rank());
+        let can_ask = followed < Some(run.rank()) && followed >= self.highest_run.map(|run| run.rank());
+        run.guess.filter(|&guess| can_ask && !self.have_all_told_of(guess, post))
+    }
+
+    /// Whether the census of this dataset is complete.
+    fn have_all_told_of(&self, dataset: DatasetId, post: &Post) -> bool {
+        self.members.alive.keys().all(|&id| holdings_of(id, post).is_some_and(|it| it.scope.covers(dataset)))
+    }
+
+    fn file_manifest(&mut self, dataset: DatasetId, orders: &Orders, post: &Post, plan: &mut Plan) -> Option<()> {
+        let placement = self.placements.get(&orders.datasets.get(&dataset)?.model).filter(|it| it.blocks() > 0)?;
+        if self.census.versions(dataset, Dataset::MANIFEST).is_empty() {
+            let able = Vec::from_iter(self.members.fit().filter(|(_, profile)| profile.trouble.is_none()));
+            let (clerk, _) = able[(dataset.0 as usize).checked_rem(able.len())?];
+            plan.of(clerk).filings.push((dataset, post.library.manifests.get(&dataset)?.clone()));
+        } else if self.replicate(dataset, Dataset::MANIFEST, placement, plan).0 == 0 {
+            self.storage.filed.insert(dataset);
+        }
+        Some(())
+    }
+
+    /// How many versions of a block are short of copies, and for how many of them another could be asked for.
+    fn replicate(&self, dataset: DatasetId, block: BlockId, placement: &Placement, plan: &mut Plan) -> (u32, u32) {
+        let place = placement.units.get(&block.into()).copied().unwrap_or_default();
+        let (mut short, mut asked) = (0, 0);
+        for copies in self.census.versions(dataset, block).chunk_by(|one, other| one.0 == other.0) {
+            let name = copies[0].0;
+            if self.members.machines(self.census.holders(name)).len() < self.copies {
+                short += 1;
+                let takers = self.takers_of(name, &place, &self.takers());
+                plan.copy(name, &self.sources(name), &takers, ROUTINE_COPY);
+                asked += u32::from(!takers.is_empty());
+            }
+        }
+        (short, asked)
+    }
+}
+
+fn holdings_of(worker: WorkerId, post: &Post) -> Option<&Holdings> {
+    post.heard(worker)?.holdings.as_ref()
+}

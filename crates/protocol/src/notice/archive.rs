@@ -1,0 +1,56 @@
+//! Notices about the data of archived jobs. No list that goes to or comes from a worker grows with the archive.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, ModelId, Term};
+
+/// From the coordinator to the leads: all that is live under some number. Like [`Live`](super::Live), an old one can
+/// only spare too much.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Archive {
+    pub edition: (Term, u64),
+    pub below: u64,
+    pub datasets: Arc<BTreeMap<DatasetId, ModelId>>,
+    /// The live numbers that are not of archived jobs, such as those of old models.
+    pub spared: BTreeSet<u64>,
+}
+
+/// From a lead to its workers: which part of the archive it is looking at.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Review {
+    pub window: Range<u64>,
+    /// The live numbers in the window. All the others in it are dead.
+    pub kept: BTreeSet<u64>,
+    /// Datasets that clients are reading.
+    pub wanted: BTreeSet<u64>,
+}
+
+/// The datasets about which a worker's holdings say anything.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    pub from: u64,
+    pub window: Range<u64>,
+    pub also: BTreeSet<u64>,
+}
+
+impl Scope {
+    pub fn new(live: &super::Live, review: &Review) -> Self {
+        let also = live.numbers.range(..live.archived_below).chain(&review.wanted).copied().collect();
+        Self { from: live.archived_below, window: review.window.clone(), also }
+    }
+
+    pub fn covers(&self, DatasetId(number): DatasetId) -> bool {
+        number >= self.from || self.window.contains(&number) || self.also.contains(&number)
+    }
+
+    pub fn ranges(&self) -> impl Iterator<Item = Range<u64>> {
+        let singles = self.also.iter().map(|&number| number..number.saturating_add(1));
+        singles.chain([self.window.clone(), self.from..u64::MAX])
+    }
+}

@@ -1,0 +1,101 @@
+"""Old jobs cost etcd next to nothing, and are still all that they were."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+from lab import Cluster, Fleet, Lab, Link, wait_until
+from lab.client import CommandFailed
+from support import aquifer, relative_residual, save_system, with_rotten_values
+
+A, B = aquifer()
+JOBS, RECENT = 12, 4
+
+
+@pytest.fixture(scope="module")
+def folder(tmp_path_factory):
+    return tmp_path_factory.mktemp("archive")
+
+
+@pytest.fixture(scope="module")
+def cluster(folder):
+    with Lab(Fleet(workers=9, link=Link(delay_ms=1), slow_quarter=False), keep=folder / "logs") as lab:
+        cluster = Cluster(lab)
+        cluster.client("load", save_system(folder / "aquifer", A, B), "--blocks", 6)
+        yield cluster
+        cluster.check_for_crashes()
+
+
+def submit(cluster, folder, scale, *options, key=None):
+    np.save(folder / "b.npy", scale * B)
+    return cluster.client("submit", "aquifer", "--rhs", folder / "b.npy", "--key", key or scale, "--wait", *options)
+
+
+@pytest.fixture(scope="module")
+def jobs(cluster, folder):
+    """By the scale of their right-hand sides. All but the last few are in the archive, under a new coordinator."""
+    jobs = {scale: submit(cluster, folder, scale) for scale in range(1, JOBS + 1)}
+    wait_until(lambda: cluster.etcd.usage()["manifests_in_etcd"] == 2 + 2 * RECENT, "old manifests to leave etcd")
+    cluster.coordinator().restart()
+    return jobs
+
+
+def assert_fetches(cluster, folder, job, scale):
+    cluster.client("fetch", job["id"], "--out", folder / "x.npy")
+    assert relative_residual(A, scale * B, np.load(folder / "x.npy")) <= 1e-8
+
+
+def files_of(job, workers, block="*"):
+    return [path for worker in workers for path in worker.data.glob(f"blobs/{job['snapshot']}-{block}-*")]
+
+
+def test_an_archived_job_is_read_verified_and_known_by_its_key(cluster, folder, jobs):
+    assert cluster.client("status", jobs[1]["id"]).items() <= jobs[1].items()
+    assert_fetches(cluster, folder, jobs[1], 1)
+    assert cluster.client("verify", jobs[1]["id"])["verified"]
+    assert submit(cluster, folder, 1)["id"] == cluster.client("cancel", jobs[1]["id"])["id"] == jobs[1]["id"]
+    with pytest.raises(CommandFailed, match="asks for something else"):
+        submit(cluster, folder, 2, key=1)
+
+
+def test_a_job_starts_from_every_block_of_an_archived_result(cluster, folder, jobs):
+    job = submit(cluster, folder, 3, "--from-job", jobs[2]["id"], "--reduction", 1e-3, key="onwards")
+    assert job["certified"] and job["starting_residual"] == pytest.approx(np.linalg.norm(B), rel=1e-6)
+
+
+def test_jobs_are_listed_by_the_page(cluster, jobs):
+    numbers = [job["id"] for job in jobs.values()]
+
+    def listed(*options):
+        return [job["id"] for job in cluster.client("jobs", *options)]
+
+    assert listed("--before", numbers[9], "--limit", 4) == numbers[5:9]
+    assert listed("--all")[:JOBS] == numbers
+
+
+def test_archived_results_outlive_one_disk_after_another(cluster, folder, jobs):
+    def is_whole():
+        view = cluster.client("workers")
+        return all(site["machines"] == 3 and not site["short_of_copies"] for site in view["sites"])
+
+    for victim in cluster.workers[:3]:
+        victim.kill()
+        wait_until(lambda: not is_whole(), "the loss to be noticed")
+        shutil.rmtree(victim.data / "blobs")
+        victim.start()
+        wait_until(is_whole, "the copies to be made again")
+    for scale in (1, 2, 5):
+        assert_fetches(cluster, folder, jobs[scale], scale)
+
+
+def test_an_archived_result_that_rots_is_reported_as_lost_and_deleting_it_frees_the_disks(cluster, folder, jobs):
+    job = jobs[7]
+    for path in files_of(job, cluster.workers, block=5):
+        path.write_bytes(with_rotten_values(path.read_bytes()))
+    with pytest.raises(CommandFailed, match="is lost"):
+        assert_fetches(cluster, folder, job, 7)
+    assert 5 in wait_until(lambda: cluster.client("status", job["id"]).get("loss"), "the loss to be told")["blocks"]
+    cluster.client("delete", "--job", job["id"])
+    wait_until(lambda: not files_of(job, cluster.workers), "its files to go")
+    assert job["id"] not in [listed["id"] for listed in cluster.client("jobs")]
