@@ -9,12 +9,14 @@ use std::{error::Error, path::Path};
 
 use clap::{Parser, ValueEnum};
 use freewheel_iteration::{Method, UnitId};
-use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
+use freewheel_layered::{Aquifer, Window};
+use freewheel_model::{Cutting, Gallery, Origin, Parts, SiteShare, System};
+use rayon::prelude::*;
 use rehearsal::{Fleet, Outcome, Rehearsal};
 
 #[derive(Parser)]
 struct Options {
-    /// A model of the gallery, or a folder with A.npz and b.npy.
+    /// A model of the gallery, a steady model in Zarr, or a folder with A.npz and b.npy.
     system: String,
     /// By default, the first of the system's ladder.
     #[arg(long)]
@@ -135,6 +137,9 @@ impl Options {
     fn parts(&self) -> Result<Parts, Box<dyn Error>> {
         let sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
         let folder = Path::new(&self.system);
+        if folder.extension().is_some_and(|extension| extension == "zarr") {
+            return self.parts_of_store(&sites);
+        }
         if folder.is_dir() {
             let system = System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
             let cutting =
@@ -145,6 +150,16 @@ impl Options {
         let mut layout = gallery.layout(&sites, Some(self.blocks))?;
         layout.overlap = self.overlap.unwrap_or(layout.overlap);
         Ok(gallery.parts(&layout))
+    }
+
+    fn parts_of_store(&self, sites: &[SiteShare]) -> Result<Parts, Box<dyn Error>> {
+        let (aquifer, origin) =
+            (Aquifer::open(&self.system)?, Origin { store: self.system.clone(), step: None, after: None });
+        let layout = aquifer.summary()?.layout(origin, sites, self.blocks)?;
+        let assemble = |block| Window::read(&aquifer, &layout, block, None)?.assemble();
+        let (patches, rhs) =
+            Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;
+        Ok(Parts { layout, patches, rhs })
     }
 
     fn solve(&self, name: &str, rehearsal: &mut Rehearsal) {
