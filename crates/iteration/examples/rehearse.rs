@@ -10,7 +10,7 @@ use std::{error::Error, path::Path};
 use clap::{Parser, ValueEnum};
 use freewheel_iteration::{Method, UnitId};
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{Cutting, Gallery, Origin, Parts, SiteShare, System};
+use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
 use rayon::prelude::*;
 use rehearsal::{Fleet, Outcome, Rehearsal};
 
@@ -153,9 +153,9 @@ impl Options {
     }
 
     fn parts_of_store(&self, sites: &[SiteShare]) -> Result<Parts, Box<dyn Error>> {
-        let (aquifer, origin) =
-            (Aquifer::open(&self.system)?, Origin { store: self.system.clone(), step: None, after: None });
-        let layout = aquifer.summary()?.layout(origin, sites, self.blocks)?;
+        let aquifer = Aquifer::open(&self.system)?;
+        let summary = aquifer.summary()?;
+        let layout = summary.layout(summary.origin(self.system.clone()), sites, self.blocks)?;
         let assemble = |block| Window::read(&aquifer, &layout, block, None)?.assemble();
         let (patches, rhs) =
             Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;

@@ -13,7 +13,8 @@ fn budget(entries: u64, blocks: usize) -> u64 {
     entries + entries * 3 / 5 + FREE_ENTRIES * blocks as u64
 }
 
-/// The overlap for a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid.
+/// The overlap for a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid,
+/// with the lines on both sides of it.
 pub(crate) fn for_tiles(layout: &Layout) -> u32 {
     let tiles = || layout.block_ids().filter_map(|block| layout.tile(block));
     let entries = |overlap| -> u64 {
@@ -22,7 +23,7 @@ pub(crate) fn for_tiles(layout: &Layout) -> u32 {
     let affordable =
         (2..=DEFAULT_OVERLAP).rev().find(|&overlap| entries(overlap) <= budget(entries(0), layout.blocks.len()));
     let coarse_cell =
-        layout.symmetric.then(|| alignment(tiles().map(|(_, tile)| tile.area()).sum(), layout.blocks.len()));
+        layout.symmetric.then(|| alignment(tiles().map(|(_, tile)| tile.area()).sum(), layout.blocks.len()) + 1);
     affordable.max(coarse_cell).unwrap_or(1)
 }
 

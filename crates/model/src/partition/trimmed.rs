@@ -35,7 +35,7 @@ impl Layout {
             }
             let layout = Self::of_tiles(grid, sites, tiles, DEFAULT_OVERLAP)?;
             // More than a cell of the coarse grid would not be used.
-            return Ok(Self { overlap: overlap::for_tiles(&layout).min(step.max(DEFAULT_OVERLAP)), ..layout });
+            return Ok(Self { overlap: overlap::for_tiles(&layout).min(DEFAULT_OVERLAP.max(step + 1)), ..layout });
         }
     }
 }

@@ -1,18 +1,35 @@
-//! Multigrid for symmetric systems on layered grids, after Dendy's black-box multigrid (1982).
+//! Multigrid for groundwater flow on layered grids of any outline, after Dendy's black-box multigrid (1982).
 //!
-//! Every other row and column of places is dropped from one level to the next, and all layers are kept. The smoother
-//! solves each vertical line exactly, so no ratio of vertical to horizontal coupling can hurt it. The interpolation
-//! comes from the matrix, and only from the matrix nearby, so two overlapping patches agree on it without a word.
+//! The cells under one place form a *column*, which the processor handles as one vector. A level is a [`network`] of
+//! columns joined by conductances, so a place with no active cell costs nothing. The smoother solves each column
+//! exactly, so no ratio of vertical to horizontal conductance can hurt it.
 //!
-//! Nothing is indexed: every level is a stencil on a rectangle, and every kernel a loop over contiguous numbers.
+//! [`coarsening`] keeps every other row and column of places, and besides those any column that cannot be interpolated
+//! from them, such as one on an island or in a lens of gravel. It looks only at the matrix nearby, so two overlapping
+//! subdomains make the same choices along their common border without exchanging a message.
+//!
+//! A [`Frame`] is one such subdomain, with its [`cycle`].
 
 mod coarsening;
 mod cycle;
 mod frame;
-mod kernels;
-mod storage;
+mod network;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{Cell, CoarseMatrix, Frame, ReadCells, ReadValues, Shape, Span};
-pub use storage::Extent;
+pub use frame::{CoarseMatrix, Frame, Shape};
+pub use network::{Cell, Place, Plan};
+
+/// Compiles functions once for each width of vector, and chooses at run time. Nothing in them fuses a product with a
+/// sum or changes an order of summation, so all machines get the same bits.
+macro_rules! vectorised {
+    ($($function:item)*) => {$(
+        #[multiversion::multiversion(targets("x86_64+avx2"))]
+        $function
+    )*};
+}
+use vectorised;
+
+pub(crate) fn knob(name: &str, default: f32) -> f32 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}

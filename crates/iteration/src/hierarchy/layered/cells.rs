@@ -1,149 +1,158 @@
-//! Reading a patch's sparse rows as the cells of a grid.
+//! Reading a patch's sparse rows as the cells of a frame.
 //!
-//! A frame wants positive diagonals, and no row at all for an inactive cell: an identity row at a coarse place would
-//! pin the active cells that interpolate from it. So signs are turned here, and inactive cells are solved here.
+//! A frame takes conductances, so the signs of MODFLOW's negative definite matrices are turned here. A row with nothing
+//! but a diagonal, such as a fixed head's, is left out of the frame and solved here.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use freewheel_model::{Layout, Patch, Tile};
-use freewheel_numerics::grid::{Cell, ReadCells, ReadValues};
+use freewheel_model::{Grid, Patch};
+use freewheel_numerics::grid::{Cell, Frame, Plan, Shape};
 
-/// A cell is at a sharp edge if its couplings to the east and to the south differ by this factor.
-const SHARP: f64 = 30.0;
+const NONE: u32 = u32::MAX;
+/// A row's sum may be negative by this part of its diagonal, and be taken for a rounded zero.
+const ROUNDING: f64 = 1e-12;
+/// A cell that water only passes through is tied to the one above it by this many times the conductance of the passage.
+const TIED: f64 = 16.0;
 
 pub(super) struct Cells {
     patch: Arc<Patch>,
-    stored: Tile,
-    layers: usize,
-    /// The top point of each of the stored places.
-    tops: Vec<u32>,
-    /// Whether any active cell's diagonal is positive, and whether any is negative.
-    signs: [bool; 2],
-    /// A bit for each point, once any is inactive.
-    inactive: Vec<u64>,
-    /// How many cells are at a sharp edge, or are coupled as no groundwater model is.
-    odd: usize,
+    grid: Grid,
+    /// The frame's slot for each stored row, if it has one.
+    slots: Vec<u32>,
+    /// That of the diagonals.
+    sign: f64,
+}
+
+/// What only set-up needs: the row in each of the frame's slots.
+pub(super) struct Reader<'a> {
+    cells: &'a Cells,
+    rows: Vec<u32>,
+    width: usize,
+    /// Whether all that was read had positive conductances.
+    pub is_network: bool,
 }
 
 impl Cells {
-    pub fn new(layout: &Layout, patch: Arc<Patch>) -> Self {
-        let (grid, own) = layout.grid.zip(layout.block(patch.block).tile.as_ref()).expect("the layout is of a grid");
-        let (stored, layers) = (grid.around(own, layout.overlap), grid.layers as usize);
-        // Points come by distance and then in the natural order, and counting them is quicker than reading their ids.
-        let mut next: Vec<u32> = [0].into_iter().chain(patch.within.iter().copied()).collect();
-        let top = |(row, column)| {
-            let next = &mut next[own.distance(row, column) as usize];
-            std::mem::replace(next, *next + grid.layers)
-        };
-        let tops = stored.places().map(top).collect();
-        Self { patch, stored, layers, tops, signs: [false; 2], inactive: Vec::new(), odd: 0 }
+    /// Also returns the frame's columns, and how many layers they need.
+    pub fn new(patch: Arc<Patch>, grid: Grid, shape: &Shape) -> (Self, Plan, usize) {
+        // Each row's place in the shape's order, and its layer, to begin with.
+        let (mut slots, mut has_cells, mut layers) = (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
+        let (mut column, mut index, mut sign) = (0..0, None, 0.0);
+        for (point, (&id, (columns, values))) in patch.ids.iter().zip(patch.rows()).enumerate() {
+            if !column.contains(&id) {
+                let (row, across, layer) = grid.cell(id);
+                column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
+                index = shape.index([row, across]);
+            }
+            let (Some(index), 2..) = (index, columns.len()) else {
+                slots.push(NONE);
+                continue;
+            };
+            if sign == 0.0 {
+                sign = patch.diagonal(point).signum();
+            }
+            let _ = values;
+            let layer = (id - column.start) as usize;
+            (has_cells[index], layers) = (true, layers.max(layer + 1));
+            slots.push((index * Frame::MOST_LAYERS + layer) as u32);
+        }
+        let plan = Plan::new(shape, |place| shape.index(place).is_some_and(|index| has_cells[index]));
+        let (mut first_slots, width) = (vec![0; shape.area()], Frame::width(layers) as u32);
+        for (number, &place) in (0..).zip(&plan.places) {
+            first_slots[shape.index(place).expect("the plan is of the shape")] = number * width;
+        }
+        for slot in slots.iter_mut().filter(|slot| **slot != NONE) {
+            *slot = first_slots[*slot as usize / Frame::MOST_LAYERS] + *slot % Frame::MOST_LAYERS as u32;
+        }
+        (Self { patch, grid, slots, sign }, plan, layers)
     }
 
-    #[inline]
-    pub fn points(&self, row: usize, column: usize) -> Range<usize> {
-        let top = self.tops[self.stored.index(row as u32, column as u32)] as usize;
-        top..top + self.layers
+    pub fn reader(&self, plan: &Plan, layers: usize) -> Reader<'_> {
+        let width = Frame::width(layers);
+        let mut rows = vec![NONE; plan.places.len() * width];
+        self.placed().for_each(|(point, slot)| rows[slot] = point as u32);
+        Reader { cells: self, rows, width, is_network: true }
     }
 
-    /// Reads the matrix, and notes its signs, edges and inactive cells on the way. This must come first.
-    pub fn survey(&mut self) -> impl ReadCells {
-        |row, column, line: &mut [Cell]| {
-            let points = self.points(row, column);
-            self.read_line(points.clone(), line);
-            for (point, cell) in points.zip(line) {
-                if cell.diagonal == 0.0 {
-                    self.inactive.resize(self.patch.stored_rows().div_ceil(64), 0);
-                    self.inactive[point / 64] |= 1 << (point % 64);
-                } else {
-                    self.signs[usize::from(cell.diagonal < 0.0)] = true;
-                    make_positive(cell);
-                    let (stronger, weaker) = (cell.east.min(cell.south), cell.east.max(cell.south));
-                    self.odd += usize::from(weaker != 0.0 && stronger < SHARP * weaker);
+    /// The rows that are in the frame, and their slots.
+    fn placed(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.slots.iter().enumerate().filter(|&(_, &slot)| slot != NONE).map(|(point, &slot)| (point, slot as usize))
+    }
+
+    /// The own rows' slots. A row that has none gets one that is past the end.
+    pub fn own_slots(&self) -> impl Iterator<Item = usize> {
+        self.slots[..self.patch.own_rows()].iter().map(|&slot| slot as usize)
+    }
+
+    /// Copies a value for each stored row into the slots.
+    pub fn place(&self, values: &[f64], slots: &mut [f64]) {
+        self.placed().for_each(|(point, slot)| slots[slot] = values[point]);
+    }
+
+    /// The residual of zero.
+    pub fn place_rhs(&self, b: &[f64], r: &mut [f32]) {
+        self.placed().for_each(|(point, slot)| r[slot] = (self.sign * b[point]) as f32);
+    }
+
+    /// `r = b − A x` in double precision, for vectors in the frame's slots. A ring's rows reach beyond those.
+    pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
+        let value = |j: u32| self.slots.get(j as usize).and_then(|&slot| x.get(slot as usize)).copied().unwrap_or(0.0);
+        for (((columns, entries), &b), &slot) in self.patch.rows().zip(b).zip(&self.slots) {
+            if let Some(r) = r.get_mut(slot as usize) {
+                *r = (self.sign * columns.iter().zip(entries).fold(b, |r, (&j, entry)| r - entry * value(j))) as f32;
+            }
+        }
+    }
+
+    /// Sets the own rows that are not in the frame.
+    pub fn solve_uncoupled(&self, b: &[f64], own: &mut [f64]) {
+        for (point, x) in own.iter_mut().enumerate().filter(|&(point, _)| self.slots[point] == NONE) {
+            *x = b[point] / self.patch.diagonal(point);
+        }
+    }
+}
+
+impl Reader<'_> {
+    pub fn row_of(&self, slot: u32) -> usize {
+        self.rows[slot as usize] as usize
+    }
+
+    /// Sets the cells of one of the plan's columns.
+    pub fn read(&mut self, column: usize, cells: &mut [Cell]) {
+        let Cells { patch, grid, sign, .. } = self.cells;
+        let (ids, layers) = (&*patch.ids, i64::from(grid.layers));
+        for (layer, &point) in self.rows[column * self.width..][..self.width].iter().enumerate() {
+            if point == NONE {
+                continue;
+            }
+            let (columns, entries) = patch.row(point as usize);
+            let (id, mut sum, mut sideways, mut least) = (ids[point as usize], 0.0, 0.0, 0.0_f64);
+            let (mut diagonal, mut below, mut east, mut south, mut passage) = (0.0, 0.0, 0.0, 0.0, 1);
+            for (&j, &entry) in columns.iter().zip(entries) {
+                let (step, conductance) = (ids[j as usize].wrapping_sub(id) as i64, -sign * entry);
+                sum -= conductance;
+                if step == 0 {
+                    diagonal = -conductance;
+                    continue;
+                }
+                least = least.min(conductance);
+                match step {
+                    _ if step > layers => (south, sideways) = (conductance, sideways + conductance),
+                    _ if step == layers => (east, sideways) = (conductance, sideways + conductance),
+                    1.. => (below, passage) = (conductance, step as usize),
+                    _ if step <= -layers => sideways += conductance,
+                    _ => {}
                 }
             }
-        }
-    }
-
-    pub fn matrix(&self) -> impl ReadCells {
-        |row, column, line: &mut [Cell]| {
-            self.read_line(self.points(row, column), line);
-            line.iter_mut().for_each(make_positive);
-        }
-    }
-
-    #[inline]
-    fn read_line(&self, points: Range<usize>, line: &mut [Cell]) {
-        let entries = self.patch.starts[points.start] as usize..self.patch.starts[points.end] as usize;
-        if entries.len() == 7 * self.layers - 2 {
-            read_full_line(&self.patch.values[entries], line);
-        } else {
-            points.zip(line).for_each(|(point, cell)| *cell = self.read_cell(point));
-        }
-    }
-
-    fn read_cell(&self, point: usize) -> Cell {
-        let (columns, values) = self.patch.row(point);
-        if values.iter().filter(|&&value| value != 0.0).count() == 1 {
-            return Cell::default();
-        }
-        let (mut cell, id, layers) = (Cell::default(), self.patch.ids[point], self.layers as u64);
-        for (&column, &value) in columns.iter().zip(values) {
-            match self.patch.ids[column as usize].checked_sub(id) {
-                None => {}
-                Some(0) => cell.diagonal = value,
-                Some(step) if step < layers => cell.below = value,
-                Some(step) if step == layers => cell.east = value,
-                Some(_) => cell.south = value,
-            }
-        }
-        cell
-    }
-
-    /// Whether all are active, and edges are as rare as faults and channels make them.
-    pub fn are_plain(&self) -> bool {
-        self.inactive.is_empty() && self.odd * 32 < self.patch.stored_rows()
-    }
-
-    pub fn have_one_sign(&self) -> bool {
-        self.signs != [true; 2]
-    }
-
-    pub fn rhs(&self, rhs: &[f64]) -> impl ReadValues {
-        let sign = if self.signs[1] { -1.0 } else { 1.0 };
-        move |row, column, line: &mut [f64]| {
-            for (point, b) in self.points(row, column).zip(line) {
-                *b = if self.is_inactive(point) { 0.0 } else { sign * rhs[point] };
+            self.is_network &= least >= 0.0 && sum >= -ROUNDING * diagonal;
+            let [ground, below_32, east, south, sideways] = [sum.max(0.0), below, east, south, sideways].map(|it| it as f32);
+            cells[layer] = Cell { ground, below: below_32, east, south, sideways, is_unknown: true };
+            if passage > 1 {
+                let ties = (passage - 1) as f64 * TIED;
+                let through = &mut cells[layer..(layer + passage).min(self.width)];
+                through.iter_mut().for_each(|cell| cell.below = (ties * below) as f32);
+                through.last_mut().expect("a passage has a cell").below = (below / (1.0 - 1.0 / TIED)) as f32;
             }
         }
     }
-
-    /// Sets the inactive cells among the own rows.
-    pub fn solve_inactive(&self, rhs: &[f64], own: &mut [f64]) {
-        for point in (0..own.len().min(64 * self.inactive.len())).filter(|&point| self.is_inactive(point)) {
-            own[point] = rhs[point] / self.patch.row(point).1.iter().sum::<f64>();
-        }
-    }
-
-    pub fn is_inactive(&self, point: usize) -> bool {
-        self.inactive.get(point / 64).is_some_and(|bits| bits >> (point % 64) & 1 == 1)
-    }
-}
-
-#[inline]
-fn make_positive(cell: &mut Cell) {
-    if cell.diagonal < 0.0 {
-        *cell = Cell { diagonal: -cell.diagonal, below: -cell.below, east: -cell.east, south: -cell.south };
-    }
-}
-
-/// With every face open, each entry's place is known without its column: north, west, above unless it is the top cell,
-/// the diagonal, below unless it is the bottom one, east, south.
-#[inline]
-fn read_full_line(values: &[f64], line: &mut [Cell]) {
-    let (bottom, upper) = line.split_last_mut().expect("a grid has a layer");
-    for (cell, &[diagonal, below, east, south, ..]) in upper.iter_mut().zip(values[2..].as_chunks::<7>().0) {
-        *cell = Cell { diagonal, below, east, south };
-    }
-    let &[diagonal, east, south] = values.last_chunk().expect("a full line has five entries or more");
-    *bottom = Cell { diagonal, below: 0.0, east, south };
 }

@@ -1,9 +1,8 @@
-//! The hierarchy of a layered grid: a [`Frame`] of structured multigrid, built from the block's own patch with no
+//! The hierarchy of a layered grid: a [`Frame`] of multigrid on its columns, built from the block's own patch with no
 //! exchange. A successor builds the very same one.
 
 mod cells;
 mod geometry;
-mod trial;
 
 use std::sync::Arc;
 
@@ -27,22 +26,12 @@ struct LayeredSetUp {
 }
 
 impl SetUp for LayeredSetUp {
-    fn foreseen_points(&self) -> Option<Vec<CoarsePoint>> {
-        let geometry = Geometry::of(&self.layout)?;
-        Some(geometry.coarse_points(&self.patch, &geometry.shape(self.patch.block)))
-    }
-
     fn advance(&mut self, _: &[Bytes]) -> Progress {
         if let Some(built) = self.built.take() {
             return Progress::Done(Box::new(built));
         }
-        let Some(geometry) = Geometry::of(&self.layout) else { return Progress::Failed };
-        let Some(built) = Layered::new(&geometry, Arc::clone(&self.patch)) else { return Progress::Failed };
-        let shape = built.frame.shape();
-        let place: Vec<u32> = shape.own_coarse_cells().map(|cell| cell as u32).collect();
-        let mut entries = built.frame.matrix().entries();
-        entries.iter_mut().for_each(|(i, j, _)| (*i, *j) = (place[*i as usize], place[*j as usize]));
-        let part = CoarsePart { points: geometry.coarse_points(&self.patch, shape), entries };
+        let built = Geometry::of(&self.layout).and_then(|geometry| Layered::new(&geometry, &self.patch));
+        let Some((built, part)) = built else { return Progress::Failed };
         self.built = Some(built);
         Progress::Coarse(part)
     }
@@ -52,49 +41,47 @@ struct Layered {
     frame: Frame,
     cells: Cells,
     rhs: Slab<f64>,
-    /// For each neighbour, which of the ring's places it owns, and the own places on its ring.
-    imports: Vec<Vec<usize>>,
-    exports: Vec<Vec<(usize, usize)>>,
 }
 
 impl Layered {
-    /// `None` if the rows' signs show that the matrix is not definite, or the frame fails its trial.
-    fn new(geometry: &Geometry, patch: Arc<Patch>) -> Option<Self> {
+    /// `None` if the matrix is no network of conductances.
+    fn new(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Self, CoarsePart)> {
         let shape = geometry.shape(patch.block);
-        let (ring, mut imports, mut exports) = (shape.ring(), Vec::new(), Vec::new());
-        for theirs in patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)) {
-            imports.push((0..ring.len()).filter(|&index| theirs.owns(ring[index])).collect());
-            exports.push(theirs.ring().into_iter().filter(|&place| shape.owns(place)).collect());
-        }
-        let mut cells = Cells::new(geometry.layout, patch);
-        let mut frame = Frame::new(shape, cells.survey());
-        let suits = cells.have_one_sign() && (cells.are_plain() || trial::converges(&mut frame, &cells));
-        suits.then(|| Self { frame, cells, rhs: Vec::new().into(), imports, exports })
+        let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
+        let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
+        let mut reader = cells.reader(&plan, layers);
+        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells));
+        reader.is_network.then_some(())?;
+
+        let point = |&slot: &u32| {
+            let id = patch.ids[reader.row_of(slot)];
+            let (row, column, _) = geometry.grid.cell(id);
+            let neighbour = neighbours.iter().position(|shape| shape.owns([row, column]));
+            CoarsePoint { id, owner: neighbour.map_or(patch.block, |k| patch.neighbours[k].block) }
+        };
+        let points = Vec::from_iter(frame.coarse_points().iter().map(point));
+        let part = CoarsePart { entries: frame.matrix().entries(points.len()), points };
+        Some((Self { frame, cells, rhs: Vec::new().into() }, part))
     }
 }
 
 impl Hierarchy for Layered {
     fn begin(&mut self, rhs: Slab<f64>) {
-        self.frame.begin(self.cells.rhs(&rhs));
+        self.frame.begin(|_: &[f64], r: &mut [f32]| self.cells.place_rhs(&rhs, r));
         self.rhs = rhs;
     }
 
-    fn start_from(&mut self, x: &[f64], u: &[f64]) {
-        let read_x = |row, column, line: &mut [f64]| line.copy_from_slice(&x[self.cells.points(row, column)]);
-        self.frame.start_from(read_x, u, self.cells.matrix(), self.cells.rhs(&self.rhs));
+    fn start_from(&mut self, x: &[f64], _: &[f64]) {
+        let Self { frame, cells, rhs } = self;
+        frame.start_from(|slots| cells.place(x, slots), |x: &[f64], r: &mut [f32]| cells.residual(rhs, x, r));
     }
 
     fn import(&mut self, neighbour: usize, detail: &[f64]) {
-        let (places, layers) = (&self.imports[neighbour], self.frame.shape().layers);
-        if detail.len() == places.len() * layers {
-            for (&place, line) in places.iter().zip(detail.chunks_exact(layers)) {
-                self.frame.ring_detail(place).copy_from_slice(line);
-            }
-        }
+        self.frame.import(neighbour, detail);
     }
 
     fn relax(&mut self, u: &[f64]) -> f64 {
-        self.frame.sweep(u, self.cells.matrix(), self.cells.rhs(&self.rhs))
+        self.frame.sweep(u, |x: &[f64], r: &mut [f32]| self.cells.residual(&self.rhs, x, r))
     }
 
     fn disturbance(&self, from: &[f64], to: &[f64]) -> Option<f64> {
@@ -102,21 +89,16 @@ impl Hierarchy for Layered {
     }
 
     fn export(&self, neighbour: usize) -> Vec<f64> {
-        let mut detail = Vec::with_capacity(self.exports[neighbour].len() * self.frame.shape().layers);
-        self.exports[neighbour].iter().for_each(|&place| detail.extend(self.frame.detail(place)));
-        detail
+        self.frame.export(neighbour)
     }
 
     fn share(&mut self) -> Vec<f64> {
-        let (own, shape) = (self.frame.share(), self.frame.shape());
-        let mut share = vec![0.0; shape.coarse_extent().cells()];
-        shape.own_coarse_cells().zip(own).for_each(|(cell, value)| share[cell] = value);
-        share
+        self.frame.share()
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        let mut values = self.frame.values(u);
-        self.cells.solve_inactive(&self.rhs, &mut values);
+        let mut values = self.frame.values(u, self.cells.own_slots());
+        self.cells.solve_uncoupled(&self.rhs, &mut values);
         values
     }
 }

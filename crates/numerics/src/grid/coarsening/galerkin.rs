@@ -1,187 +1,138 @@
-//! The next coarser matrix: `PᵀA P`, trimmed to a network of positive conductances.
+//! The next coarser network: `PᵀA P`, trimmed to positive conductances that are either level or upright.
 //!
-//! A column of `P` is a *hat* on the 3 × 3 places around its coarse place. `A` spreads it over 5 × 5 places and three
-//! layers, and the hats of the neighbouring coarse places gather that up, into 27 entries a row.
+//! A link of conductance `c` has the energy `c (Σ dₐ uₐ)²`, where `d` is the difference of its two ends' weights. With
+//! the ground as one more parent the `dₐ` sum to zero, and that energy is `−Σ c dₐ d_b (uₐ − u_b)²` over pairs of
+//! parents. So each pair gains a conductance of `−c dₐ d_b`.
 //!
-//! Sixteen of them slant, both sideways and up or down: they are a mass matrix on the vertical flow. Each is the
-//! diagonal of a square of four cells, and half of it goes to each side of that square, which changes nothing for heads
-//! that are level in either direction (compare Falgout and Schroder, 2014). Conductances that are still negative are
-//! dropped, which only stiffens the matrix. That leaves 11 entries a row, and takes fewer sweeps than the exact product
-//! does.
+//! An upright link also makes links that slant, both sideways and down: they are a mass matrix on the vertical flow.
+//! Each is the diagonal of a square of four cells, and half of it goes to each side of that square, which changes
+//! nothing for heads that are level in either direction (compare Falgout and Schroder, 2014). Conductances that are
+//! still negative are dropped, which only stiffens the network.
 
-use arrayvec::ArrayVec;
-
+use super::weights::Coarsening;
 use crate::grid::{
-    coarsening::{Interpolation, corner},
-    kernels::{self, Term, vectorised},
-    storage::{BELOW, DIAGONAL, FORWARD, LANES, Offset, Stencil, plane_of},
+    network::{Column, Network},
+    vectorised,
 };
 
-pub(crate) fn coarser(a: &Stencil<f64>, p: &Interpolation) -> Stencil<f64> {
-    let (run, stride, rows) = (a.extent().run(), a.extent().stride(), a.extent().coarser().rows as isize);
-    let mut coarse = Stencil::coarse(a.extent().coarser());
-    let (mut hats, mut network) =
-        (Hats(Rolling::new(3, 9, run, stride)), Network(Rolling::new(4, FORWARD.len(), run, stride)));
-    let (mut spread, mut entries) = (vec![0.0; (25 + 9) * run], vec![0.0; run]);
-    let slot =
-        |[row, column, layer]: Offset| if layer == 0 { 5 * row + column + 12 } else { 3 * row + column + 29 } as usize;
+const NONE: u32 = u32::MAX;
 
-    hats.load(p, 0);
-    for row in 0..rows {
-        hats.load(p, row + 1);
-        network.0.clear(row + 1);
-
-        // Symmetry spares the layer above, and the rows to the north in the same layer.
-        let mut is_reached = [false; 25 + 9];
-        let level = square(2).filter(|&[down, _]| down > -2).map(|[down, across]| [down, across, 0]);
-        for cell in level.chain(square(1).map(|[down, across]| [down, across, 1])) {
-            let mut terms = ArrayVec::<Term<f64>, 9>::new();
-            for [i, j] in square(1) {
-                let coupling = a.coupling([2 * row + i, j, 0], [cell[0] - i, cell[1] - j, cell[2]]);
-                terms.extend(coupling.map(|coupling| (coupling, hats.at([row, 0, 0], i, j))));
-            }
-            if !terms.is_empty() {
-                is_reached[slot(cell)] = true;
-                kernels::sum_products(&mut spread[slot(cell) * run..][..run], &terms);
-            }
-        }
-
-        let level = FORWARD.into_iter().filter(|offset| offset[2] == 0);
-        for offset @ [south, east, layer] in level.chain(square(1).map(|[south, east]| [south, east, 1])) {
-            let mut terms = ArrayVec::<Term<f64>, 9>::new();
-            for [i, j] in square(1) {
-                let cell = [2 * south + i, 2 * east + j, layer];
-                if cell[0].abs().max(cell[1].abs()) <= 2 - layer && is_reached[slot(cell)] {
-                    terms.push((&spread[slot(cell) * run..][..run], hats.at([row + south, east, layer], i, j)));
-                }
-            }
-            kernels::sum_products(&mut entries, &terms);
-            network.add(row, offset, &entries);
-        }
-        if row > 0 {
-            network.finish(row - 1, &mut coarse);
-        }
-    }
-    network.finish(rows - 1, &mut coarse);
-    coarse
-}
-
-fn square(radius: isize) -> impl Iterator<Item = [isize; 2]> {
-    (-radius..=radius).flat_map(move |row| (-radius..=radius).map(move |column| [row, column]))
-}
-
-/// Some runs for each of the last few coarse rows, with the cells in the order of their columns, and zeros between
-/// runs.
-struct Rolling {
-    rows: usize,
-    planes: usize,
-    run: usize,
-    stride: usize,
-    numbers: Vec<f64>,
-}
-
-impl Rolling {
-    fn new(rows: usize, planes: usize, run: usize, stride: usize) -> Self {
-        Self { rows, planes, run, stride, numbers: vec![0.0; rows * planes * (run + LANES) + 4 * stride] }
-    }
-
-    #[inline]
-    fn start(&self, plane: usize, [row, column, layer]: Offset) -> usize {
-        let first =
-            2 * self.stride + (row.rem_euclid(self.rows as isize) as usize * self.planes + plane) * (self.run + LANES);
-        first.wrapping_add_signed(layer * self.stride as isize + column)
-    }
-
-    #[inline]
-    fn run(&self, plane: usize, at: Offset) -> &[f64] {
-        &self.numbers[self.start(plane, at)..][..self.run]
-    }
-
-    #[inline]
-    fn run_mut(&mut self, plane: usize, at: Offset) -> &mut [f64] {
-        let start = self.start(plane, at);
-        &mut self.numbers[start..][..self.run]
-    }
-
-    fn clear(&mut self, row: isize) {
-        (0..self.planes).for_each(|plane| self.run_mut(plane, [row, 0, 0]).fill(0.0));
-    }
-}
-
-/// A plane for each of a hat's nine places.
-struct Hats(Rolling);
-
-impl Hats {
-    fn plane(i: isize, j: isize) -> usize {
-        (3 * i + j + 4) as usize
-    }
-
-    fn load(&mut self, p: &Interpolation, row: isize) {
-        for [i, j] in square(1) {
-            let out = self.0.run_mut(Self::plane(i, j), [row, 0, 0]);
-            if (0..p.weights.extent.rows as isize).contains(&(2 * row + i)) {
-                p.widen(out, corner(usize::from(i < 0), usize::from(j < 0)), [2 * row + i, j, 0]);
-            } else {
-                out.fill(0.0);
-            }
-        }
-    }
-
-    /// The heights, `i` rows and `j` columns from their middles, of the hats from the coarse cell `first` eastwards.
-    fn at(&self, first: Offset, i: isize, j: isize) -> &[f64] {
-        self.0.run(Self::plane(i, j), first)
-    }
-}
-
-/// The conductances along each forward offset. The first plane's lead to ground.
-struct Network(Rolling);
-
-impl Network {
-    /// Takes the entries of `PᵀA P` that lead `offset` away from a row's cells.
-    fn add(&mut self, row: isize, offset @ [south, east, layer]: Offset, entries: &[f64]) {
-        let mut add = |plane, [down, across, layer]: Offset, part| {
-            kernels::add_multiple(self.0.run_mut(plane, [row + down, across, layer]), part, entries);
-        };
-        add(DIAGONAL, [0; 3], 1.0);
-        if offset == [0; 3] {
-            return;
-        }
-        add(DIAGONAL, offset, 1.0);
-        if let Some((plane, _)) = plane_of(offset) {
-            return add(plane, [0; 3], -1.0);
-        }
-        let (plane, is_forward) = plane_of([south, east, 0]).expect("each level offset has a plane");
-        let [down, across] = if is_forward { [0, 0] } else { [south, east] };
-        add(plane, [down, across, 0], -0.5);
-        add(plane, [down, across, layer], -0.5);
-        add(BELOW, [0; 3], -0.5);
-        add(BELOW, [south, east, 0], -0.5);
-    }
-
-    /// Writes a row, once the next has been added.
-    fn finish(&mut self, row: isize, coarse: &mut Stencil<f64>) {
-        let (rolling, at) = (&mut self.0, [row, 0, 0]);
-        (0..FORWARD.len()).for_each(|plane| drop_negative(rolling.run_mut(plane, at)));
-        let mut entries = rolling.run(DIAGONAL, at).to_vec();
-        for (plane, [down, across, layer]) in FORWARD.into_iter().enumerate().skip(1) {
-            kernels::add_multiple(&mut entries, 1.0, rolling.run(plane, at));
-            // Shifted down, a run starts with the wrong plane's last layer.
-            let skipped = layer as usize * rolling.stride;
-            kernels::add_multiple(&mut entries[skipped..], 1.0, rolling.run(plane, [row - down, -across, 0]));
-        }
-        let stride = coarse.extent().stride();
-        for plane in 0..FORWARD.len() {
-            if plane != DIAGONAL {
-                entries.fill(0.0);
-                kernels::add_multiple(&mut entries, -1.0, rolling.run(plane, at));
-            }
-            kernels::add_deinterleaved(coarse.entries.row_mut(plane, row as usize), stride, &entries, rolling.stride);
-        }
-    }
+/// The coarse conductances, as they are summed.
+struct Sums<'a, const N: usize> {
+    present: &'a [Column<N>],
+    below: Vec<Column<N>>,
+    ground: Vec<Column<N>>,
+    edges: Vec<Column<N>>,
+    ends: Vec<[u32; 2]>,
+    /// The edges from each column to later ones form a list: its latest, and the one before each.
+    latest: Vec<u32>,
+    earlier: Vec<u32>,
 }
 
 vectorised! {
-    fn drop_negative(conductances: &mut [f64]) {
-        conductances.iter_mut().for_each(|conductance| *conductance = kernels::at_least_zero(*conductance));
+    /// `present` is 1 for each coarse cell that exists.
+    pub(crate) fn coarser<const N: usize>(a: &Network<N>, coarsening: &Coarsening<N>, present: &[Column<N>]) -> Network<N> {
+        let (Coarsening { p, deficits, plan, .. }, mut sums) = (coarsening, Sums::new(present));
+        let (mut own, mut differences) = (Vec::new(), Vec::new());
+        for i in 0..a.len() {
+            own.clear();
+            for parent in p.row(i) {
+                own.push(parent);
+            }
+            sums.add_column(&own, deficits[i], a.ground[i], a.below[i]);
+            for (j, conductance) in a.links(i) {
+                if j < i {
+                    continue;
+                }
+                differences.clone_from(&own);
+                for (parent, weight) in p.row(j) {
+                    match differences.iter_mut().find(|(known, _)| *known == parent) {
+                        Some((_, difference)) => *difference -= weight,
+                        None => differences.push((parent, Column::ZERO - weight)),
+                    }
+                }
+                sums.add_link(&differences, deficits[i] - deficits[j], conductance);
+            }
+        }
+        let Sums { mut below, mut ground, mut edges, ends, .. } = sums;
+        for (i, &present) in present.iter().enumerate() {
+            below[i] = below[i].max(Column::ZERO) * present * present.raised(1);
+            ground[i] = ground[i].max(Column::ZERO) * present;
+        }
+        for (edge, &[a, b]) in edges.iter_mut().zip(&ends) {
+            *edge = edge.max(Column::ZERO) * present[a as usize] * present[b as usize];
+        }
+        edges.shrink_to_fit();
+        Network::new(plan.clone(), &ends, edges, below, ground)
+    }
+}
+
+impl<'a, const N: usize> Sums<'a, N> {
+    fn new(present: &'a [Column<N>]) -> Self {
+        let (columns, edges) = (present.len(), 9 * present.len() / 2);
+        Self {
+            present,
+            below: vec![Column::ZERO; columns],
+            ground: vec![Column::ZERO; columns],
+            edges: Vec::with_capacity(edges),
+            ends: Vec::with_capacity(edges),
+            latest: vec![NONE; columns],
+            earlier: Vec::with_capacity(edges),
+        }
+    }
+
+    #[inline(always)]
+    fn edge(&mut self, a: usize, b: usize) -> &mut Column<N> {
+        let (first, second) = (a.min(b), a.max(b) as u32);
+        let mut edge = self.latest[first];
+        while edge != NONE && self.ends[edge as usize][1] != second {
+            edge = self.earlier[edge as usize];
+        }
+        if edge == NONE {
+            edge = self.edges.len() as u32;
+            self.earlier.push(std::mem::replace(&mut self.latest[first], edge));
+            self.ends.push([first as u32, second]);
+            self.edges.push(Column::ZERO);
+        }
+        &mut self.edges[edge as usize]
+    }
+
+    /// A level link, given the differences of its ends' weights and of their deficits.
+    #[inline(always)]
+    fn add_link(&mut self, differences: &[(usize, Column<N>)], of_deficits: Column<N>, conductance: Column<N>) {
+        for (k, &(a, difference)) in differences.iter().enumerate() {
+            let flow = conductance * difference;
+            self.ground[a] -= flow * of_deficits;
+            for &(b, other) in &differences[..k] {
+                *self.edge(a, b) -= flow * other;
+            }
+        }
+    }
+
+    /// A column's links to ground and between its own cells.
+    #[inline(always)]
+    fn add_column(&mut self, parents: &[(usize, Column<N>)], deficit: Column<N>, ground: Column<N>, below: Column<N>) {
+        let (sum, half) = (Column::ONE - deficit, below * 0.5);
+        let drained = below * (deficit.raised(1) - deficit);
+        for (k, &(a, upper_a)) in parents.iter().enumerate() {
+            let lower_a = upper_a.raised(1);
+            self.ground[a] += upper_a * (ground * sum + (drained - drained.lowered(1)));
+            self.below[a] += half * (upper_a * sum.raised(1) + lower_a * sum);
+            for &(b, upper_b) in &parents[..k] {
+                let lower_b = upper_b.raised(1);
+                let (step_a, step_b) = (upper_a - lower_a, upper_b - lower_b);
+                let mut in_upper = Column::ZERO - half * (upper_a * step_b + upper_b * step_a);
+                let mut in_lower = half * (lower_a * step_b + lower_b * step_a);
+                // Where one corner of the square is absent, its half of the slanting link goes round the other.
+                let (present_a, present_b) = (self.present[a], self.present[b]);
+                let from_a = half * upper_a * lower_b * (present_a.raised(1) - present_b);
+                let from_b = half * upper_b * lower_a * (present_b.raised(1) - present_a);
+                self.below[a] += from_a - from_b;
+                self.below[b] += from_b - from_a;
+                in_upper -= from_a + from_b;
+                in_lower += from_a + from_b;
+                *self.edge(a, b) += in_upper + in_lower.lowered(1) - ground * upper_a * upper_b;
+            }
+        }
     }
 }

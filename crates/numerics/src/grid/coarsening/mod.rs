@@ -1,8 +1,16 @@
-//! From one level to the next: the [`weights`] of the interpolation, and then the [`galerkin`] product.
+//! From one level to the next: which columns stay, the [`weights`] by which the others follow them, and then the
+//! [`galerkin`] product.
+//!
+//! A level's lines cut the grid into squares. A column on a line interpolates only from its own side of a square, and
+//! any other only from its own square, so every link of every level lies within one square. That bounds what any weight
+//! depends on: along a line of the coarsest level, on cells less than one spacing away.
+//!
+//! The columns at the squares' corners always stay. So does any that is too weakly tied to those, which is what lets
+//! the coarse levels see islands, lenses and channels. Along the coarsest [`lines`] that is settled beforehand.
 
-pub mod galerkin;
+pub(crate) mod galerkin;
 mod interpolation;
-pub mod weights;
+pub(crate) mod lines;
+pub(crate) mod weights;
 
-pub(crate) use interpolation::{Interpolation, ONE, corner};
-pub(crate) use weights::RingLines;
+pub(crate) use interpolation::Interpolation;

@@ -1,9 +1,12 @@
-//! The multigrid cycle on the coarser levels, all in single precision.
+//! The multigrid cycle, all in single precision. It smooths only on the way up, so that each visit to a level is a
+//! single pass over its memory.
 
+mod finest;
 mod krylov;
 mod level;
 mod multigrid;
 
-pub(crate) use krylov::Krylov;
-pub(crate) use level::{Level, Smoothing, inverse_pivots};
+pub(crate) use finest::Finest;
+pub(crate) use krylov::{Krylov, add_multiple};
+pub(crate) use level::{Level, Smoother, Smoothing};
 pub(crate) use multigrid::{Multigrid, Stage};

@@ -1,35 +1,29 @@
-//! A cycle over some levels. It smooths only on the way up, so that each visit to a level is a single pass.
+//! A cycle over the levels below the finest.
 
-use crate::grid::{
-    coarsening::Interpolation,
-    cycle::{Krylov, Level, Smoothing},
-    storage::Field,
-};
-
-const AT_THE_BOTTOM: Smoothing = Smoothing { sweeps: 2, omega: 1.0 };
+use super::{Krylov, Level};
+use crate::grid::{coarsening::Interpolation, network::Column};
 
 /// A level, and what a cycle does there.
-pub(crate) struct Stage {
-    pub level: Level,
+pub(crate) struct Stage<const N: usize> {
+    pub level: Level<N>,
     /// The interpolation from the next coarser level.
-    pub p: Interpolation,
-    pub smoothing: Smoothing,
+    pub p: Interpolation<N>,
     /// Whether it asks the next level for a second correction, as in a W-cycle.
     pub asks_twice: bool,
     /// If present, the cycle from here down only suggests directions to this, as in a K-cycle (Notay and Vassilevski,
     /// 2008).
-    pub krylov: Option<Krylov>,
+    pub krylov: Option<Krylov<N>>,
 }
 
-pub(crate) struct Multigrid {
+pub(crate) struct Multigrid<const N: usize> {
     /// From fine to coarse.
-    pub stages: Vec<Stage>,
+    pub stages: Vec<Stage<N>>,
     /// It is only smoothed: solving it is the business of the tier above.
-    pub bottom: Level,
+    pub bottom: Level<N>,
 }
 
-impl Multigrid {
-    pub fn first(&mut self) -> &mut Level {
+impl<const N: usize> Multigrid<N> {
+    pub fn first(&mut self) -> &mut Level<N> {
         first(&mut self.stages, &mut self.bottom)
     }
 
@@ -39,30 +33,43 @@ impl Multigrid {
     }
 
     /// Sets each level's `x` by interpolation from the bottom level's.
-    pub fn interpolate(&mut self) -> &Field<f32> {
+    pub fn interpolate(&mut self) -> &[Column<N>] {
         interpolate(&mut self.stages, &self.bottom.x)
+    }
+
+    /// Restricts a vector from the first level to the bottom one. The `b` of every level but the first is spoilt.
+    pub fn restrict_to_bottom<'a>(&'a mut self, first: &'a [Column<N>]) -> &'a [Column<N>] {
+        let (mut fine, mut above) = (first, None::<&Interpolation<N>>);
+        let levels = self.stages.iter_mut().map(|stage| (&mut stage.level, Some(&stage.p)));
+        for (level, p) in levels.chain([(&mut self.bottom, None)]) {
+            if let Some(above) = std::mem::replace(&mut above, p) {
+                above.restrict_all(&mut level.b, fine);
+                fine = &level.b;
+            }
+        }
+        fine
     }
 }
 
-fn first<'a>(stages: &'a mut [Stage], bottom: &'a mut Level) -> &'a mut Level {
+fn first<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a mut Level<N>) -> &'a mut Level<N> {
     stages.first_mut().map_or(bottom, |stage| &mut stage.level)
 }
 
-fn interpolate<'a>(stages: &'a mut [Stage], bottom: &'a Field<f32>) -> &'a Field<f32> {
+fn interpolate<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a [Column<N>]) -> &'a [Column<N>] {
     stages.iter_mut().rfold(bottom, |coarse, Stage { level, p, .. }| {
         p.prolong_all(&mut level.x, coarse);
         &level.x
     })
 }
 
-fn solve(stages: &mut [Stage], bottom: &mut Level, has_guess: bool) {
+fn solve<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Level<N>, has_guess: bool) {
     let Some(mut krylov) = stages.first_mut().and_then(|stage| stage.krylov.take()) else {
         return cycle(stages, bottom, has_guess);
     };
     if has_guess {
         interpolate(stages, &bottom.x);
     } else {
-        stages[0].level.x.clear();
+        stages[0].level.x.fill(Column::ZERO);
     }
     krylov.start(&mut stages[0].level, has_guess);
     loop {
@@ -75,21 +82,21 @@ fn solve(stages: &mut [Stage], bottom: &mut Level, has_guess: bool) {
     stages[0].krylov = Some(krylov);
 }
 
-fn cycle(stages: &mut [Stage], bottom: &mut Level, has_guess: bool) {
-    let Some((Stage { level, p, smoothing, asks_twice, .. }, coarser)) = stages.split_first_mut() else {
+fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Level<N>, has_guess: bool) {
+    let Some((Stage { level, p, asks_twice, .. }, coarser)) = stages.split_first_mut() else {
         if !has_guess {
-            bottom.x.clear();
+            bottom.x.fill(Column::ZERO);
         }
-        return bottom.pass(None, AT_THE_BOTTOM, None);
+        return bottom.smooth();
     };
     p.restrict_all(&mut first(coarser, bottom).b, &level.b);
     solve(coarser, bottom, has_guess);
-    level.x.clear();
+    level.x.fill(Column::ZERO);
     if *asks_twice {
-        let (Level { x, b, .. }, mut merged) = (first(coarser, bottom), p.scratch());
-        b.clear();
-        level.pass(Some((p, x)), *smoothing, Some(&mut |row, r| p.restrict(b, row, r, &mut merged)));
+        let Level { x, b, .. } = first(coarser, bottom);
+        b.fill(Column::ZERO);
+        level.correct(p, x, Some(b));
         solve(coarser, bottom, false);
     }
-    level.pass(Some((p, &first(coarser, bottom).x)), *smoothing, None);
+    level.correct(p, &first(coarser, bottom).x, None);
 }

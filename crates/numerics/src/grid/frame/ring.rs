@@ -1,99 +1,78 @@
 //! The boundary values around a frame.
 //!
-//! The ring lies on coarse lines, and its cells follow the coarse values linearly. What they differ by is their
-//! *detail*, which their owners send. So a frame can move its ring to newer coarse values than the owners had.
+//! The ring lies on coarse lines, and its cells follow the coarse values on those lines by weights that the frame and
+//! the cells' owner both know. What they differ by is their *detail*, which the owner sends. So a frame can move its
+//! ring to newer coarse values than the owner had.
 
-use super::{Shape, finest::Finest};
-use crate::grid::{coarsening::Interpolation, storage::Field};
-
-/// A cell on a coarse line, between two of a frame's coarse cells.
+/// A cell on a coarse line, and the two coarse points that it follows.
 #[derive(Clone, Copy)]
-pub(super) struct Between {
-    ends: [u32; 2],
-    along: f64,
+pub(super) struct Follower {
+    pub slot: u32,
+    pub points: [u32; 2],
+    pub weights: [f32; 2],
+    /// About that to each of its neighbours.
+    pub conductance: f32,
 }
 
-impl Between {
-    pub fn new(shape: &Shape, (row, column): (usize, usize), layer: usize) -> Self {
-        let (extent, spacing) = (shape.coarse_extent(), shape.spacing);
-        let part = |at: usize, length: usize| match at % spacing {
-            0 => 0.0,
-            past => past as f64 / spacing.min(length - 1 - (at - past)) as f64,
-        };
-        let ends = [(row / spacing, column / spacing), (row.div_ceil(spacing), column.div_ceil(spacing))];
-        Self {
-            ends: ends.map(|(row, column)| extent.index(row, column, layer) as u32),
-            along: part(row, shape.rows.all.len()) + part(column, shape.columns.all.len()),
-        }
-    }
-
-    /// The coarse values interpolated linearly, so many layers further down.
+impl Follower {
     #[inline]
-    pub fn straight(self, coarse: &[f64], down: usize) -> f64 {
-        let [first, second] = self.ends.map(|end| coarse[end as usize + down]);
-        first + self.along * (second - first)
+    fn interpolate(&self, coarse: &[f64]) -> f64 {
+        let [first, second] = self.points.map(|point| coarse[point as usize]);
+        f64::from(self.weights[0]) * first + f64::from(self.weights[1]) * second
     }
 }
 
-/// All that moving one cell takes. Half the ring runs across the rows of memory, where each look-up is a cache miss.
-struct Tie {
-    between: Between,
-    /// Its position and that of the next cell inwards, on the finest level.
-    outside: u32,
-    inside: u32,
-    conductance: f32,
-    /// That cell's parents off the ring, by their positions on the next level, and its weights.
-    parents: [(u32, f32); 2],
-}
-
-pub(super) struct Ring {
-    ties: Vec<Tie>,
-    /// In the order of [`Shape::ring`], and then by layer.
-    pub detail: Vec<f64>,
-    /// What it was when the ring was last set.
+/// What a frame exchanges with one neighbour. Both list their cells by row, then column, then layer.
+struct Side {
+    /// The neighbour's cells on the frame's ring, and the frame's own on the neighbour's.
+    imports: Vec<Follower>,
+    exports: Vec<Follower>,
+    /// The imports' latest detail, and what it was when the ring was last set.
+    detail: Vec<f64>,
     applied: Vec<f64>,
 }
 
+pub(super) struct Ring(Vec<Side>);
+
 impl Ring {
-    pub fn new(shape: &Shape, finest: &Finest, p: &Interpolation, next: &Field<f32>) -> Self {
-        let (lines, coarse_lines, mut ties) = (shape.ring_lines(0), shape.ring_lines(1), Vec::new());
-        for place @ (row, column) in shape.ring().into_iter().map(|place| shape.local(place)) {
-            let inwards = |line: usize| if line == 0 { 1 } else { line - 1 };
-            let inside = if lines.rows.contains(&row) { (inwards(row), column) } else { (row, inwards(column)) };
-            for layer in 0..shape.layers {
-                let (mut parents, mut count) = ([(0, 0.0); 2], 0);
-                p.for_each_parent([inside.0, inside.1, layer], |row, column, weight| {
-                    if !coarse_lines.rows.contains(&row) && !coarse_lines.columns.contains(&column) {
-                        (parents[count], count) = ((next.position(row, column, layer) as u32, weight), count + 1);
-                    }
-                });
-                ties.push(Tie {
-                    between: Between::new(shape, place, layer),
-                    outside: finest.x.position(row, column, layer) as u32,
-                    inside: finest.x.position(inside.0, inside.1, layer) as u32,
-                    conductance: finest.conductance(place, inside, layer),
-                    parents,
-                });
-            }
+    /// From each neighbour's imports and exports.
+    pub fn new(sides: impl Iterator<Item = [Vec<Follower>; 2]>) -> Self {
+        let side = |[imports, exports]: [Vec<Follower>; 2]| {
+            let detail = vec![0.0; imports.len()];
+            Side { imports, exports, applied: detail.clone(), detail }
+        };
+        Self(sides.map(side).collect())
+    }
+
+    pub fn clear(&mut self) {
+        self.0.iter_mut().for_each(|side| side.detail.fill(0.0));
+    }
+
+    pub fn import(&mut self, neighbour: usize, detail: &[f64]) {
+        let side = &mut self.0[neighbour];
+        if detail.len() == side.detail.len() {
+            side.detail.copy_from_slice(detail);
         }
-        Self { detail: vec![0.0; ties.len()], applied: vec![0.0; ties.len()], ties }
+    }
+
+    pub fn export(&self, neighbour: usize, x: &[f64], coarse: &[f64]) -> Vec<f64> {
+        self.0[neighbour].exports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect()
     }
 
     /// The sum of the squared inflows that setting it would cause.
     pub fn pending_squared(&self) -> f64 {
-        let changes = self.detail.iter().zip(&self.applied).map(|(new, old)| new - old);
-        self.ties.iter().zip(changes).map(|(tie, change)| (f64::from(tie.conductance) * change).powi(2)).sum()
+        let cells = self.0.iter().flat_map(|side| side.imports.iter().zip(&side.detail).zip(&side.applied));
+        cells.map(|((cell, new), old)| (f64::from(cell.conductance) * (new - old)).powi(2)).sum()
     }
 
-    /// Gives the ring its latest detail, and the residual and its restriction the effect of that.
-    pub fn set(&mut self, coarse: &[f64], finest: &mut Finest, restricted: &mut Field<f32>) {
-        self.applied.copy_from_slice(&self.detail);
-        let (x, r, restricted) = (finest.x.all_mut(), finest.r.all_mut(), restricted.all_mut());
-        for (tie, detail) in self.ties.iter().zip(&self.detail) {
-            let new = tie.between.straight(coarse, 0) + detail;
-            let inflow = tie.conductance * (new - std::mem::replace(&mut x[tie.outside as usize], new)) as f32;
-            r[tie.inside as usize] += inflow;
-            tie.parents.iter().for_each(|&(parent, weight)| restricted[parent as usize] += weight * inflow);
+    /// Gives the ring its latest detail, and notes in `rises` how far that moves each of its cells.
+    pub fn set(&mut self, coarse: &[f64], x: &mut [f64], rises: &mut [f32]) {
+        for side in &mut self.0 {
+            side.applied.copy_from_slice(&side.detail);
+            for (cell, detail) in side.imports.iter().zip(&side.detail) {
+                let new = cell.interpolate(coarse) + detail;
+                rises[cell.slot as usize] = (new - std::mem::replace(&mut x[cell.slot as usize], new)) as f32;
+            }
         }
     }
 }

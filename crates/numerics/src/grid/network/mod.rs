@@ -1,0 +1,121 @@
+//! A level's matrix, as a network: a conductance between each pair of linked cells, and one from each cell to ground.
+//!
+//! Flows are conductances times *differences* of heads. Rounding them cannot make a leak, as rounding a diagonal would,
+//! so the whole cycle can be in single precision.
+
+mod column;
+mod ladder;
+mod plan;
+
+pub(crate) use column::{Column, TINY};
+pub(crate) use ladder::Ladder;
+pub use plan::{Place, Plan};
+
+/// One cell's conductances, none of them negative. All are zero if the cell is absent.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Cell {
+    /// To heads that are given: the sum of the cell's row of the matrix.
+    pub ground: f32,
+    pub below: f32,
+    pub east: f32,
+    pub south: f32,
+    /// To all four of its neighbours in its layer.
+    pub sideways: f32,
+    /// False if it is absent, or only carries the flow between the cells above and below it.
+    pub is_unknown: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Link {
+    to: u32,
+    edge: u32,
+}
+
+pub(crate) struct Network<const N: usize> {
+    pub plan: Plan,
+    /// Each column's links, by compressed rows.
+    starts: Vec<u32>,
+    links: Vec<Link>,
+    /// For each edge, which joins two columns layer by layer.
+    edges: Vec<Column<N>>,
+    /// For each column.
+    pub below: Vec<Column<N>>,
+    pub ground: Vec<Column<N>>,
+}
+
+impl<const N: usize> Network<N> {
+    pub fn new(
+        plan: Plan,
+        ends: &[[u32; 2]],
+        edges: Vec<Column<N>>,
+        below: Vec<Column<N>>,
+        ground: Vec<Column<N>>,
+    ) -> Self {
+        let mut starts = vec![0_u32; plan.places.len() + 2];
+        ends.as_flattened().iter().for_each(|&end| starts[end as usize + 2] += 1);
+        (2..starts.len()).for_each(|i| starts[i] += starts[i - 1]);
+        let mut links = vec![Link::default(); 2 * ends.len()];
+        for (edge, &[a, b]) in (0..).zip(ends) {
+            for (from, to) in [(a, b), (b, a)] {
+                let next = &mut starts[from as usize + 1];
+                links[std::mem::replace(next, *next + 1) as usize] = Link { to, edge };
+            }
+        }
+        starts.pop();
+        Self { plan, starts, links, edges, below, ground }
+    }
+
+    pub fn len(&self) -> usize {
+        self.below.len()
+    }
+
+    /// A column's neighbours, and the conductances to them.
+    #[inline(always)]
+    pub fn links(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
+        let links = &self.links[self.starts[i] as usize..self.starts[i + 1] as usize];
+        links.iter().map(|link| (link.to as usize, self.edges[link.edge as usize]))
+    }
+
+    /// Sets one cell's conductances on the finest level.
+    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell) {
+        (self.ground[i].0[layer], self.below[i].0[layer]) = (cell.ground, cell.below);
+        let here = self.plan.places[i];
+        for link in &self.links[self.starts[i] as usize..self.starts[i + 1] as usize] {
+            let there = self.plan.places[link.to as usize];
+            if there > here {
+                self.edges[link.edge as usize].0[layer] = if there[0] == here[0] { cell.east } else { cell.south };
+            }
+        }
+    }
+
+    /// The equations of a column whose neighbours' heads are given.
+    #[inline(always)]
+    pub fn ladder(&self, i: usize) -> Ladder<N> {
+        let mut tied = self.ground[i];
+        for (_, conductance) in self.links(i) {
+            tied += conductance;
+        }
+        Ladder::new(tied, self.below[i])
+    }
+
+    /// `b` and what would flow into a column from its neighbours, were its own heads zero.
+    #[inline(always)]
+    pub fn inflow(&self, i: usize, mut b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
+        for (j, conductance) in self.links(i) {
+            b += conductance * heads(j);
+        }
+        b
+    }
+
+    /// One column of `A x`.
+    #[inline(always)]
+    pub fn outflow(&self, i: usize, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
+        let here = heads(i);
+        let downwards = self.below[i] * (here - here.raised(1));
+        let mut outflow = self.ground[i] * here + (downwards - downwards.lowered(1));
+        for (j, conductance) in self.links(i) {
+            outflow += conductance * (here - heads(j));
+        }
+        outflow
+    }
+}

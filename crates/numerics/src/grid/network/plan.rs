@@ -1,0 +1,85 @@
+//! Where a level's columns stand, in the order in which its smoother visits them.
+
+use std::ops::Range;
+
+use crate::grid::Shape;
+
+/// A row and a column of the whole grid.
+pub type Place = [u32; 2];
+
+/// Columns are numbered band by band. A band is as tall as the level's spacing, so links join only bands that touch.
+#[derive(Clone)]
+pub struct Plan {
+    pub places: Vec<Place>,
+    pub(crate) bands: Vec<Band>,
+    /// The distance between the level's lines, which is a power of two.
+    pub(crate) spacing: u32,
+}
+
+/// A band's columns: the two colours of a chessboard, and then those on the ring, which hold boundary values.
+#[derive(Clone, Copy)]
+pub(crate) struct Band([u32; 4]);
+
+impl Band {
+    #[inline]
+    pub fn colour(self, colour: usize) -> Range<usize> {
+        self.0[colour] as usize..self.0[colour + 1] as usize
+    }
+
+    #[inline]
+    pub fn free(self) -> Range<usize> {
+        self.0[0] as usize..self.0[2] as usize
+    }
+
+    #[inline]
+    pub fn ring(self) -> Range<usize> {
+        self.colour(2)
+    }
+
+    #[inline]
+    pub fn all(self) -> Range<usize> {
+        self.0[0] as usize..self.0[3] as usize
+    }
+}
+
+impl Plan {
+    /// The finest level of a frame.
+    pub fn new(shape: &Shape, has_cells: impl Fn(Place) -> bool) -> Self {
+        Self::ordered(shape, &Vec::from_iter(shape.places().filter(|&place| has_cells(place))), 1).0
+    }
+
+    /// Also returns the number that each of the places is given. Any two frames put their common columns in the same
+    /// order, so that they round their sums alike.
+    pub(crate) fn ordered(shape: &Shape, places: &[Place], spacing: u32) -> (Self, Vec<u32>) {
+        let level = spacing.ilog2();
+        let first = shape.reach()[0].start() >> level;
+        let group = |place @ [row, column]: Place| {
+            let colour = if shape.is_on_ring(place) { 2 } else { ((row >> level) + (column >> level) + 1) % 2 };
+            (3 * ((row >> level) - first) + colour) as usize
+        };
+        let mut starts = vec![0_u32; 3 * ((shape.reach()[0].end() >> level) - first + 1) as usize + 1];
+        places.iter().for_each(|&place| starts[group(place) + 1] += 1);
+        (1..starts.len()).for_each(|group| starts[group] += starts[group - 1]);
+        let bands = starts.array_windows().step_by(3).copied().map(Band).collect();
+        let mut ordered = vec![[0; 2]; places.len()];
+        let number = |&place: &Place| {
+            let next = &mut starts[group(place)];
+            ordered[*next as usize] = place;
+            std::mem::replace(next, *next + 1)
+        };
+        let numbers = places.iter().map(number).collect();
+        (Self { places: ordered, bands, spacing }, numbers)
+    }
+
+    /// The columns on the ring.
+    pub(crate) fn ring(&self) -> impl Iterator<Item = usize> {
+        self.bands.iter().flat_map(|band| band.ring())
+    }
+
+    /// A table for finding the column at a place, if there is one.
+    pub fn finder(&self, shape: &Shape) -> impl Fn(Place) -> Option<usize> + use<> {
+        let (shape, mut numbers) = (shape.clone(), vec![u32::MAX; shape.area()]);
+        (0..).zip(&self.places).for_each(|(number, &place)| numbers[shape.index(place).expect("it is inside")] = number);
+        move |place| Some(numbers[shape.index(place)?]).filter(|&number| number != u32::MAX).map(|at| at as usize)
+    }
+}
