@@ -11,6 +11,7 @@
 
 use super::weights::Coarsening;
 use crate::grid::{
+    Shape,
     network::{Column, Network},
     vectorised,
 };
@@ -30,18 +31,26 @@ struct Sums<'a, const N: usize> {
 }
 
 vectorised! {
-    /// `present` is 1 for each coarse cell that exists.
-    pub(crate) fn coarser<const N: usize>(a: &Network<N>, coarsening: &Coarsening<N>, present: &[Column<N>]) -> Network<N> {
+    /// `present` is 1 for each coarse cell that exists. With a `tile`, only its cells and the faces after them count.
+    pub(crate) fn coarser<const N: usize>(
+        a: &Network<N>,
+        coarsening: &Coarsening<N>,
+        present: &[Column<N>],
+        tile: Option<&Shape>,
+    ) -> Network<N> {
         let (Coarsening { p, deficits, plan, .. }, mut sums) = (coarsening, Sums::new(present));
         let (mut own, mut differences) = (Vec::new(), Vec::new());
         for i in 0..a.len() {
+            if tile.is_some_and(|tile| !tile.owns(a.plan.places[i])) {
+                continue;
+            }
             own.clear();
             for parent in p.row(i) {
                 own.push(parent);
             }
             sums.add_column(&own, deficits[i], a.ground[i], a.below[i]);
             for (j, conductance) in a.links(i) {
-                if j < i {
+                if a.plan.places[j] < a.plan.places[i] {
                     continue;
                 }
                 differences.clone_from(&own);

@@ -54,6 +54,9 @@ struct Chooser<'a, const N: usize> {
     deficits: Vec<Column<N>>,
     /// The present column's pulls.
     pulls: Vec<(usize, Column<N>)>,
+    weights: Vec<Column<N>>,
+vert: usize,    drag: f32,
+    trim: f32,
     least: f32,
     across: bool,
 }
@@ -72,8 +75,11 @@ vectorised! {
         for lines in [1, 0] {
             for i in 0..a.len() {
                 if lines_through(places[i], side) == lines && chooser.status[i] == Status::Undecided {
-                    let may_stay = matches!(keep, Keep::AtLeast(_)) && lines_through(places[i], shape.spacing) == 0;
-                    chooser.decide(i, side, may_stay);
+                    if shape.is_on_ring(places[i]) {
+                        chooser.follow_ring(i, shape);
+                    } else {
+                        chooser.decide(i, side, matches!(keep, Keep::AtLeast(_)));
+                    }
                 }
             }
         }
@@ -87,7 +93,7 @@ impl<'a, const N: usize> Chooser<'a, N> {
         let (parents, weights) = (Vec::with_capacity(entries), Vec::with_capacity(entries));
         let p = Interpolation { spans: vec![0..0; a.len()], parents, weights };
         let (status, deficits) = (vec![Status::Undecided; a.len()], vec![Column::ZERO; a.len()]);
-        Self { a, present, status, p, deficits, pulls: Vec::new(), least: knob("LEAST", 0.05), across: knob("ACROSS", 1.0) > 0.0 }
+        Self { a, present, status, p, deficits, pulls: Vec::new(), weights: Vec::new(), trim: knob("TRIM", 0.01), drag: knob("DRAG", 30.0), vert: knob("VERT", 1.0) as usize, least: knob("LEAST", 0.05), across: knob("ACROSS", 1.0) > 0.0 }
     }
 
     #[inline(always)]
@@ -123,31 +129,71 @@ impl<'a, const N: usize> Chooser<'a, N> {
             tied += pull;
         }
         let ladder = Ladder::new(tied, a.below[i]);
-        let (deficit, mut to_present) = (ladder.heads(grounded), Column::ZERO);
-        for (parent, pull) in &mut self.pulls {
-            *pull = ladder.heads(*pull);
-            to_present += *pull * self.present[*parent];
+        let (deficit, mut sum, mut is_complete) = (ladder.heads(grounded), Column::ZERO, true);
+        self.weights.clear();
+        for &(parent, pull) in &self.pulls {
+            let weight = ladder.heads(pull);
+            self.weights.push(weight);
+            sum += weight;
+            is_complete &= !self.present[parent].falls_below(self.present[i]);
         }
-        if may_stay && self.is_adrift(i, tied, all, to_present + deficit) {
+        let usable = if is_complete { sum } else { self.confine(i, tied) };
+        let trimmed = self.trim(usable);
+        if may_stay && (usable.falls_below(sum * self.least) || self.is_adrift(i, tied, all) || self.would_drag(all)) {
             self.status[i] = Status::Coarse;
         } else {
-            self.record(i, deficit, to_present);
+            self.record(i, deficit, trimmed);
         }
     }
 
-    /// A parent may lack a layer that the column has, and the other parents then make up its weight. If all of them lack
-    /// it the weights stand, since a cell with none would act as a leak on the coarser levels.
-    #[inline(always)]
-    fn record(&mut self, i: usize, deficit: Column<N>, to_present: Column<N>) {
-        let (is_orphan, mut sum) = (to_present.less_than(Column([NEGLIGIBLE; N])), Column::ZERO);
-        for (parent, weight) in &mut self.pulls {
-            *weight = *weight * self.present[*parent].max(is_orphan);
+    /// A column on the ring follows only its neighbours there, and only layer by layer, much as it does when its detail
+    /// is taken. Each has a coarse column on one side or both, or it would have been marked.
+    fn follow_ring(&mut self, i: usize, shape: &Shape) {
+        let Self { a, status, pulls, weights, .. } = self;
+        let (places, mut sum) = (&a.plan.places, Column::ZERO);
+        let is_beside = |k: usize| shape.is_on_ring(places[k]) && (0..2).any(|axis| places[k][axis] == places[i][axis]);
+        pulls.clear();
+        pulls.extend(a.links(i).filter(|&(k, _)| status[k] == Status::Coarse && is_beside(k)));
+        pulls.iter().for_each(|&(_, pull)| sum += pull);
+        weights.clear();
+        weights.extend(pulls.iter().map(|&(_, pull)| pull / sum.nonzero()));
+        self.record(i, Column::ZERO, sum / sum.nonzero());
+    }
+
+    /// A parent may lack a layer that the column has. Its weight is then held at zero in that layer, which lowers it in
+    /// the layers that are tied to that one too. Returns the sum of the weights.
+    #[cold]
+    fn confine(&mut self, i: usize, tied: Column<N>) -> Column<N> {
+        let (below, mut sum) = (self.a.below[i], Column::ZERO);
+        for (&(parent, pull), weight) in self.pulls.iter().zip(&mut self.weights) {
+            let present = self.present[parent];
+            let within = below * present * present.raised(1);
+            let to_held = (below - within) + (below - within).lowered(1);
+            *weight = Ladder::new(tied + to_held, within).heads(pull * present);
             sum += *weight;
         }
+        sum
+    }
+
+    /// Takes a little off every weight, which removes the smallest. A gravel that followed a clay by a thousandth would
+    /// make a pair of large conductances to it, of opposite signs, and dropping the negative one would tie the two.
+    #[inline(always)]
+    fn trim(&mut self, sum: Column<N>) -> Column<N> {
+        let mut left = Column::ZERO;
+        for weight in &mut self.weights {
+            *weight = (*weight - sum * self.trim).max(Column::ZERO);
+            left += *weight;
+        }
+        left
+    }
+
+    /// Scales the weights so that they and the deficit add up to 1.
+    #[inline(always)]
+    fn record(&mut self, i: usize, deficit: Column<N>, sum: Column<N>) {
         let follows = Column([NEGLIGIBLE; N]).less_than(sum);
         let deficit = deficit * follows + (Column::ONE - follows);
         let (scale, start) = ((Column::ONE - deficit) / sum.nonzero(), self.p.parents.len() as u32);
-        for &(parent, weight) in &self.pulls {
+        for (&(parent, _), &weight) in self.pulls.iter().zip(&self.weights) {
             self.p.parents.push(parent as u32);
             self.p.weights.push(weight * scale);
         }
@@ -176,10 +222,26 @@ impl<'a, const N: usize> Chooser<'a, N> {
 
     /// Whether some cell would hardly follow its parents, were its other neighbours held at zero.
     #[inline(always)]
-    fn is_adrift(&self, i: usize, tied: Column<N>, all: Column<N>, weights: Column<N>) -> bool {
+    fn is_adrift(&self, i: usize, tied: Column<N>, all: Column<N>) -> bool {
         let least = self.present[i] * self.least;
-        weights.falls_below(least)
-            || tied.falls_below(all * self.least) && Ladder::new(all, self.a.below[i]).heads(tied).falls_below(least)
+        // Most cells are tied well enough within their own layers, which is quick to see.
+        tied.falls_below(all.nonzero() * least) && Ladder::new(all, self.a.below[i]).heads(tied).falls_below(least)
+    }
+
+    /// Whether some cell would follow a parent that is far less conductive than itself, and so drag that along.
+    #[inline(always)]
+    fn would_drag(&self, all: Column<N>) -> bool {
+        let mut drags = false;
+        for (&(parent, pull), &weight) in self.pulls.iter().zip(&self.weights) {
+            let below = self.a.below[parent];
+            let (mut up, mut down) = (pull, pull);
+            for _ in 0..self.vert {
+                down = pull + below.in_series(down.raised(1));
+                up = pull + below.in_series(up).lowered(1);
+            }
+            drags |= (up.max(down) * self.drag).falls_below(weight * weight * all);
+        }
+        drags
     }
 
     fn finish(self, shape: &Shape, side: u32) -> Coarsening<N> {

@@ -1,11 +1,13 @@
 //! The multigrid cycle, all in single precision. It smooths only on the way up, so that each visit to a level is a
 //! single pass over its memory.
 
+mod bottom;
 mod finest;
 mod krylov;
 mod level;
 mod multigrid;
 
+pub(crate) use bottom::Bottom;
 pub(crate) use finest::Finest;
 pub(crate) use krylov::{Krylov, add_multiple};
 pub(crate) use level::{Level, Smoother, Smoothing};

@@ -1,6 +1,6 @@
 //! A cycle over the levels below the finest.
 
-use super::{Krylov, Level};
+use super::{Bottom, Krylov, Level};
 use crate::grid::{coarsening::Interpolation, network::Column};
 
 /// A level, and what a cycle does there.
@@ -18,8 +18,7 @@ pub(crate) struct Stage<const N: usize> {
 pub(crate) struct Multigrid<const N: usize> {
     /// From fine to coarse.
     pub stages: Vec<Stage<N>>,
-    /// It is only smoothed: solving it is the business of the tier above.
-    pub bottom: Level<N>,
+    pub bottom: Bottom<N>,
 }
 
 impl<const N: usize> Multigrid<N> {
@@ -34,14 +33,14 @@ impl<const N: usize> Multigrid<N> {
 
     /// Sets each level's `x` by interpolation from the bottom level's.
     pub fn interpolate(&mut self) -> &[Column<N>] {
-        interpolate(&mut self.stages, &self.bottom.x)
+        interpolate(&mut self.stages, &self.bottom.level.x)
     }
 
     /// Restricts a vector from the first level to the bottom one. The `b` of every level but the first is spoilt.
     pub fn restrict_to_bottom<'a>(&'a mut self, first: &'a [Column<N>]) -> &'a [Column<N>] {
         let (mut fine, mut above) = (first, None::<&Interpolation<N>>);
         let levels = self.stages.iter_mut().map(|stage| (&mut stage.level, Some(&stage.p)));
-        for (level, p) in levels.chain([(&mut self.bottom, None)]) {
+        for (level, p) in levels.chain([(&mut self.bottom.level, None)]) {
             if let Some(above) = std::mem::replace(&mut above, p) {
                 above.restrict_all(&mut level.b, fine);
                 fine = &level.b;
@@ -51,8 +50,8 @@ impl<const N: usize> Multigrid<N> {
     }
 }
 
-fn first<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a mut Level<N>) -> &'a mut Level<N> {
-    stages.first_mut().map_or(bottom, |stage| &mut stage.level)
+fn first<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a mut Bottom<N>) -> &'a mut Level<N> {
+    stages.first_mut().map_or(&mut bottom.level, |stage| &mut stage.level)
 }
 
 fn interpolate<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a [Column<N>]) -> &'a [Column<N>] {
@@ -62,12 +61,12 @@ fn interpolate<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a [Colu
     })
 }
 
-fn solve<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Level<N>, has_guess: bool) {
+fn solve<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_guess: bool) {
     let Some(mut krylov) = stages.first_mut().and_then(|stage| stage.krylov.take()) else {
         return cycle(stages, bottom, has_guess);
     };
     if has_guess {
-        interpolate(stages, &bottom.x);
+        interpolate(stages, &bottom.level.x);
     } else {
         stages[0].level.x.fill(Column::ZERO);
     }
@@ -82,10 +81,10 @@ fn solve<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Level<N>, has_gue
     stages[0].krylov = Some(krylov);
 }
 
-fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Level<N>, has_guess: bool) {
+fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_guess: bool) {
     let Some((Stage { level, p, asks_twice, .. }, coarser)) = stages.split_first_mut() else {
         if !has_guess {
-            bottom.x.fill(Column::ZERO);
+            bottom.level.x.fill(Column::ZERO);
         }
         return bottom.smooth();
     };

@@ -16,7 +16,7 @@ pub struct CoarseMatrix {
 impl CoarseMatrix {
     /// Cuts it from the frame's coarsest level. A link belongs to the tile that owns the first row and column of its ends.
     pub(super) fn cut_from<const N: usize>(a: &Network<N>, shape: &Shape, points: &Points) -> Self {
-        let (softness, places) = (knob("SOFT", 0.93).powi(shape.depth() as i32), &a.plan.places);
+        let softness = knob("SOFT", 0.93).powi(shape.depth() as i32);
         let mut matrix = Self::default();
         for (i, layer) in (0..a.len()).flat_map(|i| (0..N).map(move |layer| (i, layer))) {
             let Some(point) = points.of(i * N + layer) else { continue };
@@ -24,10 +24,9 @@ impl CoarseMatrix {
                 let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
                 Some((point, other, softness * conductance))
             };
-            let is_own = |j: usize| i < j && shape.owns([0, 1].map(|axis| places[i][axis].min(places[j][axis])));
-            let own_links = a.links(i).filter(|&(j, _)| is_own(j));
+            let own_links = a.links(i).filter(|&(j, _)| i < j);
             matrix.sideways.extend(own_links.filter_map(|(j, conductance)| link(j * N + layer, conductance.0[layer])));
-            if shape.owns(places[i]) {
+            {
                 matrix.upright.extend(link(i * N + (layer + 1) % N, a.below[i].0[layer]));
                 // The margin covers the rounding of a row's sum by the tier above.
                 let all: f32 = a.links(i).map(|(_, conductance)| conductance.0[layer]).sum::<f32>() + a.below[i].0[layer];

@@ -6,13 +6,10 @@ use super::{CoarseMatrix, Shape, border::Border, points::Points};
 use crate::grid::{
     Cell,
     coarsening::{galerkin, weights},
-    cycle::{Finest, Krylov, Level, Multigrid, Smoother, Smoothing, Stage, add_multiple},
+    cycle::{Bottom, Finest, Krylov, Level, Multigrid, Smoother, Smoothing, Stage, add_multiple},
     knob,
     network::{Column, Network},
 };
-
-/// A private column has no coarse value, and is relaxed this often towards its neighbours' instead.
-const PRIVATE_SWEEPS: usize = 3;
 
 /// [`Levels`] of any width. Vectors have a number for each slot.
 pub(super) trait AnyLevels: Send {
@@ -47,10 +44,11 @@ pub(super) struct Levels<const N: usize> {
     pub present: Vec<Column<N>>,
     /// For each level but the coarsest, which of its columns are on the next.
     pub stays: Vec<Vec<bool>>,
-    pub private: Vec<usize>,
+    pub on_lines: Vec<bool>,
     pub border: Border<N>,
     pub shape: Shape,
     pub over: f32,
+    pub on_tile: Network<N>,
 }
 
 /// A network's coarsenings, down to the frame's coarsest level.
@@ -60,6 +58,7 @@ pub(super) struct Descent<const N: usize> {
     pub stays: Vec<Vec<bool>>,
     /// For each of the coarsest columns, its number on the finest level.
     pub origins: Vec<u32>,
+    pub on_tile: Network<N>,
 }
 
 impl<const N: usize> Descent<N> {
@@ -68,10 +67,12 @@ impl<const N: usize> Descent<N> {
         finest: &Network<N>,
         present: &[Column<N>],
         shape: &Shape,
+        on_lines: &[bool],
         coarsen: impl Fn(usize, &[u32], &Network<N>, &[Column<N>]) -> weights::Coarsening<N>,
     ) -> Self {
         let (mut networks, mut interpolations, mut stays) = (Vec::<Network<N>>::new(), Vec::new(), Vec::new());
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
+        let mut on_tile: Option<Network<N>> = None;
         for depth in 0..shape.depth() {
             let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_deref().unwrap_or(present));
             let coarsening = coarsen(depth, &origins, a, present);
@@ -79,7 +80,9 @@ impl<const N: usize> Descent<N> {
             coarsening.kept.iter().for_each(|&i| is_kept[i as usize] = true);
             origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
             let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
-            networks.push(galerkin::coarser(a, &coarsening, &present));
+            let tile = on_tile.is_none().then_some(shape);
+            on_tile = Some(galerkin::coarser(on_tile.as_ref().unwrap_or(finest), &coarsening, &present, tile));
+            networks.push(galerkin::coarser(a, &coarsening, &present, None));
             interpolations.push(coarsening.p);
             stays.push(is_kept);
             coarser_present = Some(present);
@@ -88,6 +91,9 @@ impl<const N: usize> Descent<N> {
             eprintln!("{} {:?} of {}", finest.len(), Vec::from_iter(networks.iter().map(|a| a.len())), shape.area() / 256);
         }
         let bottom = Level::new(networks.pop().expect("a frame has a coarser level"), Smoothing { sweeps: knob("BOTTOM", 2.0) as usize, omega: 1.0 });
+        let is_private = |&i: &usize| !on_lines[origins[i] as usize] && !shape.touches(bottom.a().plan.places[i]);
+        let private = (0..origins.len()).filter(is_private).collect();
+        let bottom = Bottom::new(bottom, private);
         let p = interpolations.remove(0);
         // The first coarser level is too large to visit often, but one visit is too few. The second fits in the cache,
         // so it is solved well.
@@ -98,17 +104,7 @@ impl<const N: usize> Descent<N> {
             asks_twice: knob(&format!("W{depth}"), f32::from(depth == 1)) > 0.0,
         };
         let stages = networks.into_iter().zip(interpolations).zip(1..).map(stage).collect();
-        Self { p, coarser: Multigrid { stages, bottom }, stays, origins }
-    }
-}
-
-impl<const N: usize> Levels<N> {
-    fn load(&mut self, news: &[f32]) {
-        let Level { smoother, x, .. } = &mut self.coarser.bottom;
-        x.copy_from_slice(cast_slice(news));
-        for &i in std::iter::repeat_n(&self.private, PRIVATE_SWEEPS).flatten() {
-            x[i] = smoother.solve(i, Column::ZERO, |j| x[j]);
-        }
+        Self { p, coarser: Multigrid { stages, bottom }, stays, origins, on_tile: on_tile.unwrap() }
     }
 }
 
@@ -134,7 +130,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
         let b = &mut self.coarser.first().b;
         add_multiple(b, 1.0, &self.own_residual);
         b.iter_mut().for_each(|b| *b = *b * self.over);
-        self.load(news);
+        self.coarser.bottom.load(cast_slice(news));
         self.coarser.solve();
         let Level { x: correction, b, .. } = self.coarser.first();
         let mut restricted = [&mut b[..], &mut self.own_residual];
@@ -143,7 +139,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn interpolate(&mut self, news: &[f32]) -> Vec<f32> {
-        self.load(news);
+        self.coarser.bottom.load(cast_slice(news));
         let mut moves = vec![0.0; N * self.finest.smoother.a.len()];
         self.finest.p.prolong_all(cast_slice_mut(&mut moves), self.coarser.interpolate());
         moves
@@ -157,7 +153,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn coarse_matrix(&self, shape: &Shape, points: &Points) -> CoarseMatrix {
-        CoarseMatrix::cut_from(self.coarser.bottom.a(), shape, points)
+        CoarseMatrix::cut_from(&self.on_tile, shape, points)
     }
 
     fn replace(&mut self, cells: &mut dyn Iterator<Item = (usize, Cell)>) {
@@ -172,7 +168,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
         let coarsen = |depth: usize, _: &[u32], a: &Network<N>, present: &[Column<N>]| {
             weights::coarsen(a, present, shape, weights::Keep::Only(&self.stays[depth]))
         };
-        let descent = Descent::new(&self.finest.smoother.a, &self.present, shape, coarsen);
-        (self.finest.p, self.coarser) = (descent.p, descent.coarser);
+        let descent = Descent::new(&self.finest.smoother.a, &self.present, shape, &self.on_lines, coarsen);
+        (self.finest.p, self.coarser, self.on_tile) = (descent.p, descent.coarser, descent.on_tile);
     }
 }

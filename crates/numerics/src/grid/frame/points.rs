@@ -15,11 +15,11 @@ pub(super) struct Points {
 
 impl Points {
     /// `origins` gives each of the coarsest columns' number on the finest level, and `read` the cells there.
-    pub fn new(shape: &Shape, coarsest: &Plan, origins: &[u32], mut read: impl FnMut(usize) -> Vec<Cell>) -> Self {
+    pub fn new(shape: &Shape, coarsest: &Plan, origins: &[u32], on_lines: &[bool], mut read: impl FnMut(usize) -> Vec<Cell>) -> Self {
         let (mut cells, mut of_slots, mut private) = (Vec::new(), Vec::new(), Vec::new());
         for (i, (&place, &origin)) in coarsest.places.iter().zip(origins).enumerate() {
             let (column, mut above) = (read(origin as usize), None);
-            let is_shared = shape.is_on_line(place) || shape.owns(place);
+            let is_shared = on_lines[origin as usize] || shape.touches(place);
             private.extend((!is_shared).then_some(i));
             for (slot, cell) in (origin * column.len() as u32..).zip(&column) {
                 // A cell that only passes water through counts as a part of the one above it.

@@ -49,7 +49,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
     let links = |i: usize| sideways[i] + a.below[i] + a.below[i].lowered(1);
     let present = Vec::from_iter((0..a.len()).map(|i| Column::ZERO.less_than(links(i))));
     let (on_lines, mut betweens) = lines::choose(&Survey { a: &a, present: &present, sideways: &sideways, find: &find }, &shape);
-    let Descent { p, mut coarser, stays, origins } = Descent::new(&a, &present, &shape, |_, origins, a, present| {
+    let Descent { p, mut coarser, stays, origins, on_tile } = Descent::new(&a, &present, &shape, &on_lines, |_, origins, a, present| {
         coarsen(a, present, &shape, Keep::AtLeast(&Vec::from_iter(origins.iter().map(|&i| on_lines[i as usize]))))
     });
 
@@ -57,7 +57,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         let cell = |layer: usize| Cell { below: a.below[i].0[layer], is_unknown: is_unknown[i][layer], ..Cell::default() };
         (0..N).map(cell).collect()
     };
-    let points = Points::new(&shape, &coarser.bottom.a().plan, &origins, cells);
+    let points = Points::new(&shape, &coarser.bottom.level.a().plan, &origins, &on_lines, cells);
 
     let mut coarsest = vec![0; a.len()];
     origins.iter().enumerate().for_each(|(k, &i)| coarsest[i as usize] = k);
@@ -88,9 +88,10 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         coarser,
         present,
         stays,
-        private: points.private.clone(),
+        on_lines,
         border,
         shape: shape.clone(),
+        on_tile,
         over: knob("OVER", 1.25),
     };
     Frame {

@@ -35,6 +35,11 @@ impl Shape {
         self.own[0].contains(&row) && self.own[1].contains(&column)
     }
 
+    /// Whether a place is in the tile, or on the lines just after it.
+    pub(crate) fn touches(&self, place: Place) -> bool {
+        self.own.iter().zip(place).all(|(own, at)| (own.start..=own.end).contains(&at))
+    }
+
     /// Whether a place is on the frame's outermost lines, where the grid goes on or may do so.
     #[inline]
     pub fn is_on_ring(&self, place: Place) -> bool {

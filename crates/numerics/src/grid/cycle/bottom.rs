@@ -1,0 +1,64 @@
+//! A frame's coarsest level. Solving it is the business of the tier above, so a cycle only smooths it.
+//!
+//! But the tier above does not know the *private* columns: those that the frame has kept in its overlap, where their
+//! owner may have kept others. A lens with two of them would defeat a smoother, so they are solved for together.
+
+use super::Level;
+use crate::{Csr, algebraic, grid::network::Column};
+
+/// How many algebraic cycles make the private columns follow new coarse values.
+const CYCLES_TO_FOLLOW: usize = 3;
+
+pub(crate) struct Bottom<const N: usize> {
+    pub level: Level<N>,
+    private: Vec<usize>,
+    solver: algebraic::Multigrid,
+}
+
+impl<const N: usize> Bottom<N> {
+    /// The `private` columns come in order.
+    pub fn new(level: Level<N>, private: Vec<usize>) -> Self {
+        let (a, mut entries) = (level.a(), Vec::new());
+        for (k, &i) in private.iter().enumerate() {
+            for layer in 0..N {
+                let row = (k * N + layer) as u32;
+                let mut link = |other: Option<usize>, conductance: f32| {
+                    entries.push((row, row, f64::from(conductance)));
+                    let other = other.filter(|_| conductance > 0.0);
+                    entries.extend(other.map(|other| (row, other as u32, -f64::from(conductance))));
+                };
+                link(None, a.ground[i].0[layer].max(f32::MIN_POSITIVE));
+                link(Some(k * N + layer + 1), a.below[i].0[layer]);
+                link((k * N + layer).checked_sub(1), a.below[i].lowered(1).0[layer]);
+                for (j, conductances) in a.links(i) {
+                    link(private.binary_search(&j).ok().map(|k| k * N + layer), conductances.0[layer]);
+                }
+            }
+        }
+        let matrix = Csr::from_triplets(N * private.len(), N * private.len(), entries);
+        Self { solver: algebraic::Multigrid::knowing(matrix.view(), true), level, private }
+    }
+
+    /// Takes these values as `x`, but for the private columns, which follow the others.
+    pub fn load(&mut self, x: &[Column<N>]) {
+        self.level.x.copy_from_slice(x);
+        self.level.b.fill(Column::ZERO);
+        (0..crate::grid::knob("PRIV", 3.0) as usize).for_each(|_| self.correct_private());
+    }
+
+    pub fn smooth(&mut self) {
+        self.level.smooth();
+        self.correct_private();
+    }
+
+    fn correct_private(&mut self) {
+        let Level { smoother, x, b } = &mut self.level;
+        let residual = |&i: &usize| (b[i] - smoother.a.outflow(i, |j| x[j])).0.map(f64::from);
+        let residual = Vec::from_iter(self.private.iter().flat_map(residual));
+        let mut correction = vec![0.0; residual.len()];
+        self.solver.correct(&residual, &mut correction);
+        for (&i, correction) in self.private.iter().zip(correction.as_chunks::<N>().0) {
+            x[i] += Column(correction.map(|z| z as f32));
+        }
+    }
+}
