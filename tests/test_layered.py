@@ -130,7 +130,6 @@ def test_a_drain_alone_holds_the_heads_and_takes_all_the_recharge(valley, conver
     assert result["head"][0, 5, 3].item() == pytest.approx(19 + 2e-3 * 5000 * 48 / 10)
 
 
-@pytest.mark.xfail(strict=True, reason="multigrid on grids does not yet take tiles that lack their inactive cells")
 def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(valley, tmp_path):
     valley.to_zarr(tmp_path / "valley.zarr", consolidated=False)
     assert freewheel("solve", tmp_path / "valley.zarr", "--method=grid-tiers", "--json").json()["certified"]

@@ -136,26 +136,24 @@ fn main() -> Result<(), Box<dyn Error>> {
 impl Options {
     fn parts(&self) -> Result<Parts, Box<dyn Error>> {
         let sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
+        let cutting =
+            Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
         let folder = Path::new(&self.system);
         if folder.extension().is_some_and(|extension| extension == "zarr") {
-            return self.parts_of_store(&sites);
-        }
-        if folder.is_dir() {
-            let system = System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?;
-            let cutting =
-                Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
-            return Ok(system.cut(&cutting)?.parts()?);
+            return self.parts_of_store(&cutting);
+        } else if folder.is_dir() {
+            return Ok(System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?.cut(&cutting)?.parts()?);
         }
         let gallery: Gallery = self.system.parse()?;
-        let mut layout = gallery.layout(&sites, Some(self.blocks))?;
+        let mut layout = gallery.layout(&cutting.sites, Some(self.blocks))?;
         layout.overlap = self.overlap.unwrap_or(layout.overlap);
         Ok(gallery.parts(&layout))
     }
 
-    fn parts_of_store(&self, sites: &[SiteShare]) -> Result<Parts, Box<dyn Error>> {
+    fn parts_of_store(&self, cutting: &Cutting) -> Result<Parts, Box<dyn Error>> {
         let aquifer = Aquifer::open(&self.system)?;
         let summary = aquifer.summary()?;
-        let layout = summary.layout(summary.origin(self.system.clone()), sites, self.blocks)?;
+        let layout = summary.layout(summary.origin(self.system.clone()), Some(&aquifer.census(4)?), cutting)?;
         let assemble = |block| Window::read(&aquifer, &layout, block, None)?.assemble();
         let (patches, rhs) =
             Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;

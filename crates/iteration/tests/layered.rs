@@ -63,12 +63,19 @@ fn negative_diagonals_and_inactive_cells_are_solved() {
 }
 
 #[test]
-fn lenses_and_islands_are_turned_down_in_set_up_but_the_basin_is_not() {
-    for (model, suits) in [("contrast", false), ("ragged", false), ("basin", true)] {
-        let gallery: Gallery = format!("{model}:side=128").parse().unwrap();
+fn a_ragged_coast_is_solved_in_about_as_many_sweeps_as_the_basin() {
+    let [ragged, basin] = ["ragged", "basin"].map(|model| {
+        let gallery: Gallery = format!("{model}:side=256").parse().unwrap();
         let parts = gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap());
-        assert_eq!(is_turned_down(&parts), !suits, "{model}");
-    }
+        Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-8, 60.0)
+    });
+    assert!(ragged.residual <= 1e-8 && ragged.sweeps < 2.0 * basin.sweeps, "{ragged:?} against {basin:?}");
+}
+
+#[test]
+fn ground_that_is_all_lenses_is_turned_down_in_set_up() {
+    let gallery: Gallery = "contrast:side=256".parse().unwrap();
+    assert!(is_turned_down(&gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap())));
 }
 
 #[test]

@@ -18,7 +18,7 @@ mod network;
 mod tests;
 
 pub use frame::{CoarseMatrix, Frame, Shape};
-pub use network::{Cell, Place, Plan};
+pub use network::{Cell, Place, Plan, ReadColumn};
 
 /// Compiles functions once for each width of vector, and chooses at run time. Nothing in them fuses a product with a
 /// sum or changes an order of summation, so all machines get the same bits.
@@ -29,7 +29,3 @@ macro_rules! vectorised {
     )*};
 }
 use vectorised;
-
-pub(crate) fn knob(name: &str, default: f32) -> f32 {
-    std::env::var(name).map_or(default, |value| value.parse().unwrap())
-}

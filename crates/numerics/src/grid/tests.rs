@@ -1,0 +1,335 @@
+//! The kernels against plain sparse matrices, and the whole method in lockstep.
+
+use super::{
+    coarsening::{Coarsening, Keep, coarsen, galerkin},
+    cycle::{Level, Smoothing},
+    network::{Column, Network},
+    *,
+};
+use crate::{Csr, algebraic};
+
+fn random(seed: usize) -> f64 {
+    let z = (seed as u64 + 1).wrapping_mul(0x9E37_79B9_7F4A_7C15);
+    let z = (z ^ z >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    ((z ^ z >> 27).wrapping_mul(0x94D0_49BB_1331_11EB) >> 11) as f64 / (1_u64 << 53) as f64
+}
+
+fn randoms(length: usize) -> Vec<f64> {
+    (0..length).map(|i| random(7 * i + length) - 0.3).collect()
+}
+
+/// An aquifer with a river along its first column, given each cell's conductivity. Zero makes a cell inactive.
+struct Aquifer {
+    size: [u32; 2],
+    layers: usize,
+    cells: Vec<Cell>,
+}
+
+/// A frame, and the aquifer's number for each of its slots.
+struct Block {
+    frame: Frame,
+    shape: Shape,
+    cells: Vec<Option<usize>>,
+    neighbours: Vec<usize>,
+}
+
+impl Aquifer {
+    fn new(size: [u32; 2], layers: usize, conductivity: impl Fn(u32, u32, usize) -> f64) -> Self {
+        let k = |row, column, layer| match row < size[0] && column < size[1] && layer < layers {
+            true => conductivity(row, column, layer),
+            false => 0.0,
+        };
+        let cell = |row: u32, column: u32, layer: usize| {
+            let to = |other: f64| (2.0 / (1.0 / k(row, column, layer) + 1.0 / other)) as f32;
+            let (east, south) = (to(k(row, column + 1, layer)), to(k(row + 1, column, layer)));
+            let (west, north) = (to(k(row, column.wrapping_sub(1), layer)), to(k(row.wrapping_sub(1), column, layer)));
+            let ground = if column == 0 && layer == 0 { k(row, column, layer) as f32 } else { 0.0 };
+            let (below, is_unknown) = (to(k(row, column, layer + 1)), k(row, column, layer) > 0.0);
+            Cell { ground, below, east, south, sideways: north + west + east + south, is_unknown }
+        };
+        let places = (0..size[0]).flat_map(|row| (0..size[1]).map(move |column| (row, column)));
+        let cells = places.flat_map(|(row, column)| (0..layers).map(move |layer| (row, column, layer)));
+        Self { size, layers, cells: cells.map(|(row, column, layer)| cell(row, column, layer)).collect() }
+    }
+
+    /// Every third layer is a clay.
+    fn layered(rows: u32, columns: u32, layers: usize) -> Self {
+        let (mean, seed) = (|layer| if layer % 3 == 1 { 1e-4 } else { 1.0 }, |row, column| row * columns + column);
+        Self::new([rows, columns], layers, |row, column, layer| {
+            mean(layer) * (1.0 + 4.0 * random(seed(row, column) as usize * layers + layer))
+        })
+    }
+
+    fn column(&self, [row, column]: Place) -> std::ops::Range<usize> {
+        let top = (row * self.size[1] + column) as usize * self.layers;
+        if row < self.size[0] && column < self.size[1] { top..top + self.layers } else { 0..0 }
+    }
+
+    fn matrix(&self) -> Csr {
+        let (mut entries, steps) = (Vec::new(), [1, self.layers, self.size[1] as usize * self.layers]);
+        for (i, cell) in (0_u32..).zip(&self.cells) {
+            entries.push((i, i, f64::from(cell.ground)));
+            for (step, c) in steps.into_iter().zip([cell.below, cell.east, cell.south]).filter(|&(_, c)| c > 0.0) {
+                let (j, c) = (i + step as u32, f64::from(c));
+                entries.extend([(i, i, c), (j, j, c), (i, j, -c), (j, i, -c)]);
+            }
+        }
+        Csr::from_triplets(self.cells.len(), self.cells.len(), entries)
+    }
+
+    fn blocks(&self, tile: u32, spacing: u32) -> Vec<Block> {
+        let cuts = |length: u32| (0..length).step_by(tile as usize).map(move |start| start..length.min(start + tile));
+        let tiles = cuts(self.size[0]).flat_map(|rows| cuts(self.size[1]).map(move |columns| (rows.clone(), columns)));
+        let shapes = Vec::from_iter(tiles.map(|(rows, columns)| Shape::new(rows, columns, spacing)));
+        let block = |(own, shape): (usize, &Shape)| {
+            let plan = Plan::new(shape, |place| self.cells[self.column(place)].iter().any(|cell| cell.is_unknown));
+            let columns = Vec::from_iter(plan.places.iter().map(|&place| self.column(place)));
+            let slots = |column: &std::ops::Range<usize>| {
+                let unknowns = column.clone().map(|i| self.cells[i].is_unknown.then_some(i));
+                unknowns.chain(std::iter::repeat(None)).take(Frame::width(self.layers))
+            };
+            let neighbours = Vec::from_iter((0..shapes.len()).filter(|&other| other != own));
+            let others = Vec::from_iter(neighbours.iter().map(|&other| shapes[other].clone()));
+            let frame = Frame::new(shape.clone(), plan, self.layers, &others, &mut |i, cells| {
+                cells[..self.layers].copy_from_slice(&self.cells[columns[i].clone()]);
+            });
+            Block { frame, shape: shape.clone(), cells: columns.iter().flat_map(slots).collect(), neighbours }
+        };
+        shapes.iter().enumerate().map(block).collect()
+    }
+
+    /// How many sweeps in lockstep reach a relative residual, on square tiles.
+    fn sweeps(&self, tile: u32, spacing: u32, tolerance: f64) -> usize {
+        let (a, mut blocks) = (self.matrix(), self.blocks(tile, spacing));
+        let b = product(&a, &randoms(a.height()));
+        let residual = |cells: &[Option<usize>], slots: &[f64], r: &mut [f32]| {
+            let mut x = vec![0.0; b.len()];
+            cells.iter().zip(slots).for_each(|(cell, &value)| cell.iter().for_each(|&i| x[i] = value));
+            cells.iter().zip(r).for_each(|(cell, r)| *r = cell.map_or(0.0, |i| (b[i] - a.view().dot(i, &x)) as f32));
+        };
+
+        let points = |block: &Block| {
+            Vec::from_iter(block.frame.coarse_points().iter().map(|&slot| block.cells[slot as usize].unwrap()))
+        };
+        let mut all = Vec::from_iter(blocks.iter().flat_map(points));
+        all.sort_unstable();
+        all.dedup();
+        let numbers = |block| Vec::from_iter(points(block).iter().map(|cell| all.binary_search(cell).unwrap()));
+        let numbers = Vec::from_iter(blocks.iter().map(numbers));
+        let entries = blocks.iter().zip(&numbers).flat_map(|(block, numbers)| {
+            let renumber = |(i, j, value)| (numbers[i as usize] as u32, numbers[j as usize] as u32, value);
+            block.frame.matrix().entries(numbers.len()).into_iter().map(renumber)
+        });
+        let c = Csr::from_triplets(all.len(), all.len(), entries);
+        let (mut top, mut u, mut x) = (algebraic::Multigrid::new(c.view()), vec![0.0; all.len()], vec![0.0; b.len()]);
+
+        for Block { frame, cells, .. } in &mut blocks {
+            frame.begin(|x: &[f64], r: &mut [f32]| residual(cells, x, r));
+        }
+        for sweeps in 1..100 {
+            let mut load = vec![0.0; u.len()];
+            for (block, numbers) in blocks.iter_mut().zip(&numbers) {
+                numbers.iter().zip(block.frame.share()).for_each(|(&point, share)| load[point] += share);
+            }
+            for _ in 0..5 {
+                let residual = Vec::from_iter(load.iter().zip(product(&c, &u)).map(|(load, image)| load - image));
+                top.correct(&residual, &mut u);
+            }
+            for own in 0..blocks.len() {
+                for (k, other) in blocks[own].neighbours.clone().into_iter().enumerate() {
+                    let detail = blocks[other].frame.export(blocks[other].neighbours.binary_search(&own).unwrap());
+                    blocks[own].frame.import(k, &detail);
+                }
+            }
+            for (Block { frame, shape, cells, .. }, numbers) in blocks.iter_mut().zip(&numbers) {
+                let u = Vec::from_iter(numbers.iter().map(|&point| u[point]));
+                frame.sweep(&u, |x: &[f64], r: &mut [f32]| residual(cells, x, r));
+                let place =
+                    |i: usize| [(i / self.layers) as u32 / self.size[1], (i / self.layers) as u32 % self.size[1]];
+                for (cell, value) in cells.iter().zip(frame.values(&u, 0..cells.len())) {
+                    cell.filter(|&i| shape.owns(place(i))).into_iter().for_each(|i| x[i] = value);
+                }
+            }
+            if distance(&product(&a, &x), &b) <= tolerance {
+                return sweeps;
+            }
+        }
+        usize::MAX
+    }
+}
+
+fn sparse(a: &Network<4>) -> Csr {
+    let mut entries = Vec::new();
+    for (i, layer) in (0..a.len()).flat_map(|i| (0..4).map(move |layer| (i, layer))) {
+        let row = (4 * i + layer) as u32;
+        entries.push((row, row, f64::from(a.ground[i].0[layer])));
+        let level = a.links(i).map(|(j, c)| (4 * j + layer, c.0[layer]));
+        let upright =
+            [(1, a.below[i]), (3, a.below[i].lowered(1))].map(|(by, c)| (4 * i + (layer + by) % 4, c.0[layer]));
+        for (other, c) in level.chain(upright) {
+            entries.extend([(row, row, f64::from(c)), (row, other as u32, -f64::from(c))]);
+        }
+    }
+    Csr::from_triplets(4 * a.len(), 4 * a.len(), entries)
+}
+
+fn sparse_interpolation(Coarsening { p, deficits, kept, .. }: &Coarsening<4>) -> Csr {
+    let columns = (0..deficits.len()).flat_map(|i| p.row(i).map(move |(parent, weights)| (i, parent, weights)));
+    let entries = columns.flat_map(|(i, parent, weights)| {
+        (0..4).map(move |layer| ((4 * i + layer) as u32, (4 * parent + layer) as u32, f64::from(weights.0[layer])))
+    });
+    Csr::from_triplets(4 * deficits.len(), 4 * kept.len(), entries)
+}
+
+fn columns(numbers: &[f64]) -> Vec<Column<4>> {
+    numbers.as_chunks().0.iter().map(|column| Column(column.map(|number| number as f32))).collect()
+}
+
+fn flat(columns: &[Column<4>]) -> Vec<f64> {
+    columns.iter().flat_map(|column| column.0.map(f64::from)).collect()
+}
+
+fn product(a: &Csr, x: &[f64]) -> Vec<f64> {
+    (0..a.height()).map(|i| a.view().dot(i, x)).collect()
+}
+
+/// Relative to the second.
+fn distance(a: &[f64], b: &[f64]) -> f64 {
+    assert_eq!(a.len(), b.len());
+    (a.iter().zip(b).map(|(a, b)| (a - b).powi(2)).sum::<f64>() / b.iter().map(|b| b * b).sum::<f64>()).sqrt()
+}
+
+/// Three levels each of grids of four layers, with even and odd sides.
+fn for_each_level(mut check: impl FnMut(&Network<4>, &Coarsening<4>, &Network<4>)) {
+    for (rows, columns) in [(9, 13), (12, 14), (1, 30), (7, 1), (10, 41)] {
+        let (aquifer, shape) = (Aquifer::layered(rows, columns, 4), Shape::new(0..rows, 0..columns, 8));
+        let plan = Plan::new(&shape, |place| !aquifer.column(place).is_empty());
+        let (places, find) = (plan.places.clone(), plan.finder(&shape));
+        let mut read = |i: usize, cells: &mut [Cell]| cells.copy_from_slice(&aquifer.cells[aquifer.column(places[i])]);
+        let mut a = Network::read(plan, &find, &mut read).a;
+        for _ in 0..3 {
+            let coarsening = coarsen(&a, &vec![Column::ONE; a.len()], &shape, Keep::AtLeast(&vec![false; a.len()]));
+            let coarse = galerkin::coarser(&a, &coarsening, &vec![Column::ONE; coarsening.kept.len()], None);
+            check(&a, &coarsening, &coarse);
+            a = coarse;
+        }
+    }
+}
+
+#[test]
+fn networks_and_transfers_act_as_their_sparse_matrices() {
+    for_each_level(|a, coarsening, coarse| {
+        let (x, u, p) = (randoms(4 * a.len()), randoms(4 * coarse.len()), sparse_interpolation(coarsening));
+        let (mut fine, mut restricted) = (columns(&x), columns(&u));
+        let image = Vec::from_iter((0..a.len()).map(|i| a.outflow(i, |j| fine[j])));
+        assert!(distance(&flat(&image), &product(&sparse(a), &x)) < 1e-6);
+        coarsening.p.restrict_all(&mut restricted, &fine);
+        assert!(distance(&flat(&restricted), &product(&p.view().transpose(), &x)) < 1e-6);
+        coarsening.p.prolong_all(&mut fine, &columns(&u));
+        assert!(distance(&flat(&fine), &product(&p, &u)) < 1e-6);
+    });
+}
+
+#[test]
+fn the_coarse_network_is_the_galerkin_product_trimmed() {
+    for_each_level(|a, coarsening, coarse| {
+        let (p, cells) = (sparse_interpolation(coarsening), 4 * coarse.len());
+        let exact = p.view().transpose().view().product(sparse(a).view().product(p.view()).view());
+        let mut links = Vec::new();
+        for (i, (j, value)) in (0..cells).flat_map(|i| exact.entries(i).map(move |entry| (i, entry))) {
+            links.push((i, i, value));
+            // The corner of the square that has i's place and j's layer. It is i or j unless the link slants.
+            let corner = i - i % 4 + j % 4;
+            let sides = [(i, corner), (corner, i), (corner, j), (j, corner)];
+            links.extend(sides.into_iter().filter(|(i, j)| i != j).map(|(i, j)| (i, j, -value / 2.0)));
+        }
+        let links =
+            Csr::from_triplets(cells, cells, links.into_iter().map(|(i, j, value)| (i as u32, j as u32, value)));
+        let u = randoms(cells);
+        let flow =
+            |i: usize, (j, conductance): (usize, f64)| conductance.max(0.0) * if i == j { u[i] } else { u[i] - u[j] };
+        let expected = Vec::from_iter((0..cells).map(|i| links.entries(i).map(|link| flow(i, link)).sum::<f64>()));
+        assert!(distance(&product(&sparse(coarse), &u), &expected) < 1e-5);
+    });
+}
+
+#[test]
+fn a_pass_is_gauss_seidel_on_columns_one_colour_after_another() {
+    for_each_level(|a, coarsening, coarse| {
+        let (matrix, b) = (sparse(coarse), randoms(4 * coarse.len()));
+        let mut x = vec![0.0; b.len()];
+        for column in [0, 1, 0, 1].iter().flat_map(|&k| coarse.plan.bands.iter().flat_map(move |band| band.colour(k))) {
+            let cells = 4 * column..4 * column + 4;
+            let own = cells.clone().flat_map(|i| matrix.entries(i).map(move |(j, value)| (i, j, value)));
+            let own =
+                own.filter(|(_, j, _)| cells.contains(j)).map(|(i, j, value)| (i as u32 % 4, j as u32 % 4, value));
+            let residual = Vec::from_iter(cells.clone().map(|i| b[i] - matrix.view().dot(i, &x)));
+            // On so few rows this is Gaussian elimination.
+            algebraic::Multigrid::new(Csr::from_triplets(4, 4, own).view()).correct(&residual, &mut x[cells]);
+        }
+        let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()], None);
+        let mut level = Level::new(copy, Smoothing { sweeps: 2, omega: 1.0 });
+        level.b = columns(&b);
+        level.smooth();
+        assert!(distance(&flat(&level.x), &x) < 1e-3);
+    });
+}
+
+#[test]
+fn the_deficit_is_exactly_zero_away_from_any_leak_and_makes_the_weights_up_to_one() {
+    for_each_level(|a, coarsening, _| {
+        let p = sparse_interpolation(coarsening);
+        let (sums, deficits) = (product(&p, &vec![1.0; p.width]), flat(&coarsening.deficits));
+        assert!(sums.iter().zip(&deficits).all(|(sum, deficit)| (sum + deficit - 1.0).abs() < 1e-6));
+        assert!((0..a.len()).all(|i| a.plan.places[i][1] < 8 || coarsening.deficits[i] == Column::ZERO));
+    });
+}
+
+#[test]
+fn tiles_of_any_shape_reach_the_limit_of_double_precision() {
+    for (rows, columns, layers, tile, spacing) in
+        [(97, 70, 5, 32, 16), (33, 50, 1, 8, 4), (17, 48, 12, 16, 8), (3, 90, 2, 48, 16)]
+    {
+        let sweeps = Aquifer::layered(rows, columns, layers).sweeps(tile, spacing, 1e-14);
+        assert!(sweeps <= 25, "{rows} × {columns} × {layers} took {sweeps} sweeps");
+    }
+}
+
+#[test]
+fn a_thin_oblique_barrier_does_not_stall_the_sweeps() {
+    let is_barrier = |row: u32, column: u32| (f64::from(row) - 0.3 * f64::from(column) - 40.0).abs() < 1.0;
+    let aquifer = Aquifer::new([128, 128], 2, |row, column, _| if is_barrier(row, column) { 1e-4 } else { 1.0 });
+    let sweeps = aquifer.sweeps(64, 16, 1e-10);
+    assert!(sweeps <= 25, "{sweeps} sweeps");
+}
+
+#[test]
+fn inactive_cells_do_not_stall_the_sweeps() {
+    // A bay, a pinched-out layer, and a peninsula between two coarse lines.
+    let is_active =
+        |row: u32, column: u32, layer: usize| (column < 60 + row / 3 || row == 37) && (layer != 2 || row + column < 70);
+    let sweeps =
+        Aquifer::new([80, 100], 3, |row, column, layer| f64::from(is_active(row, column, layer))).sweeps(32, 16, 1e-10);
+    assert!(sweeps <= 25, "{sweeps} sweeps");
+}
+
+#[test]
+fn bodies_between_the_coarse_lines_do_not_stall_the_sweeps() {
+    // Two channels side by side that run through three tiles, and a lens on the corner of four.
+    let is_body = |row: u32, column: u32| {
+        [37, 41].contains(&row) && (10..90).contains(&column) || (61..67).contains(&row) && (29..35).contains(&column)
+    };
+    for (body, around) in [(1e6, 1.0), (1e3, 0.0)] {
+        let conductivity = |row, column, layer| {
+            if layer < 2 {
+                1.0
+            } else if is_body(row, column) {
+                body
+            } else {
+                around
+            }
+        };
+        let sweeps = Aquifer::new([96, 96], 3, conductivity).sweeps(32, 16, 1e-10);
+        assert!(sweeps <= 25, "{sweeps} sweeps with {body} in {around}");
+    }
+}

@@ -36,9 +36,10 @@ impl Cells {
     /// Also returns the frame's columns, and how many layers they need.
     pub fn new(patch: Arc<Patch>, grid: Grid, shape: &Shape) -> (Self, Plan, usize) {
         // Each row's place in the shape's order, and its layer, to begin with.
-        let (mut slots, mut has_cells, mut layers) = (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
+        let (mut slots, mut has_cells, mut layers) =
+            (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
         let (mut column, mut index, mut sign) = (0..0, None, 0.0);
-        for (point, (&id, (columns, values))) in patch.ids.iter().zip(patch.rows()).enumerate() {
+        for (point, (&id, (columns, _))) in patch.ids.iter().zip(patch.rows()).enumerate() {
             if !column.contains(&id) {
                 let (row, across, layer) = grid.cell(id);
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
@@ -51,7 +52,6 @@ impl Cells {
             if sign == 0.0 {
                 sign = patch.diagonal(point).signum();
             }
-            let _ = values;
             let layer = (id - column.start) as usize;
             (has_cells[index], layers) = (true, layers.max(layer + 1));
             slots.push((index * Frame::MOST_LAYERS + layer) as u32);
@@ -145,7 +145,8 @@ impl Reader<'_> {
                 }
             }
             self.is_network &= least >= 0.0 && sum >= -ROUNDING * diagonal;
-            let [ground, below_32, east, south, sideways] = [sum.max(0.0), below, east, south, sideways].map(|it| it as f32);
+            let [ground, below_32, east, south, sideways] =
+                [sum.max(0.0), below, east, south, sideways].map(|it| it as f32);
             cells[layer] = Cell { ground, below: below_32, east, south, sideways, is_unknown: true };
             if passage > 1 {
                 let ties = (passage - 1) as f64 * TIED;

@@ -15,6 +15,10 @@ pub(crate) use geometry::suits;
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
+/// Where nearly every square holds several lenses, each in another layer, or the layers have a strong grain, whole columns
+/// are a wasteful coarse level. A frame may have this many times the coarse points of even ground.
+const MOST_EXCESS: usize = 3;
+
 pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
 }
@@ -44,14 +48,15 @@ struct Layered {
 }
 
 impl Layered {
-    /// `None` if the matrix is no network of conductances.
+    /// `None` if the matrix is no network of conductances, or its coarse level would be too large.
     fn new(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Self, CoarsePart)> {
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
         let mut reader = cells.reader(&plan, layers);
+        let most_points = MOST_EXCESS * layers * shape.corners();
         let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells));
-        reader.is_network.then_some(())?;
+        (reader.is_network && frame.coarse_points().len() <= most_points).then_some(())?;
 
         let point = |&slot: &u32| {
             let id = patch.ids[reader.row_of(slot)];

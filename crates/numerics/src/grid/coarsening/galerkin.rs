@@ -9,7 +9,7 @@
 //! nothing for heads that are level in either direction (compare Falgout and Schroder, 2014). Conductances that are
 //! still negative are dropped, which only stiffens the network.
 
-use super::weights::Coarsening;
+use super::Coarsening;
 use crate::grid::{
     Shape,
     network::{Column, Network},

@@ -4,15 +4,36 @@ use std::ops::Range;
 
 use crate::grid::{network::Column, vectorised};
 
-#[derive(Default)]
 pub(crate) struct Interpolation<const N: usize> {
     /// For each fine column, where its parents and their weights are.
-    pub(super) spans: Vec<Range<u32>>,
-    pub(super) parents: Vec<u32>,
-    pub(super) weights: Vec<Column<N>>,
+    spans: Vec<Range<u32>>,
+    parents: Vec<u32>,
+    weights: Vec<Column<N>>,
 }
 
 impl<const N: usize> Interpolation<N> {
+    /// With no rows set.
+    pub(super) fn for_columns(columns: usize) -> Self {
+        // Of four columns in even ground, one has one parent, two have two, and one has four.
+        let entries = columns * 19 / 8;
+        Self { spans: vec![0..0; columns], parents: Vec::with_capacity(entries), weights: Vec::with_capacity(entries) }
+    }
+
+    #[inline(always)]
+    pub(super) fn set_row(&mut self, i: usize, row: impl Iterator<Item = (usize, Column<N>)>) {
+        let start = self.parents.len() as u32;
+        for (parent, weight) in row {
+            self.parents.push(parent as u32);
+            self.weights.push(weight);
+        }
+        self.spans[i] = start..self.parents.len() as u32;
+    }
+
+    /// Gives each parent its new number.
+    pub(super) fn renumber(&mut self, numbers: &[u32]) {
+        self.parents.iter_mut().for_each(|parent| *parent = numbers[*parent as usize]);
+    }
+
     /// The coarse columns that a fine one interpolates from, and their weights.
     #[inline(always)]
     pub fn row(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {

@@ -1,7 +1,7 @@
-//! Which columns on the coarsest level's lines stay to the end, and so are points of the tier above.
+//! Which columns on the coarsest level's lines stay to the end in every frame that holds them.
 //!
-//! A frame's border and its ring lie on those lines, so every frame that holds a stretch of one must choose alike, even
-//! one that sees nothing beyond it. The choice therefore reads only the cells on the stretch itself. That is known to be
+//! A frame's ring lies on those lines and follows their coarse values. So the frame must know the points there, though
+//! it sees nothing beyond them. The choice therefore reads only the cells on the stretch itself. That is known to be
 //! enough: a coarse space is robust to contrast if it has a function for each conductive body that crosses an edge
 //! (Gander, Loneland and Rahman, 2015).
 //!
@@ -10,18 +10,14 @@
 //! sags, and gets a coarse column of its own.
 
 use crate::grid::{
-    Shape, knob,
-    network::{Column, Network, Place},
+    Shape,
+    network::{Column, Place, Survey},
     vectorised,
 };
 
-/// What the test needs of each of the finest level's columns.
-pub(crate) struct Survey<'a, const N: usize> {
-    pub a: &'a Network<N>,
-    pub present: &'a [Column<N>],
-    pub sideways: &'a [Column<N>],
-    pub find: &'a dyn Fn(Place) -> Option<usize>,
-}
+/// A cell sags if its head is below this. Even ground stays above 0.65, and a channel three cells wide and fifty times as
+/// conductive as its banks comes to about this.
+const SAGGING: f32 = 0.3;
 
 /// A place on a stretch of line.
 #[derive(Clone, Copy)]
@@ -55,19 +51,23 @@ pub(crate) struct Between<const N: usize> {
 
 vectorised! {
     /// Marks the columns that stay, and places every column on the lines between two of those.
-    pub(crate) fn choose<const N: usize>(survey: &Survey<N>, shape: &Shape) -> (Vec<bool>, Vec<Between<N>>) {
+    pub(crate) fn choose<const N: usize>(
+        survey: &Survey<N>,
+        find: &dyn Fn(Place) -> Option<usize>,
+        shape: &Shape,
+    ) -> (Vec<bool>, Vec<Between<N>>) {
         let (mut stays, mut betweens, mut stops) = (vec![false; survey.a.len()], Vec::new(), Vec::new());
-        let (mut behind, mut ahead, least) = (Vec::new(), Vec::new(), knob("SAG", 0.1));
+        let (mut behind, mut ahead) = (Vec::new(), Vec::new());
         for (start, axis) in shape.stretches() {
             stops.clear();
             for step in 0..=shape.spacing {
                 let mut place = start;
                 place[axis] += step;
-                stops.push(survey.stop(place, axis, shape.spacing));
+                stops.push(survey.stop(find(place), place, axis, shape.spacing));
             }
             loop {
                 look_along(&stops, &mut behind, &mut ahead);
-                let Some(sagging) = most_conductive_that_sags(&stops, &behind, &ahead, least) else { break };
+                let Some(sagging) = most_conductive_that_sags(&stops, &behind, &ahead) else { break };
                 stops[sagging].is_coarse = true;
             }
             for (k, stop) in stops.iter().enumerate() {
@@ -87,11 +87,10 @@ vectorised! {
     }
 }
 
-impl<const N: usize> Survey<'_, N> {
+impl<const N: usize> Survey<N> {
     #[inline(always)]
-    fn stop(&self, place: Place, axis: usize, spacing: u32) -> Stop<N> {
-        let (column, zero) = ((self.find)(place), Column::ZERO);
-        let is_coarse = place[axis].is_multiple_of(spacing);
+    fn stop(&self, column: Option<usize>, place: Place, axis: usize, spacing: u32) -> Stop<N> {
+        let (zero, is_coarse) = (Column::ZERO, place[axis].is_multiple_of(spacing));
         let Some(i) = column else {
             return Stop { column, is_coarse, onward: zero, leak: zero, support: zero, present: zero };
         };
@@ -139,14 +138,13 @@ fn most_conductive_that_sags<const N: usize>(
     stops: &[Stop<N>],
     behind: &[View<N>],
     ahead: &[View<N>],
-    least: f32,
 ) -> Option<usize> {
     let mut worst = None;
     for (k, ((stop, behind), ahead)) in stops.iter().zip(behind).zip(ahead).enumerate() {
         let (up, down) = (behind.to_one + ahead.to_one + stop.support, behind.to_zero + ahead.to_zero + stop.leak);
         // However well it is held, a cell can follow only coarse cells of its own layer.
         let is_cut_off = stop.present * (Column::ONE - behind.is_joined.max(ahead.is_joined));
-        let sags = up.less_than((up + down) * least).max(is_cut_off * Column::ZERO.less_than(stop.leak));
+        let sags = up.less_than((up + down) * SAGGING).max(is_cut_off * Column::ZERO.less_than(stop.leak));
         if !stop.is_coarse && Column::ZERO.falls_below(sags) {
             let leak = (sags * stop.leak).0.into_iter().fold(0.0, f32::max);
             worst = worst.filter(|&(_, most)| most >= leak).or(Some((k, leak)));

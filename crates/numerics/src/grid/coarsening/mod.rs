@@ -1,4 +1,4 @@
-//! From one level to the next: which columns stay, the [`weights`] by which the others follow them, and then the
+//! From one level to the next: the [`choice`] of the columns that stay, the [`weights`] by which the others follow them, and then the
 //! [`galerkin`] product.
 //!
 //! A level's lines cut the grid into squares. A column on a line interpolates only from its own side of a square, and
@@ -6,11 +6,13 @@
 //! depends on: along a line of the coarsest level, on cells less than one spacing away.
 //!
 //! The columns at the squares' corners always stay. So does any that is too weakly tied to those, which is what lets
-//! the coarse levels see islands, lenses and channels. Along the coarsest [`lines`] that is settled beforehand.
+//! the coarse levels see islands, lenses and channels. Along the coarsest [`lines`] some are chosen beforehand.
 
+mod choice;
 pub(crate) mod galerkin;
 mod interpolation;
 pub(crate) mod lines;
-pub(crate) mod weights;
+mod weights;
 
+pub(crate) use choice::{Coarsening, Keep, coarsen};
 pub(crate) use interpolation::Interpolation;

@@ -39,11 +39,15 @@ impl<const N: usize> Bottom<N> {
         Self { solver: algebraic::Multigrid::knowing(matrix.view(), true), level, private }
     }
 
+    pub fn private(&self) -> &[usize] {
+        &self.private
+    }
+
     /// Takes these values as `x`, but for the private columns, which follow the others.
     pub fn load(&mut self, x: &[Column<N>]) {
         self.level.x.copy_from_slice(x);
         self.level.b.fill(Column::ZERO);
-        (0..crate::grid::knob("PRIV", 3.0) as usize).for_each(|_| self.correct_private());
+        (0..CYCLES_TO_FOLLOW).for_each(|_| self.correct_private());
     }
 
     pub fn smooth(&mut self) {

@@ -27,7 +27,13 @@ impl<const N: usize> Finest<N> {
 
     /// Smooths a correction from the next level, adds it to `x`, and [restricts](Self::restrict) the new residual. It is
     /// one pass, like a [`Level`](super::Level)'s, and the correction never leaves the cache.
-    pub fn correct(&self, coarse: &[Column<N>], x: &mut [[f64; N]], r: &mut [Column<N>], restricted: Restricted<N>) -> f64 {
+    pub fn correct(
+        &self,
+        coarse: &[Column<N>],
+        x: &mut [[f64; N]],
+        r: &mut [Column<N>],
+        restricted: Restricted<N>,
+    ) -> f64 {
         correct(self, coarse, x, r, restricted)
     }
 

@@ -5,10 +5,14 @@
 
 use super::Level;
 use crate::grid::{
-    knob,
     network::{Column, Network},
     vectorised,
 };
+
+/// It stops at a step that gains less than this part of the most that any has, in energy...
+const LEAST_GAIN: f64 = 0.12;
+/// ...or after so many.
+const MOST_STEPS: usize = 10;
 
 pub(crate) struct Krylov<const N: usize> {
     x: Vec<Column<N>>,
@@ -18,14 +22,12 @@ pub(crate) struct Krylov<const N: usize> {
     curvature: f64,
     steps: usize,
     largest_gain: f64,
-    least_gain: f64,
-    most_steps: usize,
 }
 
 impl<const N: usize> Krylov<N> {
     pub fn new(columns: usize) -> Self {
         let [x, direction, image] = [(); 3].map(|()| vec![Column::ZERO; columns]);
-        Self { x, direction, image, curvature: 0.0, steps: 0, largest_gain: 0.0, least_gain: knob("GAIN", 0.12).into(), most_steps: knob("STEPS", 10.0) as usize }
+        Self { x, direction, image, curvature: 0.0, steps: 0, largest_gain: 0.0 }
     }
 
     /// Takes the level's `x` as the solution so far. From then on the level's `b` is the residual.
@@ -56,7 +58,7 @@ impl<const N: usize> Krylov<N> {
         add_multiple(r, -length, &self.image);
         let gain = length * length * self.curvature;
         (self.steps, self.largest_gain) = (self.steps + 1, self.largest_gain.max(gain));
-        self.steps < self.most_steps && gain > self.least_gain * self.largest_gain
+        self.steps < MOST_STEPS && gain > LEAST_GAIN * self.largest_gain
     }
 
     /// Leaves the solution in the level's `x`.
@@ -81,7 +83,7 @@ vectorised! {
     }
 
     /// `y += factor x`.
-    pub(crate) fn add_multiple<const N: usize>(y: &mut [Column<N>], factor: f64, x: &[Column<N>]) {
+    fn add_multiple<const N: usize>(y: &mut [Column<N>], factor: f64, x: &[Column<N>]) {
         for (y, &x) in y.iter_mut().zip(x) {
             *y += x * factor as f32;
         }

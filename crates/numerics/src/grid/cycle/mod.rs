@@ -9,6 +9,6 @@ mod multigrid;
 
 pub(crate) use bottom::Bottom;
 pub(crate) use finest::Finest;
-pub(crate) use krylov::{Krylov, add_multiple};
+pub(crate) use krylov::Krylov;
 pub(crate) use level::{Level, Smoother, Smoothing};
 pub(crate) use multigrid::{Multigrid, Stage};

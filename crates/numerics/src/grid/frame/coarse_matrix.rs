@@ -1,7 +1,12 @@
 //! One tile's part of the coarse matrix, as a network on the frame's coarse points.
 
 use super::{Shape, points::Points};
-use crate::grid::{knob, network::Network};
+use crate::grid::network::Network;
+
+/// The detail gives way when the coarse values move, so the Galerkin product is stiffer than what it stands for. A top
+/// that believed it would misjudge the other sites, and learn better only a crossing later. So each level's product is
+/// scaled by this.
+const SOFTNESS_A_LEVEL: f32 = 0.93;
 
 /// Two points and the conductance between them.
 type Link = (u32, u32, f32);
@@ -14,9 +19,9 @@ pub struct CoarseMatrix {
 }
 
 impl CoarseMatrix {
-    /// Cuts it from the frame's coarsest level. A link belongs to the tile that owns the first row and column of its ends.
-    pub(super) fn cut_from<const N: usize>(a: &Network<N>, shape: &Shape, points: &Points) -> Self {
-        let softness = knob("SOFT", 0.93).powi(shape.depth() as i32);
+    /// From the tile's part of the frame's coarsest level.
+    pub(super) fn new<const N: usize>(a: &Network<N>, shape: &Shape, points: &Points) -> Self {
+        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
         let mut matrix = Self::default();
         for (i, layer) in (0..a.len()).flat_map(|i| (0..N).map(move |layer| (i, layer))) {
             let Some(point) = points.of(i * N + layer) else { continue };
@@ -24,14 +29,12 @@ impl CoarseMatrix {
                 let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
                 Some((point, other, softness * conductance))
             };
-            let own_links = a.links(i).filter(|&(j, _)| i < j);
-            matrix.sideways.extend(own_links.filter_map(|(j, conductance)| link(j * N + layer, conductance.0[layer])));
-            {
-                matrix.upright.extend(link(i * N + (layer + 1) % N, a.below[i].0[layer]));
-                // The margin covers the rounding of a row's sum by the tier above.
-                let all: f32 = a.links(i).map(|(_, conductance)| conductance.0[layer]).sum::<f32>() + a.below[i].0[layer];
-                matrix.ground.push((point, softness * a.ground[i].0[layer] + 1e-14 * all + 1e-32));
-            }
+            let (level, below) = (|| a.links(i).map(|(j, it)| (j, it.0[layer])), a.below[i].0[layer]);
+            matrix.sideways.extend(level().filter(|&(j, _)| i < j).filter_map(|(j, it)| link(j * N + layer, it)));
+            matrix.upright.extend(link(i * N + (layer + 1) % N, below));
+            // The margin covers the rounding of a row's sum by the tier above, and gives every point a diagonal.
+            let margin = 1e-14 * (below + level().map(|(_, it)| it).sum::<f32>()) + 1e-32;
+            matrix.ground.push((point, softness * a.ground[i].0[layer] + margin));
         }
         matrix
     }
@@ -46,7 +49,6 @@ impl CoarseMatrix {
             entries[j as usize].2 += conductance;
             entries.extend([(i, j, -conductance), (j, i, -conductance)]);
         }
-        entries.retain(|&(_, _, value)| value != 0.0);
         entries
     }
 

@@ -2,14 +2,15 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::{CoarseMatrix, Shape, border::Border, points::Points};
+use super::{CoarseMatrix, Shape, border::Border, descent::Choices, points::Points};
 use crate::grid::{
     Cell,
-    coarsening::{galerkin, weights},
-    cycle::{Bottom, Finest, Krylov, Level, Multigrid, Smoother, Smoothing, Stage, add_multiple},
-    knob,
-    network::{Column, Network},
+    cycle::{Finest, Level, Multigrid, Smoother},
+    network::Column,
 };
+
+/// The first coarser level is too stiff for a channel between its lines, so its correction is stretched.
+const OVERCORRECTION: f32 = 1.25;
 
 /// [`Levels`] of any width. Vectors have a number for each slot.
 pub(super) trait AnyLevels: Send {
@@ -28,11 +29,10 @@ pub(super) trait AnyLevels: Send {
     /// `Pᵀ(b − A x)` with the tile's parts of `A` and `b`, on the coarsest level.
     fn restricted_on_tile(&mut self, x: &[f64]) -> Vec<f64>;
 
-    fn coarse_matrix(&self, shape: &Shape, points: &Points) -> CoarseMatrix;
-
     fn replace(&mut self, cells: &mut dyn Iterator<Item = (usize, Cell)>);
 
-    fn rebuild(&mut self, shape: &Shape);
+    /// Makes the coarser levels again, and returns the tile's part of the coarsest.
+    fn rebuild(&mut self, points: &Points) -> CoarseMatrix;
 }
 
 pub(super) struct Levels<const N: usize> {
@@ -41,71 +41,9 @@ pub(super) struct Levels<const N: usize> {
     pub coarser: Multigrid<N>,
     /// That of the residual on the tile.
     pub own_residual: Vec<Column<N>>,
-    pub present: Vec<Column<N>>,
-    /// For each level but the coarsest, which of its columns are on the next.
-    pub stays: Vec<Vec<bool>>,
-    pub on_lines: Vec<bool>,
+    pub choices: Choices<N>,
     pub border: Border<N>,
     pub shape: Shape,
-    pub over: f32,
-    pub on_tile: Network<N>,
-}
-
-/// A network's coarsenings, down to the frame's coarsest level.
-pub(super) struct Descent<const N: usize> {
-    pub p: crate::grid::coarsening::Interpolation<N>,
-    pub coarser: Multigrid<N>,
-    pub stays: Vec<Vec<bool>>,
-    /// For each of the coarsest columns, its number on the finest level.
-    pub origins: Vec<u32>,
-    pub on_tile: Network<N>,
-}
-
-impl<const N: usize> Descent<N> {
-    /// `coarsen` is given each level's depth, and its columns' numbers on the finest level.
-    pub fn new(
-        finest: &Network<N>,
-        present: &[Column<N>],
-        shape: &Shape,
-        on_lines: &[bool],
-        coarsen: impl Fn(usize, &[u32], &Network<N>, &[Column<N>]) -> weights::Coarsening<N>,
-    ) -> Self {
-        let (mut networks, mut interpolations, mut stays) = (Vec::<Network<N>>::new(), Vec::new(), Vec::new());
-        let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
-        let mut on_tile: Option<Network<N>> = None;
-        for depth in 0..shape.depth() {
-            let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_deref().unwrap_or(present));
-            let coarsening = coarsen(depth, &origins, a, present);
-            let mut is_kept = vec![false; a.len()];
-            coarsening.kept.iter().for_each(|&i| is_kept[i as usize] = true);
-            origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
-            let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
-            let tile = on_tile.is_none().then_some(shape);
-            on_tile = Some(galerkin::coarser(on_tile.as_ref().unwrap_or(finest), &coarsening, &present, tile));
-            networks.push(galerkin::coarser(a, &coarsening, &present, None));
-            interpolations.push(coarsening.p);
-            stays.push(is_kept);
-            coarser_present = Some(present);
-        }
-        if knob("STATS", 0.0) > 0.0 {
-            eprintln!("{} {:?} of {}", finest.len(), Vec::from_iter(networks.iter().map(|a| a.len())), shape.area() / 256);
-        }
-        let bottom = Level::new(networks.pop().expect("a frame has a coarser level"), Smoothing { sweeps: knob("BOTTOM", 2.0) as usize, omega: 1.0 });
-        let is_private = |&i: &usize| !on_lines[origins[i] as usize] && !shape.touches(bottom.a().plan.places[i]);
-        let private = (0..origins.len()).filter(is_private).collect();
-        let bottom = Bottom::new(bottom, private);
-        let p = interpolations.remove(0);
-        // The first coarser level is too large to visit often, but one visit is too few. The second fits in the cache,
-        // so it is solved well.
-        let stage = |((a, p), depth): ((Network<N>, _), usize)| Stage {
-            krylov: (depth == knob("KRYLOV", 2.0) as usize).then(|| Krylov::new(a.len())),
-            level: Level::new(a, Smoothing { sweeps: knob(&format!("S{depth}"), 1.0) as usize, omega: knob(&format!("O{depth}"), if depth < 3 { 1.3 } else { 1.0 }) }),
-            p,
-            asks_twice: knob(&format!("W{depth}"), f32::from(depth == 1)) > 0.0,
-        };
-        let stages = networks.into_iter().zip(interpolations).zip(1..).map(stage).collect();
-        Self { p, coarser: Multigrid { stages, bottom }, stays, origins, on_tile: on_tile.unwrap() }
-    }
 }
 
 impl<const N: usize> AnyLevels for Levels<N> {
@@ -128,8 +66,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn cycle(&mut self, news: &[f32], x: &mut [f64], r: &mut [f32]) -> f64 {
         let b = &mut self.coarser.first().b;
-        add_multiple(b, 1.0, &self.own_residual);
-        b.iter_mut().for_each(|b| *b = *b * self.over);
+        b.iter_mut().zip(&self.own_residual).for_each(|(b, &own)| *b = (*b + own) * OVERCORRECTION);
         self.coarser.bottom.load(cast_slice(news));
         self.coarser.solve();
         let Level { x: correction, b, .. } = self.coarser.first();
@@ -152,10 +89,6 @@ impl<const N: usize> AnyLevels for Levels<N> {
         restricted.into_flattened()
     }
 
-    fn coarse_matrix(&self, shape: &Shape, points: &Points) -> CoarseMatrix {
-        CoarseMatrix::cut_from(&self.on_tile, shape, points)
-    }
-
     fn replace(&mut self, cells: &mut dyn Iterator<Item = (usize, Cell)>) {
         let Smoother { a, .. } = &mut self.finest.smoother;
         for (slot, cell) in cells {
@@ -164,11 +97,9 @@ impl<const N: usize> AnyLevels for Levels<N> {
         self.finest.smoother.factor();
     }
 
-    fn rebuild(&mut self, shape: &Shape) {
-        let coarsen = |depth: usize, _: &[u32], a: &Network<N>, present: &[Column<N>]| {
-            weights::coarsen(a, present, shape, weights::Keep::Only(&self.stays[depth]))
-        };
-        let descent = Descent::new(&self.finest.smoother.a, &self.present, shape, &self.on_lines, coarsen);
-        (self.finest.p, self.coarser, self.on_tile) = (descent.p, descent.coarser, descent.on_tile);
+    fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
+        let descent = self.choices.descend(&self.finest.smoother.a, &self.shape);
+        (self.finest.p, self.coarser) = (descent.p, descent.coarser);
+        CoarseMatrix::new(&descent.on_tile, &self.shape, points)
     }
 }

@@ -14,6 +14,7 @@
 
 mod border;
 mod coarse_matrix;
+mod descent;
 mod drift;
 mod levels;
 mod points;
@@ -127,9 +128,8 @@ impl Frame {
     /// Makes the coarser levels and the coarse matrix again from the present conductances. The coarse points stay, and
     /// so do the weights on the border, which must remain the same as the neighbours'.
     pub fn rebuild(&mut self) {
-        self.levels.rebuild(&self.shape);
+        self.matrix = self.levels.rebuild(&self.points);
         self.levels.restrict(&self.r);
-        self.matrix = self.levels.coarse_matrix(&self.shape, &self.points);
     }
 
     /// `u − û`, on the coarsest level.

@@ -1,37 +1,31 @@
 //! A frame's coarse points: the cells of its coarsest level that the tier above knows.
 
-use super::Shape;
-use crate::grid::{Cell, network::Plan};
+use crate::grid::network::Survey;
 
 pub(super) struct Points {
     /// For each point, its slot on the finest level.
     pub cells: Vec<u32>,
     /// For each slot of the coarsest level, its point.
     of_slots: Vec<Option<u32>>,
-    /// The coarsest columns that have no points. They lie inside a square of the overlap, where the square's owner may
-    /// have kept others.
-    pub private: Vec<usize>,
 }
 
 impl Points {
-    /// `origins` gives each of the coarsest columns' number on the finest level, and `read` the cells there.
-    pub fn new(shape: &Shape, coarsest: &Plan, origins: &[u32], on_lines: &[bool], mut read: impl FnMut(usize) -> Vec<Cell>) -> Self {
-        let (mut cells, mut of_slots, mut private) = (Vec::new(), Vec::new(), Vec::new());
-        for (i, (&place, &origin)) in coarsest.places.iter().zip(origins).enumerate() {
-            let (column, mut above) = (read(origin as usize), None);
-            let is_shared = on_lines[origin as usize] || shape.touches(place);
-            private.extend((!is_shared).then_some(i));
-            for (slot, cell) in (origin * column.len() as u32..).zip(&column) {
+    /// `origins` gives each of the coarsest columns' number on the finest level. The `private` ones get no points.
+    pub fn new<const N: usize>(finest: &Survey<N>, origins: &[u32], private: &[usize]) -> Self {
+        let (mut cells, mut of_slots) = (Vec::new(), Vec::new());
+        for (k, i) in origins.iter().map(|&i| i as usize).enumerate() {
+            let (is_shared, mut point) = (private.binary_search(&k).is_err(), None);
+            for layer in 0..N {
                 // A cell that only passes water through counts as a part of the one above it.
-                if cell.is_unknown && is_shared {
-                    above = Some(cells.len() as u32);
-                    cells.push(slot);
+                if finest.is_unknown[i][layer] && is_shared {
+                    point = Some(cells.len() as u32);
+                    cells.push((i * N + layer) as u32);
                 }
-                of_slots.push(above);
-                above = above.filter(|_| cell.below > 0.0);
+                of_slots.push(point);
+                point = point.filter(|_| finest.a.below[i].0[layer] > 0.0);
             }
         }
-        Self { cells, of_slots, private }
+        Self { cells, of_slots }
     }
 
     /// The point of a slot on the coarsest level.

@@ -1,71 +1,93 @@
 //! From a frame's cells to its levels, its coarse points and its ring.
 
 use super::{
-    Frame, Shape,
+    CoarseMatrix, Frame, Shape,
     border::Border,
+    descent::{Choices, Descent},
     drift::Drift,
-    levels::{AnyLevels, Descent, Levels},
+    levels::Levels,
     points::Points,
     ring::{Follower, Ring},
 };
 use crate::grid::{
-    Cell, Place, Plan,
-    coarsening::{
-        lines::{self, Between, Survey},
-        weights::{Keep, coarsen},
-    },
+    Plan,
+    coarsening::lines::{self, Between},
     cycle::{Finest, Smoother, Smoothing},
-    knob,
-    network::{Column, Network},
+    network::{Network, ReadColumn, Survey},
 };
 
-/// Sets the cells of one of the plan's columns, from the top down. They come as absent ones.
-type Read<'a> = &'a mut dyn FnMut(usize, &mut [Cell]);
+const SMOOTHING: Smoothing = Smoothing { sweeps: 2, omega: 1.3 };
 
 impl Frame {
     pub const MOST_LAYERS: usize = 128;
 
-    /// How many slots a column has.
+    /// How many slots a column has. There are few widths, since the cycle is compiled for each.
     pub fn width(layers: usize) -> usize {
         layers.next_power_of_two()
     }
 
     /// # Panics
     /// If there are too many layers.
-    pub fn new(shape: Shape, plan: Plan, layers: usize, neighbours: &[Shape], read: Read) -> Self {
+    pub fn new(shape: Shape, plan: Plan, layers: usize, neighbours: &[Shape], read: ReadColumn) -> Self {
         let build = match Self::width(layers) {
+            1 => build::<1>,
             2 => build::<2>,
             4 => build::<4>,
             8 => build::<8>,
+            16 => build::<16>,
+            32 => build::<32>,
+            64 => build::<64>,
+            Self::MOST_LAYERS => build::<{ Self::MOST_LAYERS }>,
             _ => panic!("a frame cannot have {layers} layers"),
         };
         build(shape, plan, neighbours, read)
     }
 }
 
-fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: Read) -> Frame {
+fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Frame {
     let find = plan.finder(&shape);
-    let (a, sideways, is_unknown) = network::<N>(plan, &find, read);
-    let links = |i: usize| sideways[i] + a.below[i] + a.below[i].lowered(1);
-    let present = Vec::from_iter((0..a.len()).map(|i| Column::ZERO.less_than(links(i))));
-    let (on_lines, mut betweens) = lines::choose(&Survey { a: &a, present: &present, sideways: &sideways, find: &find }, &shape);
-    let Descent { p, mut coarser, stays, origins, on_tile } = Descent::new(&a, &present, &shape, &on_lines, |_, origins, a, present| {
-        coarsen(a, present, &shape, Keep::AtLeast(&Vec::from_iter(origins.iter().map(|&i| on_lines[i as usize]))))
-    });
+    let mut survey = Network::<N>::read(plan, &find, read);
+    let (on_lines, betweens) = lines::choose(&survey, &find, &shape);
+    let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
+    let Descent { p, mut coarser, on_tile, origins } = choices.descend(&survey.a, &shape);
+    let points = Points::new(&survey, &origins, coarser.bottom.private());
+    let ring = ring(&survey, betweens, &origins, &points, &shape, neighbours);
 
-    let cells = |i: usize| {
-        let cell = |layer: usize| Cell { below: a.below[i].0[layer], is_unknown: is_unknown[i][layer], ..Cell::default() };
-        (0..N).map(cell).collect()
-    };
-    let points = Points::new(&shape, &coarser.bottom.level.a().plan, &origins, &on_lines, cells);
+    let a = survey.a;
+    let interpolations = Vec::from_iter([&p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p)));
+    let (border, slots) = (Border::new(&shape, &a, &interpolations), N * a.len());
+    let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
+    let (finest, own_residual) =
+        (Finest { smoother: Smoother::new(a, SMOOTHING), p, is_own }, coarser.first().b.clone());
+    Frame {
+        x: vec![0.0; slots],
+        r: vec![0.0; slots],
+        drift: Drift::default(),
+        coarse: vec![0.0; points.cells.len()],
+        matrix: CoarseMatrix::new(&on_tile, &shape, &points),
+        levels: Box::new(Levels { finest, coarser, own_residual, choices, border, shape: shape.clone() }),
+        points,
+        ring,
+        shape,
+    }
+}
 
-    let mut coarsest = vec![0; a.len()];
+fn ring<const N: usize>(
+    Survey { a, sideways, is_unknown, .. }: &Survey<N>,
+    mut betweens: Vec<Between<N>>,
+    origins: &[u32],
+    points: &Points,
+    shape: &Shape,
+    neighbours: &[Shape],
+) -> Ring {
+    let (places, mut coarsest) = (&a.plan.places, vec![0; a.len()]);
     origins.iter().enumerate().for_each(|(k, &i)| coarsest[i as usize] = k);
-    betweens.sort_by_key(|between| a.plan.places[between.column]);
+    betweens.sort_by_key(|between| places[between.column]);
     betweens.dedup_by_key(|between| between.column);
-    let followers = |is_wanted: &dyn Fn(Place) -> bool| {
+    let followers = |owner: &Shape, reader: &Shape| {
+        let is_read = |it: &&Between<N>| owner.owns(places[it.column]) && reader.is_on_ring(places[it.column]);
         let mut followers = Vec::new();
-        for &Between { column, ends, weights } in betweens.iter().filter(|it| is_wanted(a.plan.places[it.column])) {
+        for &Between { column, ends, weights } in betweens.iter().filter(is_read) {
             followers.extend((0..N).filter(|&layer| is_unknown[column][layer]).map(|layer| Follower {
                 slot: (column * N + layer) as u32,
                 // An end that is no point has no weight.
@@ -76,61 +98,5 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         }
         followers
     };
-    let across = |from: &Shape, to: &Shape| followers(&|place| from.owns(place) && to.is_on_ring(place));
-    let ring = Ring::new(neighbours.iter().map(|theirs| [across(theirs, &shape), across(&shape, theirs)]));
-
-    let interpolations = Vec::from_iter([&p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p)));
-    let (border, slots) = (Border::new(&shape, &a, &interpolations), N * a.len());
-    let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
-    let levels = Levels {
-        finest: Finest { smoother: Smoother::new(a, Smoothing { sweeps: knob("S0", 2.0) as usize, omega: knob("O0", 1.4) }), p, is_own },
-        own_residual: coarser.first().b.clone(),
-        coarser,
-        present,
-        stays,
-        on_lines,
-        border,
-        shape: shape.clone(),
-        on_tile,
-        over: knob("OVER", 1.25),
-    };
-    Frame {
-        x: vec![0.0; slots],
-        r: vec![0.0; slots],
-        drift: Drift::default(),
-        coarse: vec![0.0; points.cells.len()],
-        matrix: levels.coarse_matrix(&shape, &points),
-        levels: Box::new(levels),
-        points,
-        ring,
-        shape,
-    }
-}
-
-/// The finest level, each cell's sideways conductance, and whether it is an unknown.
-fn network<const N: usize>(
-    plan: Plan,
-    find: &impl Fn(Place) -> Option<usize>,
-    read: Read,
-) -> (Network<N>, Vec<Column<N>>, Vec<[bool; N]>) {
-    let columns = plan.places.len();
-    let [mut below, mut ground, mut sideways] = [(); 3].map(|()| Vec::with_capacity(columns));
-    let (mut ends, mut edges) = (Vec::with_capacity(2 * columns), Vec::with_capacity(2 * columns));
-    let mut is_unknown = Vec::with_capacity(columns);
-    for (i, &[row, column]) in plan.places.iter().enumerate() {
-        let mut cells = [Cell::default(); N];
-        read(i, &mut cells);
-        below.push(Column(cells.map(|cell| cell.below)));
-        ground.push(Column(cells.map(|cell| cell.ground)));
-        sideways.push(Column(cells.map(|cell| cell.sideways)));
-        is_unknown.push(cells.map(|cell| cell.is_unknown));
-        let faces = [([row, column + 1], cells.map(|cell| cell.east)), ([row + 1, column], cells.map(|cell| cell.south))];
-        for (beyond, conductances) in faces {
-            if let Some(j) = find(beyond) {
-                ends.push([i as u32, j as u32]);
-                edges.push(Column(conductances));
-            }
-        }
-    }
-    (Network::new(plan, &ends, edges, below, ground), sideways, is_unknown)
+    Ring::new(neighbours.iter().map(|theirs| [followers(theirs, shape), followers(shape, theirs)]))
 }

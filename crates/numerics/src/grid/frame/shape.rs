@@ -62,6 +62,11 @@ impl Shape {
         self.reach().map(|reach| reach.count()).iter().product()
     }
 
+    /// At how many places the coarsest level's lines cross.
+    pub fn corners(&self) -> usize {
+        self.reach().map(|reach| reach.step_by(self.spacing as usize).count()).iter().product()
+    }
+
     /// Where a place comes in [`places`](Self::places), if it does.
     #[inline]
     pub fn index(&self, [row, column]: Place) -> Option<usize> {
@@ -75,8 +80,11 @@ impl Shape {
     pub(crate) fn stretches(&self) -> impl Iterator<Item = (Place, usize)> + use<> {
         let ([rows, columns], spacing) = (self.reach(), self.spacing as usize);
         let last = [*rows.end(), *columns.end()];
-        let corners = rows.step_by(spacing).flat_map(move |row| columns.clone().step_by(spacing).map(move |at| [row, at]));
-        corners.flat_map(move |corner| (0..2).filter(move |&axis| corner[axis] < last[axis]).map(move |axis| (corner, axis)))
+        let corners =
+            rows.step_by(spacing).flat_map(move |row| columns.clone().step_by(spacing).map(move |at| [row, at]));
+        corners.flat_map(move |corner| {
+            (0..2).filter(move |&axis| corner[axis] < last[axis]).map(move |axis| (corner, axis))
+        })
     }
 
     /// How many levels lie below the finest.

@@ -6,24 +6,13 @@
 mod column;
 mod ladder;
 mod plan;
+mod reading;
 
 pub(crate) use column::{Column, TINY};
 pub(crate) use ladder::Ladder;
 pub use plan::{Place, Plan};
-
-/// One cell's conductances, none of them negative. All are zero if the cell is absent.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub struct Cell {
-    /// To heads that are given: the sum of the cell's row of the matrix.
-    pub ground: f32,
-    pub below: f32,
-    pub east: f32,
-    pub south: f32,
-    /// To all four of its neighbours in its layer.
-    pub sideways: f32,
-    /// False if it is absent, or only carries the flow between the cells above and below it.
-    pub is_unknown: bool,
-}
+pub(crate) use reading::Survey;
+pub use reading::{Cell, ReadColumn};
 
 #[derive(Clone, Copy, Default)]
 struct Link {

@@ -79,7 +79,9 @@ impl Plan {
     /// A table for finding the column at a place, if there is one.
     pub fn finder(&self, shape: &Shape) -> impl Fn(Place) -> Option<usize> + use<> {
         let (shape, mut numbers) = (shape.clone(), vec![u32::MAX; shape.area()]);
-        (0..).zip(&self.places).for_each(|(number, &place)| numbers[shape.index(place).expect("it is inside")] = number);
+        (0..)
+            .zip(&self.places)
+            .for_each(|(number, &place)| numbers[shape.index(place).expect("it is inside")] = number);
         move |place| Some(numbers[shape.index(place)?]).filter(|&number| number != u32::MAX).map(|at| at as usize)
     }
 }

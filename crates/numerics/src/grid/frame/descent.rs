@@ -1,0 +1,75 @@
+//! Coarsening a frame's finest level down to its coarsest, and what a cycle does on each.
+
+use super::Shape;
+use crate::grid::{
+    coarsening::{Interpolation, Keep, coarsen, galerkin},
+    cycle::{Bottom, Krylov, Level, Multigrid, Smoothing, Stage},
+    network::{Column, Network},
+};
+
+/// What decides a frame's coarse columns. It is kept, so that its levels can be made again for other conductances.
+pub(super) struct Choices<const N: usize> {
+    /// 1 for each of the finest level's cells that is linked to any other.
+    pub present: Vec<Column<N>>,
+    /// Which of its columns every frame keeps, by the test along the coarsest [lines](crate::grid::coarsening::lines).
+    pub on_lines: Vec<bool>,
+    /// For each level but the coarsest, which of its columns are on the next. Empty until the first descent.
+    pub stays: Vec<Vec<bool>>,
+}
+
+pub(super) struct Descent<const N: usize> {
+    /// To the finest level.
+    pub p: Interpolation<N>,
+    pub coarser: Multigrid<N>,
+    /// The tile's part of the coarsest level. It is made by products of its own, since it must match the tile's part of
+    /// the residual: a lens on the border would otherwise be moved by one tile for what the other has already mended.
+    pub on_tile: Network<N>,
+    /// For each of the coarsest columns, its number on the finest level.
+    pub origins: Vec<u32>,
+}
+
+impl<const N: usize> Choices<N> {
+    pub fn descend(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
+        let (mut networks, mut interpolations, mut on_tile) = (Vec::new(), Vec::new(), None);
+        let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
+        for depth in 0..shape.depth() {
+            let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
+            let on_lines = Vec::from_iter(origins.iter().map(|&i| self.on_lines[i as usize]));
+            let keep = self.stays.get(depth).map_or(Keep::AtLeast(&on_lines), |stays| Keep::Only(stays));
+            let coarsening = coarsen(a, present, shape, keep);
+            if self.stays.len() == depth {
+                self.stays.push(vec![false; a.len()]);
+                coarsening.kept.iter().for_each(|&i| self.stays[depth][i as usize] = true);
+            }
+            origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
+            let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
+            on_tile = Some(match &on_tile {
+                Some(on_tile) => galerkin::coarser(on_tile, &coarsening, &present, None),
+                None => galerkin::coarser(finest, &coarsening, &present, Some(shape)),
+            });
+            networks.push(galerkin::coarser(a, &coarsening, &present, None));
+            interpolations.push(coarsening.p);
+            coarser_present = Some(present);
+        }
+
+        let (coarsest, on_tile) = networks.pop().zip(on_tile).expect("a frame has a coarser level");
+        let is_private = |&i: &usize| !self.on_lines[origins[i] as usize] && !shape.touches(coarsest.plan.places[i]);
+        let private = (0..coarsest.len()).filter(is_private).collect();
+        let bottom = Bottom::new(Level::new(coarsest, Smoothing { sweeps: 2, omega: 1.0 }), private);
+        let p = interpolations.remove(0);
+        let stages =
+            networks.into_iter().zip(interpolations).zip(1..).map(|((a, p), depth)| stage(a, p, depth)).collect();
+        Descent { p, coarser: Multigrid { stages, bottom }, on_tile, origins }
+    }
+}
+
+/// The first coarser level is too large to visit often, but one visit is too few. The second fits in the cache, so it is
+/// solved well.
+fn stage<const N: usize>(a: Network<N>, p: Interpolation<N>, depth: usize) -> Stage<N> {
+    Stage {
+        krylov: (depth == 2).then(|| Krylov::new(a.len())),
+        level: Level::new(a, Smoothing { sweeps: 1, omega: if depth < 3 { 1.3 } else { 1.0 } }),
+        asks_twice: depth == 1,
+        p,
+    }
+}
