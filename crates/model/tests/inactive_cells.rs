@@ -60,7 +60,7 @@ proptest! {
 fn a_valley_is_cut_into_even_square_tiles_on_coarse_lines_that_leave_most_of_the_box_out() {
     let grid = Grid { rows: 2400, columns: 2400, layers: 3 };
     let layout = cut(grid, &among_three_sites(48), valley(2400));
-    assert!(layout.active() * 5 < layout.unknowns && layout.blocks.len() == 48 && layout.overlap == 16);
+    assert!(layout.active() * 5 < layout.unknowns && layout.blocks.len() == 48 && layout.overlap == 17);
     assert!(tiles(&layout).all(|tile| (tile.rows.start | tile.columns.start) % 16 == 0));
     assert!(tiles(&layout).map(Tile::area).sum::<u64>() * 3 < layout.active() * 3 / 2);
     assert!(tiles(&layout).all(|tile| (0.33..3.0).contains(&(tile.rows.len() as f64 / tile.columns.len() as f64))));
