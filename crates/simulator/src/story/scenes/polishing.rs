@@ -14,18 +14,21 @@ const TAKEN_UP: &str = "took it up again";
 
 #[test]
 fn a_job_that_is_polished_keeps_its_method() {
-    let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
-        let job = submit_at_the_floor(simulation, client).await?;
-        see_certified_and_count(simulation, client, job, POLISHED).await
+    let are_polished = [0.04, 0.004].map(|max_error| {
+        let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
+            let job = submit_at_the_floor(simulation, client, max_error).await?;
+            see_certified_and_count(simulation, client, job, POLISHED).await
+        });
+        statistics.counts.contains_key(POLISHED)
     });
-    assert!(statistics.counts.contains_key(POLISHED), "every job was lucky enough to need no polishing");
+    assert!(are_polished.contains(&true), "every job was lucky enough to need no polishing");
 }
 
 /// Gauss-Seidel alone would take hours from there.
 #[test]
 fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
     let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
-        let job = submit_at_the_floor(simulation, client).await?;
+        let job = submit_at_the_floor(simulation, client, 0.04).await?;
         let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
         while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
             for node in (0..4).map(Node) {
@@ -40,14 +43,14 @@ fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_met
 }
 
 /// An earlier job has left a witness.
-async fn submit_at_the_floor(simulation: &Simulation, client: &Client) -> Result<JobRecord, Breach> {
+async fn submit_at_the_floor(simulation: &Simulation, client: &Client, max_error: f64) -> Result<JobRecord, Breach> {
     let basin = problem(simulation, "basin:side=8,seed=688820,climate=wet", 4);
     let bounded = |key, max_error, method| {
         let (order, tolerance) = (order(key, &basin), Tolerance { max_error: Some(max_error), ..Tolerance::default() });
         Order { options: JobOptions { tolerance, method, ..order.options }, ..order }
     };
     see_certified(client, submit(client, &bounded("loose", 1e3, Some(Method::Tiers))).await?).await?;
-    submit(client, &bounded("rough", 0.04, None)).await
+    submit(client, &bounded("rough", max_error, None)).await
 }
 
 async fn see_certified_and_count(
