@@ -153,7 +153,7 @@ impl Options {
     fn parts_of_store(&self, cutting: &Cutting) -> Result<Parts, Box<dyn Error>> {
         let aquifer = Aquifer::open(&self.system)?;
         let summary = aquifer.summary()?;
-        let layout = summary.layout(summary.origin(self.system.clone()), Some(&aquifer.census(4)?), cutting)?;
+        let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(4)?), cutting)?;
         let assemble = |block| Window::read(&aquifer, &layout, block, None)?.assemble();
         let (patches, rhs) =
             Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;
