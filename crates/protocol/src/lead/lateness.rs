@@ -25,6 +25,8 @@ const LEAST_PRICE_S: f64 = 0.1;
 const PRICE_GROWTH: f64 = 2.0 / 3.0;
 /// A move is this many times dearer when it would spoil what may be the job's last snapshot.
 const PRICE_NEAR_THE_END: f64 = 4.0;
+/// One pulse pays at most this part of the price, since it may tell of a pause that is over.
+const MOST_PER_PULSE: f64 = 0.6;
 /// Many moves at once cost no more than one, so they include the workers that are this far on the way to the price.
 const ON_THE_WAY: f64 = 0.4;
 /// Where workers crowd a machine, their slowdowns scatter by chance. A straggler must then stand out by this many times
@@ -103,15 +105,15 @@ impl Lateness {
         for &latest in sightings {
             let new = Account { latest, late_s: 0.0, lately: Stint::default(), since_late: Stint::default() };
             let mut account = former.remove(&latest.worker).unwrap_or(new);
-            account.charge(latest, slack * usual_slowdown, price_s);
+            let own_price_s = account.price_s(price_s, usual_slowdown);
+            account.charge(latest, slack * usual_slowdown, MOST_PER_PULSE * own_price_s);
+            account.late_s = account.late_s.min(PRICE_NEAR_THE_END * price_s);
             self.accounts.insert(latest.worker, account);
         }
         // When the whole site turns slow at once, what is usual takes a while to follow.
         let common_s = median(&sorted(self.accounts.values().map(|account| account.late_s))).unwrap_or_default();
         self.accounts.values_mut().for_each(|account| account.late_s = (account.late_s - common_s).max(0.0));
-        let paid = |account: &Account| {
-            account.late_s / if account.latest.is_near_the_end { PRICE_NEAR_THE_END * price_s } else { price_s }
-        };
+        let paid = |account: &Account| account.late_s / account.price_s(price_s, usual_slowdown);
         let is_due = self.accounts.values().any(|account| paid(account) >= 1.0);
         let stragglers = self.accounts.iter().filter(|(_, account)| is_due && paid(account) >= ON_THE_WAY);
         (self.stragglers, self.usual_slowdown) = (stragglers.map(|(&worker, _)| worker).collect(), usual_slowdown);
@@ -149,7 +151,7 @@ impl Lateness {
 
 impl Account {
     /// Adds the time since the last pulse in which the worker was more than `tolerated` times too slow.
-    fn charge(&mut self, next: Sighting, tolerated: f64, price_s: f64) {
+    fn charge(&mut self, next: Sighting, tolerated: f64, most_s: f64) {
         let last = std::mem::replace(&mut self.latest, next);
         let elapsed_s = next.at.saturating_sub(last.at).as_secs_f64();
         let (busy_s, work) = (next.vitals.busy_s - last.vitals.busy_s, next.vitals.work - last.vitals.work);
@@ -163,9 +165,13 @@ impl Account {
         let rent_s = busy_s - tolerated * stint.due_s / next.overload.max(1.0) - idle_s;
         self.lately = self.lately.then((-elapsed_s / MEMORY_S).exp(), stint);
         self.since_late = if self.late_s > 0.0 { self.since_late.then(1.0, stint) } else { Stint::default() };
-        // One pulse never pays a whole price, since it may tell of a pause that is over.
-        let most_s = (STEEPEST * elapsed_s).min(ON_THE_WAY * price_s);
-        self.late_s = (self.late_s + rent_s.min(most_s)).clamp(0.0, PRICE_NEAR_THE_END * price_s);
+        self.late_s = (self.late_s + rent_s.min(STEEPEST * elapsed_s).min(most_s)).max(0.0);
+    }
+
+    /// Near the end a slow worker may be done sooner than a successor would, but one that crawls will not.
+    fn price_s(&self, usual_price_s: f64, usual_slowdown: f64) -> f64 {
+        let may_finish = self.latest.is_near_the_end && self.since_late.slowdown() <= CRAWLING * usual_slowdown;
+        usual_price_s * if may_finish { PRICE_NEAR_THE_END } else { 1.0 }
     }
 }
 
