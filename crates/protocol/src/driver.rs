@@ -80,7 +80,7 @@ pub struct Vitals {
     pub busy_s: f64,
     /// What its processor got done in that time. A second at its [`Config::speed`] adds that speed.
     pub work: f64,
-    /// How long its disk has been over the oldest read or write that is under way, whoever asked for that.
+    /// The longest that a read or a write has been kept waiting since the last vitals, or is being kept.
     pub disk_wait_s: f64,
 }
 

@@ -38,7 +38,7 @@ impl Disk {
                 let path = entry?.path();
                 let Some(name) = name_of(&path).filter(|&name| self.path(name) == path) else { continue };
                 // A worker that was killed may have left files and names that were never synced.
-                match read(&path, name.hash).and_then(|_| File::open(&path)?.sync_all()) {
+                match self.read(&path, name.hash).and_then(|_| File::open(&path)?.sync_all()) {
                     Ok(()) => sound.push(name),
                     Err(error) if is_damage(&error) => self.discard(name, &error.to_string()),
                     Err(error) => return Err(error),
@@ -56,6 +56,8 @@ impl Disk {
     pub fn write(&self, blobs: &[(BlobName, Packed)]) -> Result<(), String> {
         let paths = Vec::from_iter(blobs.iter().map(|&(name, _)| self.path(name)));
         let Some((first, others)) = paths.split_first() else { return Ok(()) };
+        let length = blobs.iter().map(|(_, blob)| blob.bytes.len() as u64).sum();
+        self.queue.allow_for(length);
         let remove_all = || blobs.iter().for_each(|&(name, _)| self.remove(name));
         let write = || {
             // A blob that has left the shelf may still have its name, on a file that others need.
@@ -68,8 +70,7 @@ impl Disk {
         };
         write().map_err(|error| {
             remove_all();
-            let (folder, length) =
-                (self.blobs.display(), blobs.iter().map(|(_, blob)| blob.bytes.len()).sum::<usize>());
+            let folder = self.blobs.display();
             match error.kind() {
                 ErrorKind::StorageFull | ErrorKind::QuotaExceeded => format!(
                     "the disk that holds {folder} is full, with {length} bytes to write; \
@@ -82,14 +83,14 @@ impl Disk {
 
     /// Gives a blob's file a second, durable name. It is read first, since one that has rotted must not pass for new.
     pub fn link(&self, twin: BlobName, name: BlobName) -> io::Result<()> {
-        read(&self.path(twin), name.hash)?;
+        self.read(&self.path(twin), name.hash)?;
         fs::hard_link(self.path(twin), self.path(name))?;
         self.directory.sync_all()
     }
 
     pub fn read_or_discard(&self, name: BlobName) -> Option<Packed> {
         loop {
-            match read(&self.path(name), name.hash) {
+            match self.read(&self.path(name), name.hash) {
                 Ok(blob) => return Some(blob),
                 // Not the file's fault, and it may be the last copy.
                 Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
@@ -105,6 +106,12 @@ impl Disk {
                 }
             }
         }
+    }
+
+    fn read(&self, path: &Path, hash: Hash) -> io::Result<Packed> {
+        let mut file = File::open(path)?;
+        self.queue.allow_for(file.metadata()?.len());
+        parcel::read(&mut file, hash)
     }
 
     fn discard(&self, name: BlobName, reason: &str) {
@@ -131,8 +138,4 @@ fn name_of(path: &Path) -> Option<BlobName> {
     let mut parts = path.file_name()?.to_str()?.splitn(3, '-');
     let (dataset, block) = (DatasetId(parts.next()?.parse().ok()?), BlockId(parts.next()?.parse().ok()?));
     Some(BlobName { dataset, block, hash: parts.next()?.parse().ok()? })
-}
-
-fn read(path: &Path, hash: Hash) -> io::Result<Packed> {
-    parcel::read(&mut File::open(path)?, hash)
 }

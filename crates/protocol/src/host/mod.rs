@@ -17,6 +17,7 @@ mod rest;
 mod schedule;
 mod scrub;
 mod shelf;
+mod stake;
 mod task;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -68,6 +69,8 @@ pub(crate) struct Host {
     longest_disk_wait: (f64, Time),
     /// The part of its progress that belongs to the worker and not to any block, such as the time that it has been busy.
     effort: Progress,
+    /// In this job.
+    longest_task: Duration,
     /// When it last added to the run's age.
     aged_at: Option<Time>,
     /// How many steps its blocks have made.
@@ -114,6 +117,7 @@ impl Host {
             vitals: Default::default(),
             longest_disk_wait: (0.0, Time::ZERO),
             effort: Progress::default(),
+            longest_task: Duration::ZERO,
             aged_at: None,
             steps: 0,
             reported_to: None,
@@ -140,7 +144,7 @@ impl Host {
     }
 
     /// How long it takes to sweep each of its blocks once.
-    pub fn sweep(&self) -> Duration {
+    fn sweep(&self) -> Duration {
         Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
     }
 
@@ -183,6 +187,9 @@ impl Host {
             mailbox.advance_to(run.setup);
             for (&id, &duty) in &briefing.duties {
                 self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run.setup)).renew(duty, mailbox);
+            }
+            if former.is_none_or(|former| former.job != run.job) {
+                self.longest_task = Duration::ZERO;
             }
             if run.run != self.effort.run {
                 self.effort = Progress::of(run.run);

@@ -17,6 +17,7 @@ impl Host {
         let computing = self.computing.take().expect("a task was outstanding");
         let took = now.saturating_sub(computing.since);
         self.idling.handle_computed(now);
+        self.longest_task = self.longest_task.max(took);
         self.account(&done, computing.unit, took.as_secs_f64());
         let unit = computing.unit.map(|unit| unit.index);
         tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit, "{}", done.describe(computing.unit));

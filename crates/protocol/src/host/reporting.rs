@@ -51,7 +51,17 @@ impl Host {
         let waits = |resident: &Resident| self.shelf.is_loading() || !resident.has_begun(progress.run);
         let needs_its_disk = self.is_busy() && self.residents.values().any(waits);
         let (steps, (vitals, at), disk_lately_s) = (self.steps, self.vitals, self.disk_lately_s(now));
-        Pulse { progress, steps, at, vitals, disk_lately_s, needs_its_disk, upper_units, blocks }
+        Pulse {
+            progress,
+            steps,
+            at,
+            vitals,
+            stake_s: self.stake(now).as_secs_f64(),
+            disk_lately_s,
+            needs_its_disk,
+            upper_units,
+            blocks,
+        }
     }
 
     pub fn handle_vitals(&mut self, now: Time, vitals: Vitals) {

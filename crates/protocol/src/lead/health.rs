@@ -84,7 +84,7 @@ impl Lead {
                 vitals: pulse.vitals,
                 claimed_speed: profile.speed,
                 overload: weight / profile.speed / fair_sweep,
-                sweep_s: if has_swept { progress.sweep_s } else { 0.0 },
+                stake_s: (weight > 0.0).then_some(pulse.stake_s),
                 is_near_the_end: has_swept && is_nearly_done || work.snapshot.is_some_and(|order| order.keep),
             }
         };

@@ -17,8 +17,9 @@ use crate::{JobId, Time, Vitals, WorkerId};
 pub(super) const SLACK: f64 = 2.5;
 /// Lateness grows at most this fast, so that a stall must last twice the price: about as long as a suspicious silence.
 const STEEPEST: f64 = 0.5;
-/// The price of a move at a site of up to eight workers, in its usual sweeps, and at the least.
-const PRICE_IN_SWEEPS: f64 = 1.5;
+/// The price of a move at a site of up to eight workers, as a part of what a takeover costs, and at the least. It is
+/// so low because slowness that has lasted a few sweeps seldom ends soon.
+const PRICE_PER_STAKE: f64 = 0.25;
 const LEAST_PRICE_S: f64 = 0.1;
 /// The price grows with this power of the site's size: more tiers must settle, and among more workers, someone's bad
 /// luck lasts longer.
@@ -51,8 +52,8 @@ pub(super) struct Sighting {
     pub claimed_speed: f64,
     /// How many times longer than an even share its units would take at that speed.
     pub overload: f64,
-    /// How long it takes to sweep each of its blocks once.
-    pub sweep_s: f64,
+    /// What a takeover of its units would cost, if it has any.
+    pub stake_s: Option<f64>,
     pub is_near_the_end: bool,
 }
 
@@ -127,6 +128,11 @@ impl Lateness {
         })
     }
 
+    /// Whether a worker has been far slower than usual in the last moments, however little it had to do.
+    pub fn is_still_slow(&self, worker: WorkerId) -> bool {
+        self.accounts.get(&worker).is_some_and(|account| account.lately.slowdown() > SLACK * self.usual_slowdown)
+    }
+
     /// Stragglers have been relieved in the middle of a run.
     pub fn handle_move(&mut self) {
         self.doublings += 1;
@@ -141,11 +147,11 @@ impl Lateness {
     }
 
     fn price_s(&self, sightings: &[Sighting]) -> f64 {
-        let sweeps_s = sorted(sightings.iter().map(|sighting| sighting.sweep_s).filter(|&seconds| seconds > 0.0));
-        // With no third worker to compare with, the longer sweep is the straggler's own.
-        let sweep_s = median(&sweeps_s).filter(|_| sweeps_s.len() > 1).unwrap_or(0.0);
+        let stakes_s = sorted(sightings.iter().filter_map(|sighting| sighting.stake_s));
+        // A straggler's slowness swells its own stake, so that alone says nothing.
+        let stake_s = median(&stakes_s).filter(|_| stakes_s.len() > 1).unwrap_or(0.0);
         let size = (sightings.len() as f64 / 8.0).max(1.0);
-        LEAST_PRICE_S.max(PRICE_IN_SWEEPS * sweep_s) * size.powf(PRICE_GROWTH) * f64::from(self.doublings).exp2()
+        LEAST_PRICE_S.max(PRICE_PER_STAKE * stake_s) * size.powf(PRICE_GROWTH) * f64::from(self.doublings).exp2()
     }
 }
 
@@ -223,7 +229,7 @@ mod tests {
                         vitals: *vitals,
                         claimed_speed: 2.0,
                         overload: if number == 0 { self.overload } else { 1.0 },
-                        sweep_s: 0.05,
+                        stake_s: Some(0.3),
                         is_near_the_end: self.is_near_the_end,
                     }
                 };

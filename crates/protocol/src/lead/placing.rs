@@ -40,7 +40,8 @@ impl Lead {
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&candidates, holders);
-            if run.is_some() && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
+            let is_wanted = run.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
+            if is_wanted && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
                 placement.settle(&candidates, holders);
             }
         }

@@ -55,8 +55,8 @@ impl Lead {
         if !self.placements.is_empty() {
             self.abdication.settle_in();
         }
-        let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling);
-        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish) || crawls;
+        let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling) && self.lateness.is_still_slow(post.me());
+        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls);
         let bulletin = self.members.bulletin(self.term, post.me(), should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
         for &worker in &self.members.known {

@@ -53,6 +53,8 @@ pub(crate) struct Pulse {
     /// When its vitals were taken, on the worker's own clock.
     pub at: Time,
     pub vitals: Vitals,
+    /// What a takeover of its units would cost, in seconds.
+    pub stake_s: f64,
     /// The longest wait for its disk, fading with time.
     pub disk_lately_s: f64,
     /// Some unit of its cannot go on until it has stored or read a blob.

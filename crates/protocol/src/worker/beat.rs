@@ -10,10 +10,8 @@ pub(super) const IDLE_BEAT: Duration = Duration::from_millis(400);
 pub(super) const BUSY_BEAT: Duration = Duration::from_millis(20);
 const BUSY_BEATS_PER_IDLE: u32 = 9;
 const BEAT_PER_MEMBER: Duration = Duration::from_micros(500);
-/// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall...
+/// Silence is not suspicious before this many busy beats, since the larger a site, the more of its machines stall.
 const LEAST_SILENT_BEATS: u32 = 10;
-/// ...nor before this many sweeps, which is about what a needless takeover would cost.
-const LEAST_SILENT_SWEEPS: u32 = 6;
 /// A worker that wakes this much later than it meant to was paused or starved.
 const LAPSE: Duration = Duration::from_millis(50);
 
@@ -29,9 +27,9 @@ impl Running {
     }
 
     /// Fits the beat, and the silence that is put up with, to the site's size and its work.
-    pub(super) fn set_beat(&mut self) {
+    pub(super) fn set_beat(&mut self, now: Time) {
         self.beat = self.choose_beat();
-        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.sweep() * LEAST_SILENT_SWEEPS);
+        let least_silence = (self.busy_beat() * LEAST_SILENT_BEATS).max(self.host.stake(now));
         self.post.suspect_no_sooner_than(least_silence);
     }
 

@@ -192,7 +192,7 @@ impl Running {
             first = false;
         }
         self.dispatch_letters(now);
-        self.set_beat();
+        self.set_beat(now);
         if beat {
             self.post.relays = self.relays();
         }
