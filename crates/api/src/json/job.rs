@@ -77,6 +77,7 @@ pub struct Milestone {
     pub relative_residual: f64,
     /// In a groundwater model this may fall while the other does not, since the outer flows fall too.
     pub absolute_residual: f64,
+    pub rounding_bound: f64,
 }
 
 /// A takeover, a change of method or the like.
@@ -159,9 +160,10 @@ impl Job {
 
 impl From<&JobRecord> for Job {
     fn from(record: &JobRecord) -> Self {
-        let milestone = |&protocol::Milestone { snapshot, elapsed_s, relative_residual, absolute_residual }| {
-            Milestone { snapshot: snapshot.0, elapsed_s, relative_residual, absolute_residual }
-        };
+        let milestone =
+            |&protocol::Milestone { snapshot, elapsed_s, relative_residual, absolute_residual, rounding_bound }| {
+                Milestone { snapshot: snapshot.0, elapsed_s, relative_residual, absolute_residual, rounding_bound }
+            };
         let event = |event: &protocol::Event| Event { elapsed_s: event.elapsed_s, text: event.text.clone() };
         let Tolerance { relative: rtol, absolute: atol, reduction, norm, max_error, .. } =
             record.certificate.map_or(record.options.tolerance, |certificate| certificate.criterion.tolerance);

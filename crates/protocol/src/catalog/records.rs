@@ -156,6 +156,7 @@ pub struct Milestone {
     pub elapsed_s: f64,
     pub relative_residual: f64,
     pub absolute_residual: f64,
+    pub rounding_bound: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -208,8 +209,9 @@ impl JobRecord {
             self.history = self.history.iter().step_by(2).copied().collect();
         }
         let Report { snapshot, called_s: elapsed_s, residual, .. } = report;
-        let (relative_residual, absolute_residual) = (residual.relative(), residual.norm);
-        self.history.push(Milestone { snapshot, elapsed_s, relative_residual, absolute_residual });
+        let (relative_residual, absolute_residual, rounding_bound) =
+            (residual.relative(), residual.norm, residual.rounding_bound);
+        self.history.push(Milestone { snapshot, elapsed_s, relative_residual, absolute_residual, rounding_bound });
         self.audited.extend(audited);
         self.audited.drain(..self.audited.len().saturating_sub(MOST_AUDITED));
     }
