@@ -50,6 +50,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | Runs of neighbours, by speed, and one rule for moving them |
+| [sick-machines.md](sick-machines.md) | Disks that hang, processors that crawl and paths that are cut: lateness, quarantine and detours |
 
 | The runtime and the fronts | |
 | --- | --- |

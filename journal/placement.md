@@ -40,6 +40,8 @@ time. So they show the pattern, and are not a clean comparison.
 
 ## One rule
 
+This account has since given way to [one that covers set-up and disks too](sick-machines.md). What follows is as it stood then.
+
 All those went by the share of a processor that a worker got while busy, which depends on the placement itself. Now a worker
 measures itself only when idle, and that serves for the first placement. At work, its lead keeps an account of how far it is
 **seen** to fall behind, and relieves it when the arrears reach the price of a move (`lead/arrears.rs`). Getting the account

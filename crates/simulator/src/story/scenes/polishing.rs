@@ -15,7 +15,7 @@ const TAKEN_UP: &str = "took it up again";
 #[test]
 fn a_job_that_is_polished_keeps_its_method() {
     let are_polished = [0.04, 0.004].map(|max_error| {
-        let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
+        let statistics = play(0..4, &[2, 2], async move |simulation, client, _| {
             let job = submit_at_the_floor(simulation, client, max_error).await?;
             see_certified_and_count(simulation, client, job, POLISHED).await
         });
