@@ -39,9 +39,15 @@ PUMPED_LAYER = 1
 ANISOTROPY = 0.1
 DRAIN_CONDUCTANCE = CELL_AREA / 10
 LEAST_SATURATION = 1e-6
+MONTH, SPECIFIC_STORAGE, SPECIFIC_YIELD, INITIAL_DEPTH = 30.0, 1e-5, 0.15, 3.0
 GRAVEL, CLAY, FAULT = 1e3, 1e-3, 1e-5
 CLAY_FORCING = 1e-2
 """Clay takes in little. With the usual recharge its heads would rise by kilometres, and rounding would hide 1e-8."""
+
+
+def season(month):
+    """The factor of the recharge in a month, counted from 0."""
+    return 1 + 0.8 * np.sin(MONTH * (month + 1) / 58)
 
 
 @dataclass(frozen=True)
@@ -134,8 +140,18 @@ class Province:
         rivers = {"river_stage": stage, "river_bottom": np.where(river, top - 3, np.nan)}
         return variables | rivers | {"general_head": sea, "drain_elevation": np.where(inland & ~river, top, np.nan)}
 
-    def gains(self, heads, window):
-        """What each cell of a window gains from outside the aquifer, and what it gains in all."""
+    def stored_water(self, aquifer, heads):
+        """The volume in each cell, but for a constant. Under a water table, only the wet part is compressed."""
+        thickness = -np.diff(aquifer["bottom"], prepend=aquifer["top"][..., None])
+        depth = SPECIFIC_STORAGE * thickness * heads
+        if self.physics == "table":
+            height = heads[..., 0] - aquifer["bottom"][..., 0]
+            wet = np.clip(height, 0, thickness[..., 0])
+            depth[..., 0] = SPECIFIC_YIELD * wet + SPECIFIC_STORAGE * wet * (height - wet / 2)
+        return CELL_AREA * depth * aquifer["active"]
+
+    def gains(self, heads, window, month=None, before=None):
+        """What each cell of a window gains from outside the aquifer and from storage, and what it gains in all."""
         around = self.basin.around(window)
         aquifer, (recharge, pumping) = self.aquifer(around), self.stresses(around)
         active, bottom, k = aquifer["active"], aquifer["bottom"], aquifer["k"]
@@ -143,6 +159,14 @@ class Province:
 
         outer, surface = np.zeros_like(heads), heads[..., 0]
         outer[..., 0], outer[..., PUMPED_LAYER] = recharge * CELL_AREA, -pumping
+        if month is not None:
+            outer[..., 0] *= season(month)
+            if month == 0:
+                before = np.repeat(aquifer["top"][..., None] - INITIAL_DEPTH, LAYERS, axis=-1)
+            else:
+                before = before.reshape(-1, self.basin.side, LAYERS)[around.within(self.basin.whole)]
+            before = np.where(active, before, 0).astype(np.longdouble)
+            outer += (self.stored_water(aquifer, before) - self.stored_water(aquifer, heads)) / MONTH
         boundaries = [(aquifer["general_head"], -np.inf, RIVER_BED_CONDUCTANCE)]
         if self.physics != "linear":
             boundaries += [(aquifer["river_stage"], aquifer["river_bottom"], RIVER_BED_CONDUCTANCE)]
@@ -167,17 +191,17 @@ class Province:
             total[far] -= flow
         return outer[window.within(around)], total[window.within(around)]
 
-    def norms(self, heads):
-        """Of the cells' imbalances, and of their outer flows."""
+    def norms(self, heads, month=None, before=None):
+        """Of the cells' imbalances, and of their outer flows: when steady, or in a month that starts from the heads `before`."""
         heads = heads.reshape(self.basin.side, self.basin.side, LAYERS)
 
         def squares(strip):
-            return [np.square(gain).sum() for gain in reversed(self.gains(heads, strip))]
+            return [np.square(gain).sum() for gain in reversed(self.gains(heads, strip, month, before))]
 
         return tuple(math.sqrt(sum(parts)) for parts in zip(*on_all_cores(squares, self.basin.whole.strips())))
 
-    def relative_residual(self, heads):
-        imbalance, outer_flows = self.norms(heads)
+    def relative_residual(self, heads, month=None, before=None):
+        imbalance, outer_flows = self.norms(heads, month, before)
         return imbalance / outer_flows
 
     def active_cells(self):
@@ -196,7 +220,7 @@ def main():
     add("--night", type=int, default=0)
     for name, choices in {"physics": PHYSICS, "outline": OUTLINES, "geology": GEOLOGIES}.items():
         add(f"--{name}", choices=choices, default=choices[0])
-    add("--months", type=int, default=0, help="write a transient model; the check is of steady ones")
+    add("--months", type=int, default=0, help="write a transient model, which bench/months checks")
     add("--rtol", type=float, default=1e-8)
     options = parser.parse_args()
 

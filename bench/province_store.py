@@ -8,7 +8,16 @@ import zarr
 
 from basin import CELL_AREA, LAYERS, RIVER_BED_CONDUCTANCE, Window
 from cores import on_all_cores
-from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER
+from province import (
+    ANISOTROPY,
+    DRAIN_CONDUCTANCE,
+    INITIAL_DEPTH,
+    MONTH,
+    PUMPED_LAYER,
+    SPECIFIC_STORAGE,
+    SPECIFIC_YIELD,
+    season,
+)
 
 CHUNK = 256
 WIDTH = math.sqrt(CELL_AREA)
@@ -21,17 +30,19 @@ CONDUCTANCES = {
 
 def write(province, path, months=0, only_stresses=False):
     """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's."""
-    side, times = province.basin.side, 30.0 * np.arange(1, months + 1)
+    side, times = province.basin.side, MONTH * np.arange(1, months + 1)
 
     def grids(window):
         """Each variable's dimensions and values."""
         recharge = province.stresses(window)[0]
-        seasons = (("y", "x", "time"), recharge[..., None] * (1 + 0.8 * np.sin(times / 58)))
+        seasons = (("y", "x", "time"), recharge[..., None] * season(np.arange(months)))
         found = {"recharge": seasons if months else (("y", "x"), recharge)}
         if only_stresses:
             return found
         aquifer = province.aquifer(window)
-        found |= {name: (("y", "x"), aquifer["top"] - depth) for name, depth in [("top", 0), ("initial_head", 3)]}
+        found |= {
+            name: (("y", "x"), aquifer["top"] - depth) for name, depth in [("top", 0), ("initial_head", INITIAL_DEPTH)]
+        }
         aquifer |= {"k_vertical": ANISOTROPY * aquifer["k"]}
         for name in aquifer.keys() - {"top"}:
             values = aquifer[name]
@@ -65,5 +76,5 @@ def write(province, path, months=0, only_stresses=False):
     if not only_stresses:
         rest["convertible"] = (rest.layer == 0) & (province.physics == "table")
     if months:
-        rest = rest.assign_coords(time=times).assign(specific_storage=1e-5, specific_yield=0.15)
+        rest = rest.assign_coords(time=times).assign(specific_storage=SPECIFIC_STORAGE, specific_yield=SPECIFIC_YIELD)
     rest.to_zarr(path, mode="a", consolidated=False)

@@ -58,6 +58,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
 | [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
+| [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |
 | [series.md](series.md), [zarr-windows.md](zarr-windows.md) | Edits, time steps and Zarr, all made where the blocks lie |
 

@@ -66,7 +66,7 @@ fn assemble(store: &str) -> Result<()> {
     let (summary, cutting) = (aquifer.summary()?, Cutting { blocks: Some(2), ..Cutting::default() });
     let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(1)?), &cutting)?;
     for block in layout.block_ids() {
-        let (patch, rhs) = Window::read(&aquifer, &layout, block, None)?.assemble()?;
+        let (patch, rhs) = Window::read(&aquifer, &layout, block)?.assemble()?;
         assert_eq!(rhs.len(), patch.stored_rows());
         // A worker checks what it has made, as it does any stored rows.
         evaluate(&Patch::decode(patch.encode())?);

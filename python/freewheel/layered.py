@@ -9,7 +9,7 @@ import functools
 import os
 import uuid
 import warnings
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -106,12 +106,11 @@ class State:
     certificate: Certificate
     job: Job = field(repr=False)
     cluster: Cluster = field(repr=False)
-    _flows: dict[str, Any] | None = field(default=None, repr=False)
 
     @functools.cached_property
     def budget(self) -> xr.Dataset:
-        """`inflow` and `outflow` by kind of `boundary`. For a `night`, the workers read the model's store to find it."""
-        return _budget(self._flows or self.cluster._run("budget", self.job.id))
+        """`inflow` and `outflow` by kind of `boundary`. The workers read the model's store again to find it."""
+        return _budget(self.cluster._run("budget", self.job.id))
 
     def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
@@ -138,6 +137,7 @@ def simulate(
     cluster: Cluster,
     *,
     name: str | None = None,
+    keep: Iterable[int] | None = None,
     rtol: float | None = None,
     atol: float = 0.0,
     max_error: float | None = None,
@@ -147,22 +147,28 @@ def simulate(
     """Has a cluster solve a model in Zarr, and returns its steady state or its state at each time.
 
     The workers read the store, each its own windows, so every one must find it by this path. This machine need not.
-    Called again with the same `name`, which is by default the folder's, it takes up the steps that it finds.
+    The cluster takes the time steps by itself, and goes on if this process dies. Called again with the same `name`,
+    which is by default the folder's, it follows them again, or takes them up where they stopped.
+
+    Args:
+        keep: The steps whose heads stay stored and are returned, counted from 0, besides the last. The default is all.
     """
+    keep = None if keep is None else list(keep)
     lines = _simulate(
         cluster._run,
         os.fspath(store),
         None,
         progress,
         name=name,
+        keep=keep,
+        keep_last=keep == [],
+        no_budget=True,
         rtol=rtol,
         atol=atol,
         max_error=max_error,
         time_limit=time_limit_s,
     )
-    return [
-        State(it["time"], job.certified(), job, cluster, it["budget"]) for it in lines for job in [Job.from_json(it)]
-    ]
+    return [State(it["time"], job.certified(), job, cluster) for it in lines for job in [Job.from_json(it)]]
 
 
 def night(

@@ -154,7 +154,7 @@ impl Options {
         let aquifer = Aquifer::open(&self.system)?;
         let summary = aquifer.summary()?;
         let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(4)?), cutting)?;
-        let assemble = |block| Window::read(&aquifer, &layout, block, None)?.assemble();
+        let assemble = |block| Window::read(&aquifer, &layout, block)?.assemble();
         let (patches, rhs) =
             Vec::from_iter(layout.block_ids()).into_par_iter().map(assemble).collect::<Result<_, _>>()?;
         Ok(Parts { layout, patches, rhs })

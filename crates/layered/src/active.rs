@@ -31,7 +31,7 @@ impl Aquifer {
         Ok(grid.around(own, layout.overlap + 1))
     }
 
-    fn mask(&self, window: &Tile) -> Result<Field<4>> {
+    pub(crate) fn mask(&self, window: &Tile) -> Result<Field<4>> {
         Ok(self.field("active", window, 0)?.unwrap_or(Field::constant(1.0)))
     }
 }
@@ -45,7 +45,7 @@ pub(crate) fn points<'a>(layout: &'a Layout, block: BlockId, mask: &Field<4>, wi
     Ok(points)
 }
 
-pub(crate) fn is_active(mask: &Field<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
+fn is_active(mask: &Field<4>, window: &Tile) -> impl Fn(u32, u32, u32) -> bool {
     let (north, west) = (window.rows.start, window.columns.start);
     move |row, column, layer| mask.at([(row - north) as usize, (column - west) as usize, layer as usize, 0]) > 0.0
 }

@@ -65,6 +65,8 @@ pub struct Aquifer {
 pub struct Summary {
     pub grid: Grid,
     pub times: Vec<f64>,
+    /// See [`Aquifer::rows_of_step`].
+    pub rows_of_step: Vec<u32>,
     /// Whether it has a water table, drains, rivers or evapotranspiration.
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
@@ -150,7 +152,15 @@ impl Aquifer {
         let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
         let origin = Origin { store, is_sealed, variables, plan, layers, step: None, after: None };
         let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
-        Ok(Summary { grid, times, nonlinear: has_water_table || switches, has_mask, origin, gaps })
+        Ok(Summary {
+            grid,
+            times,
+            rows_of_step: self.rows_of_step(),
+            nonlinear: has_water_table || switches,
+            has_mask,
+            origin,
+            gaps,
+        })
     }
 
     /// Refuses a store that is not the sealed one from which a model's layout was made. Its stresses may differ if
@@ -172,7 +182,7 @@ impl Aquifer {
     }
 
     /// The hash of the cells' centres and widths.
-    fn plan(&self) -> Hash {
+    pub(crate) fn plan(&self) -> Hash {
         let lists = [&self.y.centres, &self.y.widths, &self.x.centres, &self.x.widths];
         Hash::of_list(&lists.map(|list| Hash::of(Slab::from(list.clone()).bytes())))
     }
@@ -191,6 +201,16 @@ impl Aquifer {
 
     pub(crate) fn has(&self, name: &str) -> bool {
         self.store.get(name).is_some()
+    }
+
+    /// For each time step, the first that has the same rows: one as long, unless more than the stresses change with time.
+    pub fn rows_of_step(&self) -> Vec<u32> {
+        let varies = self.store.variables().any(|it| is_of_the_aquifer(&it.name) && it.length("time").is_some());
+        let mut firsts = BTreeMap::new();
+        let duration = |step| self.duration(Some(step)).ok().flatten().map(f64::to_bits);
+        (0..self.times.len() as u32)
+            .map(|step| if varies { step } else { *firsts.entry(duration(step)).or_insert(step) })
+            .collect()
     }
 
     /// How long a step lasts. Only a steady model has none.

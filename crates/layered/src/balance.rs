@@ -8,30 +8,17 @@ use freewheel_model::{
 use crate::{Window, window::Cell};
 
 impl Window<'_> {
-    /// Makes the equation in `balance`, and returns its row. `point` is the cell's place among the stored rows.
-    pub(crate) fn balance(&self, cell: Cell, point: usize, balance: &mut Balance) -> Result<Stencil> {
-        let own = self.ground(cell);
+    /// Makes the equation in `balance`, and returns its row.
+    #[inline]
+    pub(crate) fn balance(&self, cell: Cell, balance: &mut Balance) -> Result<Stencil> {
+        let own = self.ground.at(cell).expect("only active cells have rows");
         balance.begin(own);
         let stencil = balance.cross_layered(|axis, step| self.neighbour(cell, &own, axis, step));
-        let made = self.meet_stresses(cell, &own, point, balance).and_then(|()| balance.end_layered(stencil));
+        let made = self.meet_stresses(cell, &own, balance).and_then(|()| balance.end_layered(stencil));
         made.map_err(|flaw| self.refuse(cell, &flaw))
     }
 
-    #[inline]
-    pub(crate) fn ground(&self, cell @ [row, column, layer]: Cell) -> groundwater::Cell {
-        let (fields, at) = (&self.fields, |field| self.at(field, cell));
-        let ([height, width], k) = (self.widths(cell), at(&fields.k));
-        groundwater::Cell {
-            top: if layer == 0 { at(&fields.top) } else { self.at(&fields.bottom, [row, column, layer - 1]) },
-            bottom: at(&fields.bottom),
-            area: height * width,
-            k: [k, k, at(&fields.k_vertical)],
-            is_convertible: at(&fields.convertible) > 0.0,
-            fixed_head: Some(at(&fields.fixed_head)).filter(|head| !head.is_nan()),
-        }
-    }
-
-    #[inline]
+    #[inline(always)]
     fn neighbour(
         &self,
         cell: Cell,
@@ -41,31 +28,26 @@ impl Window<'_> {
     ) -> Option<(Face, groundwater::Cell)> {
         let (lengths, mut place) = ([self.grid.rows, self.grid.columns, self.grid.layers], cell);
         place[axis] = cell[axis].checked_add_signed(step).filter(|&index| index < lengths[axis])?;
-        let other = self.is_active(place).then(|| self.ground(place))?;
+        let other = self.ground.at(place)?;
         let face = match [&self.fields.barrier_y, &self.fields.barrier_x].get(axis) {
             Some(barriers) => {
                 // A barrier belongs to the first of its two cells.
-                let barrier = self.at(barriers, cell.min(place));
+                let barrier = self.at(barriers, if step < 0 { place } else { cell });
                 let wall = if barrier.is_nan() { 0.0 } else { 1.0 / barrier.abs() };
-                Face::between_rectangles(axis, self.widths(cell), self.widths(place), wall)
+                Face::between_rectangles(axis, self.ground.widths(cell), self.ground.widths(place), wall)
             }
             None => Face::between_layers(step, own, &other),
         };
         Some((face, other))
     }
 
-    fn meet_stresses(
-        &self,
-        cell: Cell,
-        own: &groundwater::Cell,
-        point: usize,
-        balance: &mut Balance,
-    ) -> Result<(), Flaw> {
+    #[inline]
+    fn meet_stresses(&self, cell: Cell, own: &groundwater::Cell, balance: &mut Balance) -> Result<(), Flaw> {
         let (fields, at) = (&self.fields, |field| self.at(field, cell));
         // The first variable of each kind of stress is NaN where there is none.
         let given = |field| Some(at(field)).filter(|value| !value.is_nan());
         let [row, column, layer] = cell;
-        let is_surface = !(0..layer).any(|above| self.is_active([row, column, above]));
+        let is_surface = !(0..layer).rev().any(|above| self.is_active([row, column, above]));
         if let Some(rate) = given(&fields.evapotranspiration_rate).filter(|_| is_surface) {
             let (surface, depth) = (at(&fields.evapotranspiration_surface), at(&fields.evapotranspiration_depth));
             balance.meet(Stress::Evapotranspiration { rate, surface, depth })?;
@@ -84,7 +66,7 @@ impl Window<'_> {
             balance.meet(Stress::Storage(Storage {
                 coefficient: at(&fields.specific_storage) * own.thickness(),
                 specific_yield: own.is_convertible.then(|| at(&fields.specific_yield)),
-                past_head: self.past_head(cell, point),
+                past_head: at(&fields.initial_head),
                 duration,
             }))?;
         }
@@ -93,9 +75,5 @@ impl Window<'_> {
             balance.meet(Stress::Recharge { rate })?;
         }
         self.wells.get(&cell).into_iter().flatten().try_for_each(|&rate| balance.meet(Stress::Well { rate }))
-    }
-
-    fn widths(&self, [row, column, _]: Cell) -> [f64; 2] {
-        [self.aquifer.y.widths[row as usize], self.aquifer.x.widths[column as usize]]
     }
 }

@@ -12,11 +12,19 @@ impl Window<'_> {
     pub fn budget(&self, heads: &[f64], rhs: &[f64]) -> Result<Budget> {
         let (mut budget, mut balance, mut unused) =
             (Budget::default(), Balance::new(self.aquifer.formulation), Vec::new());
-        for (point, (cell, (&head, &rhs))) in self.own_cells().zip(heads.iter().zip(rhs)).enumerate() {
-            self.balance(cell, point, &mut balance)?;
-            balance.gains(head).for_each(|(exchange, gain)| budget.include(exchange, gain));
+        for (cell, (&head, &rhs)) in self.own_cells().zip(heads.iter().zip(rhs)) {
+            self.balance(cell, &mut balance)?;
             unused.clear();
-            let edit = rhs - balance.write(&mut unused);
+            let mut edit = rhs - balance.write(&mut unused);
+            for (exchange, gain) in balance.gains(head) {
+                // The window's storage counts from the initial heads. What has been stored since is in the right-hand side.
+                let since = if exchange == Exchange::Storage && self.follows_a_step() {
+                    std::mem::take(&mut edit)
+                } else {
+                    0.0
+                };
+                budget.include(exchange, gain + since);
+            }
             if edit != 0.0 && balance.is_free() {
                 budget.include(Exchange::Edits, edit);
             }

@@ -1,13 +1,17 @@
-//! How a block takes in recharge and wells: all that is needed to give it another night's without its aquifer.
+//! How a block takes in water: all that is needed to give it another night or time step without its aquifer.
 //!
-//! A right-hand side is a sum that has forgotten its parts. So a steady block's stored rows carry a small annex, which says
-//! what each cell is and what its right-hand side would be with no recharge and no wells. From that a night's right-hand
-//! side comes out bit for bit as it would from a load.
+//! A right-hand side is a sum that has forgotten its parts. So a block's stored rows carry a small annex, which says what
+//! each cell is, what it can store, and what its right-hand side would be with no recharge, no wells and no stored water.
+//! From that a night's right-hand side comes out bit for bit as it would from a load.
 
 use bytes::Bytes;
 use freewheel_model::{
     BlockId, Layout, Patch, Result, Slab, Tile, TilePoints,
-    kind::{Terms, groundwater::Term},
+    groundwater::Reservoir,
+    kind::{
+        Terms,
+        groundwater::{Extent, Term},
+    },
 };
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +28,10 @@ pub struct Intake {
     rest: Vec<(u32, f64)>,
     /// By stored row: what is withdrawn from a water table. That can fail, so it is a term of its row.
     pumps: Vec<(u32, f64)>,
+    /// In a transient model, the parts of each stored row's [`Reservoir`]. A water table's are its bottom, its
+    /// thickness and its pores.
+    elastic: Vec<f64>,
+    water_tables: Vec<(u32, [f64; 3])>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,7 +45,7 @@ pub(crate) enum Role {
     Convertible,
 }
 
-/// One night's part in a block's equations.
+/// One night's or one time step's part in a block's equations.
 pub struct Night {
     pub rhs: Slab<f64>,
     pumps: Vec<(u32, f64)>,
@@ -46,10 +54,11 @@ pub struct Night {
 impl Intake {
     pub(crate) fn new(tile: Tile, layers: u32) -> Self {
         let roles = vec![Role::Inactive; tile.area() as usize * layers as usize];
-        Self { tile, layers, roles, rest: Vec::new(), pumps: Vec::new() }
+        Self { tile, layers, roles, rest: Vec::new(), pumps: Vec::new(), elastic: Vec::new(), water_tables: Vec::new() }
     }
 
     /// To be told of each stored row in turn.
+    #[inline]
     pub(crate) fn record(&mut self, cell: Cell, point: u32, role: Role, rest: f64, pumps: impl Iterator<Item = f64>) {
         let index = self.index(cell);
         self.roles[index] = role;
@@ -57,12 +66,19 @@ impl Intake {
         self.pumps.extend(pumps.map(|rate| (point, rate)));
     }
 
+    /// In a transient model, likewise.
+    pub(crate) fn record_reservoir(&mut self, point: u32, reservoir: Option<Reservoir>) {
+        self.elastic.push(reservoir.map_or(0.0, |reservoir| reservoir.elastic));
+        let water_table = reservoir.and_then(|reservoir| reservoir.water_table);
+        self.water_tables
+            .extend(water_table.map(|(Extent { bottom, thickness }, pores)| (point, [bottom, thickness, pores])));
+    }
+
     /// Of a block's stored rows.
     pub fn of(rows: &Bytes) -> Result<Self> {
         let is_whole = |it: &Self| it.tile.area().checked_mul(it.layers.into()) == Some(it.roles.len() as u64);
         let intake = Patch::annex(rows).and_then(|annex| postcard::from_bytes(&annex).ok()).filter(is_whole);
-        intake
-            .ok_or_else(|| invalid!("only a steady model that was loaded from Zarr can take another night's stresses"))
+        intake.ok_or_else(|| invalid!("only a model that was loaded from Zarr can take stresses from there"))
     }
 
     /// The stored form of a patch, with this as its annex.
@@ -70,9 +86,10 @@ impl Intake {
         patch.encode_with_annex(&postcard::to_stdvec(self).expect("it is plain data"))
     }
 
-    pub fn night(&self, layout: &Layout, block: BlockId, stresses: &Stresses) -> Result<Night> {
+    /// For a time step, `past` has the head of each stored row before it.
+    pub fn night(&self, layout: &Layout, block: BlockId, stresses: &Stresses, past: &[f64]) -> Result<Night> {
         let stored = layout.tile(block).map(|(grid, own)| (grid.around(own, layout.overlap), grid.layers));
-        if stored != Some((self.tile.clone(), self.layers)) {
+        if stored != Some((self.tile.clone(), self.layers)) || past.len() != self.elastic.len() {
             return Err(invalid!("block {block} does not fit its layout; load the model again"));
         }
         let role = |cell @ [row, column, _]: Cell| match self.tile.contains(row, column) {
@@ -87,6 +104,7 @@ impl Intake {
         let points =
             TilePoints::of_active(layout, block, |row, column, layer| role([row, column, layer]) != Role::Inactive);
         let (mut rhs, mut pumps, mut rest) = (Vec::new(), Vec::new(), self.rest.iter().peekable());
+        let mut stored = self.reservoirs().zip(past).map(|(reservoir, &head)| reservoir.holds(head));
         for (point, cell @ [row, column, layer]) in (0..).zip(points.stored_cells().map(Cell::from)) {
             let (role, mut sources) = (role(cell), 0.0);
             if role != Role::Fixed {
@@ -105,7 +123,8 @@ impl Intake {
                     .store
                     .refuse(cell, "gets or loses water, but is joined to nothing; make it inactive"));
             }
-            rhs.push(sources + rest.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest));
+            let rest = rest.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest);
+            rhs.push(sources + (rest + stored.next().unwrap_or(0.0)));
         }
         Ok(Night { rhs: rhs.into(), pumps })
     }
@@ -140,6 +159,16 @@ impl Intake {
         Ok(Self { pumps: night.pumps.clone(), ..self.clone() }.stored_with(&Patch { terms, ..patch }))
     }
 
+    fn reservoirs(&self) -> impl Iterator<Item = Reservoir> {
+        let mut water_tables = self.water_tables.iter().peekable();
+        (0..).zip(&self.elastic).map(move |(point, &elastic)| {
+            let water_table = water_tables.next_if(|&&(at, _)| at == point);
+            let water_table = water_table.map(|&(_, [bottom, thickness, pores])| (Extent { bottom, thickness }, pores));
+            Reservoir { elastic, water_table }
+        })
+    }
+
+    #[inline]
     fn index(&self, [row, column, layer]: Cell) -> usize {
         self.tile.index(row, column) * self.layers as usize + layer as usize
     }

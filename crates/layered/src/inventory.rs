@@ -51,6 +51,21 @@ impl Inventory {
         Ok(inventory)
     }
 
+    /// Whether every site has every file, so that it does not matter which it needs.
+    pub fn are_complete(parts: &[(String, Self)]) -> bool {
+        let mut counts = BTreeMap::<_, usize>::new();
+        for (site, part) in parts {
+            let files = part.0.values().flatten().filter(|(file, _)| *file != SEAL_FILE);
+            *counts.entry(site).or_default() += files.count();
+        }
+        let files = parts
+            .iter()
+            .flat_map(|(_, part)| &part.0)
+            .flat_map(|(name, files)| files.keys().map(move |file| (name, file)));
+        let all = BTreeSet::from_iter(files.filter(|(_, file)| *file != SEAL_FILE)).len();
+        counts.values().all(|&count| count == all)
+    }
+
     /// The hash of each variable, unless the copies differ. Each part of an inventory comes with the name of its site.
     pub fn compare(parts: &[(String, Self)]) -> Result<BTreeMap<String, Hash>> {
         let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.0.keys()));

@@ -4,7 +4,7 @@
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
 //! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
 //!
-//! A stored model takes another night's [`Stresses`] through each block's [`Intake`], with no need of its aquifer.
+//! A stored model takes the [`Stresses`] of another night or time step through each block's [`Intake`], with no need of its aquifer.
 //!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
 
@@ -15,6 +15,7 @@ mod balance;
 mod budget;
 mod chunks;
 mod folder;
+mod ground;
 mod intake;
 mod inventory;
 mod seal;

@@ -1,8 +1,8 @@
-//! Another night's *stresses*, its recharge and its wells, for a model that is already stored.
+//! The *stresses* of another night or time step, its recharge and its wells, for a model that is already stored.
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{Hash, Layout, Origin, Result, Tile};
+use freewheel_model::{Forcing, Hash, Layout, Origin, Result, Tile};
 
 use crate::{
     Aquifer,
@@ -14,12 +14,35 @@ use crate::{
 pub struct Stresses {
     /// Only its coordinates and its stresses are read.
     pub(crate) store: Aquifer,
+    step: u32,
     pub(crate) wells: Vec<(Cell, f64)>,
 }
 
 impl Stresses {
+    pub fn open(layout: &Layout, forcing: &Forcing) -> Result<Self> {
+        let (store, step) = match forcing {
+            Forcing::Stresses(path) => (Self::of_night(layout, path)?, 0),
+            &Forcing::TimeStep(step) => (Self::of_step(layout, step)?, step),
+        };
+        Ok(Self { wells: store.wells(step)?, store, step })
+    }
+
+    fn of_step(layout: &Layout, step: u32) -> Result<Aquifer> {
+        let origin = layout.origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?;
+        let store = Aquifer::open(&origin.store)?;
+        store.check_origin(origin, true)?;
+        let rows_of_step = store.rows_of_step();
+        let [wanted, own] = [Some(step), origin.step].map(|step| rows_of_step.get(step? as usize));
+        if wanted.is_none() || wanted != own || store.plan() != origin.plan {
+            return Err(invalid!(
+                "step {step} does not fit the model's rows; has its store changed since it was loaded?"
+            ));
+        }
+        Ok(store)
+    }
+
     /// The store may hold nothing else but coordinates. If it has the rest of a model, see [`Self::check_aquifer`].
-    pub fn open(path: &str, layout: &Layout) -> Result<Self> {
+    fn of_night(layout: &Layout, path: &str) -> Result<Aquifer> {
         let origin = layout.origin.as_ref().filter(|origin| origin.step.is_none());
         let origin =
             origin.ok_or_else(|| invalid!("only a steady model from Zarr can take another night's stresses"))?;
@@ -27,7 +50,7 @@ impl Stresses {
         if let Some(name) = origin.variables.keys().find(|name| is_stress(name) && !store.has(name)) {
             return Err(invalid!("the model has {name}, but {path} has not; give all of its recharge and wells"));
         }
-        Ok(Self { wells: store.wells(0)?, store })
+        Ok(store)
     }
 
     /// Nothing may be ignored. So whatever else a night's store has, given here by its hashes, must be what was loaded.
@@ -47,8 +70,8 @@ impl Stresses {
         tile: &Tile,
         takes_part: impl Fn(u32, u32) -> bool,
     ) -> Result<impl Fn(u32, u32) -> Option<f64>> {
-        self.store.check_recharge(tile, 0, takes_part)?;
-        let (depths, Aquifer { y, x, .. }) = (self.store.field("recharge", tile, 0)?, &self.store);
+        self.store.check_recharge(tile, self.step, takes_part)?;
+        let (depths, Aquifer { y, x, .. }) = (self.store.field("recharge", tile, self.step)?, &self.store);
         Ok(move |row: u32, column: u32| {
             let depth =
                 depths.as_ref()?.at([row - tile.rows.start, column - tile.columns.start, 0, 0].map(|at| at as usize));

@@ -86,7 +86,7 @@ pub struct Origin {
     /// The hash of its cells' centres and widths, and its layers' numbers. Another night's stresses must fit these.
     pub plan: Hash,
     pub layers: Vec<f64>,
-    /// Which of its time steps this is, and the job that found the heads before it, unless it is the first.
+    /// Which of its time steps this is, and, if its right-hand side starts from a job's heads, that job.
     pub step: Option<u32>,
     pub after: Option<u64>,
 }
@@ -101,6 +101,15 @@ impl BlockInfo {
         let block = Self::new(site, u32::try_from(cells).unwrap_or(u32::MAX), grid.span(&tile));
         Self { tile: Some(tile), ..block }
     }
+}
+
+/// What a job on a layered model takes from Zarr, in place of what was loaded with the model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Forcing {
+    /// The recharge and the wells of another store.
+    Stresses(String),
+    /// Those of this time step of its own store, and the water that was in storage before that.
+    TimeStep(u32),
 }
 
 impl Layout {

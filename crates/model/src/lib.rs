@@ -46,7 +46,7 @@ pub use gallery::{Climate, Flow, Gallery, Web};
 pub use grid::{Grid, Stencil, Tile};
 pub use hash::{Hash, mix};
 pub use input::{Input, Parts};
-pub use layout::{BlockId, BlockInfo, Layout, Origin};
+pub use layout::{BlockId, BlockInfo, Forcing, Layout, Origin};
 pub use packing::{Packed, Trimmer};
 pub use partition::{Census, Count, Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
 pub use patch::{Neighbour, Outline, Patch, TilePoints};

@@ -6,10 +6,10 @@ use std::sync::Arc;
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::{Method, UnitId};
-use freewheel_model::{BlockId, Gallery, Hash, Layout};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, ModelId, ModelRecord, WorkerId};
+use crate::{Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, Memo, ModelId, ModelRecord, WorkerId};
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
 pub const MAX_BLOCKS: usize = 12_000;
@@ -30,6 +30,12 @@ pub enum Request {
         uploaded: Option<(Manifest, Manifest)>,
     },
     DeleteModel(ModelId),
+    /// Replaces a model's memo if it is still the `old` one, and waits until that is committed: [`Reply::Done`].
+    ReplaceMemo {
+        model: ModelId,
+        old: Option<Memo>,
+        new: Memo,
+    },
     /// Reserves datasets for the vectors of the job with this key: [`Reply::Uploads`].
     BeginUpload {
         key: String,
@@ -89,8 +95,8 @@ pub enum Rhs {
     /// That of another gallery model with the same matrix, such as another night's.
     Gallery(Gallery),
     Uploaded(Upload),
-    /// The same, with the path of the store that its recharge and wells came from, which is only kept on record.
-    Stressed(Upload, String),
+    /// The same, with what it was made from, which is only kept on record.
+    Forced(Upload, Forcing),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,37 +3,60 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{BlockId, Layout, Origin};
+use freewheel_layered::{Aquifer, Intake, Stresses, Window};
+use freewheel_model::{BlockId, Forcing, Layout, Origin};
 
 use super::{Client, Reader};
-use crate::{Error, Result, blocking};
+use crate::{Error, Result, blocking, json::Job};
 
 pub(crate) struct Assembly {
     aquifer: Aquifer,
     layout: Arc<Layout>,
-    /// The heads before a time step.
-    past: Option<Reader>,
+    /// If the right-hand side is to start from a job's heads: those, and the stresses of its time step.
+    past: Option<(Reader, Stresses)>,
 }
 
 impl Assembly {
-    /// `stresses` is a store whose recharge and wells replace the model's own.
-    pub async fn open(client: &Client, layout: Arc<Layout>, stresses: Option<String>) -> Result<Arc<Self>> {
-        let origin @ Origin { store, after, .. } = origin(&layout)?;
-        let (aquifer, past) = tokio::try_join!(open(store), client.result_to_follow(*after, &layout))?;
-        aquifer.check_origin(origin, stresses.is_none())?;
-        let aquifer = match stresses.map(|store| (store, origin.clone())) {
-            Some((store, origin)) => blocking(move || Ok(aquifer.under_stresses(&store, &origin)?)).await?,
-            None => aquifer,
-        };
-        Ok(Arc::new(Self { aquifer, layout, past }))
+    pub async fn open(client: &Client, layout: Arc<Layout>) -> Result<Arc<Self>> {
+        let past = client.result_to_follow(origin(&layout)?.after, &layout).await?;
+        blocking(move || {
+            let origin = origin(&layout)?;
+            let aquifer = Aquifer::open(&origin.store)?;
+            aquifer.check_origin(origin, true)?;
+            let step = Forcing::TimeStep(origin.step.unwrap_or(0));
+            let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
+            Ok(Arc::new(Self { aquifer, layout, past }))
+        })
+        .await
+    }
+
+    /// For windows under the stresses that a job had.
+    pub async fn of_job(job: &Job, layout: &Layout) -> Result<Arc<Self>> {
+        let (origin, stresses) = (origin(layout)?.clone(), job.stresses.clone());
+        let origin = Origin { step: job.time_step.or(origin.step), ..origin };
+        let layout = Arc::new(Layout { origin: Some(origin.clone()), ..layout.clone() });
+        blocking(move || {
+            let mut aquifer = Aquifer::open(&origin.store)?;
+            aquifer.check_origin(&origin, stresses.is_none())?;
+            if let Some(store) = stresses {
+                aquifer = aquifer.under_stresses(&store, &origin)?;
+            }
+            Ok(Arc::new(Self { aquifer, layout, past: None }))
+        })
+        .await
     }
 
     /// The block's rows and its right-hand side.
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
-        self.with_window(block, |window| {
-            let (rows, rhs) = window.stored()?;
-            Ok([rows, rhs.bytes().clone()])
+        let (rows, rhs) = self.clone().with_window(block, |window| Ok(window.stored()?)).await?;
+        let Some((past, _)) = &self.past else { return Ok([rows, rhs.bytes().clone()]) };
+        let this = self.clone();
+        let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
+        let heads = past.on_patch(block, &outline).await?;
+        blocking(move || {
+            let (_, stresses) = self.past.as_ref().expect("it was just there");
+            let step = Intake::of(&rows)?.night(&self.layout, block, stresses, &heads)?;
+            Ok([rows, step.rhs.bytes().clone()])
         })
         .await
     }
@@ -43,15 +66,7 @@ impl Assembly {
         block: BlockId,
         work: impl FnOnce(Window) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let past = match &self.past {
-            Some(past) => {
-                let this = self.clone();
-                let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
-                Some(past.on_patch(block, &outline).await?)
-            }
-            None => None,
-        };
-        blocking(move || work(Window::read(&self.aquifer, &self.layout, block, past)?)).await
+        blocking(move || work(Window::read(&self.aquifer, &self.layout, block)?)).await
     }
 }
 

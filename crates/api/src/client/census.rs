@@ -3,7 +3,7 @@
 use freewheel_model::{Census, Count, Cutting, Layout, Origin};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Call, Client, Layered, ReadBy, assembly::open, failover::MOST_ASKED};
+use super::{Call, Client, Layered, ReadBy, assembly::open, copies::quick, failover::MOST_ASKED};
 use crate::{Error, Result, blocking, hedge, json::CountCells};
 
 /// Each window takes a worker a few hundredths of a second, so more at once would only use up the client's sockets.
@@ -35,8 +35,8 @@ impl Client {
     }
 
     async fn fill_in(&self, census: &mut Census, origin: &Origin, site: &str) -> Result<()> {
-        let mut workers = self.cluster().await?.workers;
-        workers.retain(|worker| worker.site == site && worker.alive);
+        let cluster = self.cluster().await?;
+        let workers = quick(cluster.workers.iter().filter(|worker| worker.site == site));
         if workers.is_empty() {
             return Err(Error::unavailable(format!("no worker at {site} can read the store")));
         }

@@ -22,8 +22,8 @@ impl Client {
                 "a job with edits or stresses takes no uploaded vectors; start it from another job",
             ));
         }
-        if let Some(store) = submission.stresses.clone() {
-            return self.submit_stressed(original, store, submission).await;
+        if let Some(forcing) = submission.forcing()? {
+            return self.submit_forced(original, forcing, submission).await;
         }
         let (model, edits, step) = (original.id, std::mem::take(&mut submission.edits), submission.step.take());
         let pastless = || Error::invalid("a time step needs `from_job`, whose result is the state before it");

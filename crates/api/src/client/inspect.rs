@@ -58,10 +58,7 @@ impl Source {
                 let first = Origin { step: summary.times.first().map(|_| 0), ..origin };
                 let layout = summary.layout(first, Some(&aquifer.census(cutting.threads)?), &cutting)?;
                 let cut = layout.clone();
-                Ok((
-                    layout,
-                    Arc::new(move |block| Ok(Window::read(&aquifer, &cut, block, None)?.assemble()?.0)) as Patches,
-                ))
+                Ok((layout, Arc::new(move |block| Ok(Window::read(&aquifer, &cut, block)?.assemble()?.0)) as Patches))
             }
         })
         .await?;

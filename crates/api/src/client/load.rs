@@ -92,10 +92,7 @@ impl Client {
                 if model.origin.step.is_none() && !model.summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }
-                let mut layout = self.cut_layered(model, cutting).await?;
-                if read_by == ReadBy::Workers {
-                    self.pin_store(&mut layout).await?;
-                }
+                let layout = self.cut_and_compare(model, cutting).await?;
                 self.store_layered(name, layout, read_by, progress).await
             }
         }
@@ -113,7 +110,7 @@ impl Client {
         match read_by {
             ReadBy::Workers => self.store_made(name, layout, &Recipe::Layered(shared), progress).await,
             ReadBy::Client => {
-                let sent = Sent::Layered(Assembly::open(self, shared, None).await?);
+                let sent = Sent::Layered(Assembly::open(self, shared).await?);
                 self.store(BeginLoad { name: name.into(), layout, gallery: None }, Some(sent), progress).await
             }
         }

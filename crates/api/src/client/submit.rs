@@ -33,6 +33,11 @@ impl Client {
         self.submit_by(submission, vectors, async |submission| self.ask(Call::post("/v1/jobs", submission)).await).await
     }
 
+    /// The same for a submission that has a key, and no vectors to upload.
+    pub(crate) async fn submit_stored(&self, submission: &Submission) -> Result<Job> {
+        self.ask(Call::post("/v1/jobs", submission)).await
+    }
+
     /// Submits and [watches](Self::watch) in one call, which saves a trip between sites.
     pub async fn run(
         &self,

@@ -26,10 +26,10 @@ impl Client {
 
 impl Reader {
     /// Each block's part is found from the same equations that made the block, and by default where it lies.
-    pub async fn budget(&self, client: &Client, read_by: ReadBy, progress: &Progress) -> Result<Budget> {
+    pub async fn budget(&self, read_by: ReadBy, progress: &Progress) -> Result<Budget> {
         origin(&self.layout)?;
         let here = match read_by {
-            ReadBy::Client => Some(Assembly::open(client, self.layout.clone(), self.job.stresses.clone()).await?),
+            ReadBy::Client => Some(Assembly::of_job(&self.job, &self.layout).await?),
             ReadBy::Workers => None,
         };
         let part = async |block| match &here {

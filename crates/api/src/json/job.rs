@@ -2,6 +2,7 @@
 
 use freewheel_certificate::{Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
+use freewheel_model::Forcing;
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -18,6 +19,8 @@ pub struct Job {
     pub model: u64,
     /// The store that its recharge and wells came from, if they are not the model's own.
     pub stresses: Option<String>,
+    /// Which of a transient model's time steps it is, if not the one that was loaded.
+    pub time_step: Option<u32>,
     pub state: JobState,
     /// Whether the report is a certificate. True exactly when the job has converged.
     pub certified: bool,
@@ -172,7 +175,8 @@ impl From<&JobRecord> for Job {
             version: record.version,
             key: record.key.clone(),
             model: record.model.0,
-            stresses: record.stresses.clone(),
+            stresses: if let Some(Forcing::Stresses(store)) = &record.forcing { Some(store.clone()) } else { None },
+            time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             state: record.state.into(),
             certified: record.certificate.is_some(),
             message: record.message.clone(),

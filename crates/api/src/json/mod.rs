@@ -9,6 +9,7 @@ mod loss;
 mod map;
 mod model;
 mod report;
+mod simulation;
 mod submission;
 mod transfer;
 
@@ -23,6 +24,7 @@ pub use loss::Loss;
 pub use map::Map;
 pub use model::{Amplification, Enclosure, GalleryLoad, Model};
 pub use report::{Report, Residual, Verification};
+pub use simulation::{Plan, Simulation, SimulationState};
 pub use submission::Submission;
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};

@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Gallery, TimeStep};
+use freewheel_model::{Edit, Forcing, Gallery, TimeStep};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,6 +23,8 @@ pub struct Submission {
     pub gallery: Option<String>,
     /// For a steady model from Zarr: take the recharge and the wells of this store, which the workers read.
     pub stresses: Option<String>,
+    /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`.
+    pub time_step: Option<u32>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.
@@ -63,6 +65,36 @@ pub struct Submission {
 impl Submission {
     pub fn tolerance(&self) -> Result<Tolerance, String> {
         Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
+    }
+
+    /// What it is to take from Zarr, if anything.
+    pub(crate) fn forcing(&self) -> crate::Result<Option<Forcing>> {
+        match (&self.stresses, self.time_step) {
+            (Some(_), Some(_)) => Err(Error::invalid("give only one of stresses and time_step")),
+            (Some(store), None) if store.len() > 1024 => {
+                Err(Error::invalid("a store's path must be 1,024 bytes at most"))
+            }
+            (store, step) => Ok(store.clone().map(Forcing::Stresses).or(step.map(Forcing::TimeStep))),
+        }
+    }
+
+    /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.
+    pub(crate) fn options_only(&self) -> Self {
+        let Self { rtol, atol, reduction, norm, max_error, time_limit_s, status_share, method, audit, .. } = *self;
+        let model = self.model.clone();
+        Self {
+            model,
+            rtol,
+            atol,
+            reduction,
+            norm,
+            max_error,
+            time_limit_s,
+            status_share,
+            method,
+            audit,
+            ..Self::default()
+        }
     }
 
     /// The gallery model whose right-hand side is asked for in place of the model's own, if any.

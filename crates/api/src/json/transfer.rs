@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
-use freewheel_model::{BlockId, Edit, Hash, Layout, TimeStep};
+use freewheel_model::{BlockId, Edit, Forcing, Hash, Layout, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -105,12 +105,20 @@ pub enum Recipe {
     Model { model: u64, edits: Vec<Edit>, step: Option<TimeStep> },
     /// A stored model's right-hand side, or a gallery model's, edited. A step comes with the job that it follows.
     Rhs { model: u64, gallery: Option<String>, edits: Vec<Edit>, step: Option<(TimeStep, u64)> },
-    /// A stored layered model's right-hand side under the recharge and the wells of a store, edited.
-    Stressed { model: u64, store: String, edits: Vec<Edit> },
+    /// A stored layered model's right-hand side under other stresses, edited.
+    Forced(Forced, Vec<Edit>),
     /// Its rows and its right-hand side under those, if they change the wells that are terms of its rows.
-    Repumped { model: u64, store: String },
+    Repumped(Forced),
     /// The rows and the right-hand side of a layered model, from the store that its layout names.
     Layered(Arc<Layout>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forced {
+    pub model: u64,
+    pub forcing: Forcing,
+    /// For a time step: the job that found the heads before it.
+    pub after: Option<u64>,
 }
 
 /// Where one block of a dataset is, or should go.
@@ -214,7 +222,7 @@ pub enum Checked {
 }
 
 impl Recipe {
-    /// What a worker answers to [`Self::Stressed`] if [`Self::Repumped`] must come first.
+    /// What a worker answers to [`Self::Forced`] if [`Self::Repumped`] must come first.
     pub(crate) fn needs_repumping() -> Error {
         Error::conflict("these stresses change wells that pump from a water table, which are part of the model's rows")
     }

@@ -45,7 +45,8 @@ pub(crate) struct Gateway {
     /// Those of models that are being loaded, and so are not in the catalog yet.
     pub(super) offered_layouts: Cache<Hash, Arc<Layout>>,
     pub(super) outlines: Cache<Hash, Outline>,
-    /// By the hash of the rows that they are annexed to. Each is a byte a cell, and saves reading a hundred.
+    /// By the hash of the rows that they are annexed to. Each is a byte a cell, or ten if the model is transient, and
+    /// saves reading a hundred.
     pub(super) intakes: Cache<Hash, Arc<Intake>>,
     layouts: Cache<ModelId, Arc<Layout>>,
     pub(super) manifests: Cache<Hash, Manifest>,

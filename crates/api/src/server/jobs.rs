@@ -89,8 +89,8 @@ async fn submit(
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     submission.key.get_or_insert_with(fresh_key);
-    let awaits_stresses = submission.stresses.is_some() && submission.rhs.is_none();
-    if !submission.edits.is_empty() || submission.step.is_some() || awaits_stresses {
+    let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
+    if !submission.edits.is_empty() || submission.step.is_some() || awaits_forcing {
         // A number always means the same model, so only a name need be read afresh.
         let remembered = gateway.models.get(&submission.model).filter(|model| model.id.to_string() == submission.model);
         let model = if let Some(model) = remembered { model } else { gateway.model(&submission.model).await? };
@@ -121,12 +121,13 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
 fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let tolerance = submission.tolerance().map_err(Error::invalid)?;
     let gallery = submission.take_gallery(&model.into())?;
-    let Submission { key, rhs, stresses, from_job, x0, time_limit_s, method, audit, .. } = submission;
+    let forcing = submission.forcing()?;
+    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, .. } = submission;
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }
-    let rhs = match (rhs, stresses) {
-        (Some(upload), Some(store)) => Rhs::Stressed(upload.into(), checked_path(store)?),
+    let rhs = match (rhs, forcing) {
+        (Some(upload), Some(forcing)) => Rhs::Forced(upload.into(), forcing),
         (Some(upload), None) => Rhs::Uploaded(upload.into()),
         (None, _) => gallery.map_or(Rhs::Model, Rhs::Gallery),
     };
@@ -143,10 +144,6 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
 fn checked_key(key: String) -> Result<String> {
     let fits = (1..=200).contains(&key.len()) && !key.contains(char::is_control);
     if fits { Ok(key) } else { Err(Error::invalid("a job's key must be 1 to 200 printable characters")) }
-}
-
-fn checked_path(path: String) -> Result<String> {
-    if path.len() <= 1024 { Ok(path) } else { Err(Error::invalid("a store's path must be 1,024 bytes at most")) }
 }
 
 /// A job's status, read linearizably.

@@ -86,7 +86,7 @@ async fn heads(
     responses((status = 200, body = Object)))]
 async fn budget(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Budget>> {
     let reader = client.reader(job, Which::default()).await?;
-    Ok(Json(reader.budget(&client, ReadBy::Workers, &Progress::default()).await?))
+    Ok(Json(reader.budget(ReadBy::Workers, &Progress::default()).await?))
 }
 
 /// One block's part in a water budget.
@@ -102,6 +102,6 @@ async fn block_budget(
         return Err(Error::invalid(format!("the model has no block {block}")));
     }
     let _turn = gateway.makings.acquire().await;
-    let assembly = Assembly::open(&client, reader.layout().clone().into(), reader.job().stresses.clone()).await?;
+    let assembly = Assembly::of_job(reader.job(), reader.layout()).await?;
     Ok(Json(reader.block_budget(assembly, block).await?))
 }

@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{Gateway, guard, page, router};
+use super::{Gateway, guard, page, router, stepper::step_simulations};
 use crate::{Access, Client};
 
 /// Further connections wait in the kernel's queue.
@@ -26,6 +26,7 @@ const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
 pub struct Server {
     gateway: Arc<Gateway>,
+    client: Client,
     router: Router,
     tls: TlsAcceptor,
 }
@@ -38,17 +39,18 @@ impl Server {
         let token = Hash::of(credentials.token().as_bytes());
         let gateway = Gateway::new(handle);
         let router = router(gateway.clone())
-            .layer(Extension(own_client))
+            .layer(Extension(own_client.clone()))
             .layer(Extension(Arc::new(options)))
             .layer(middleware::from_fn_with_state(token, guard::require_token))
             .merge(page::router());
-        Self { gateway, router, tls: credentials.api_server().into() }
+        Self { gateway, client: own_client, router, tls: credentials.api_server().into() }
     }
 
     /// Serves until a client has had the worker drained.
     pub async fn serve(&self, listener: TcpListener) {
         tokio::select! {
             () = self.accept(listener) => {}
+            () = step_simulations(self.gateway.clone(), self.client.clone()) => {}
             // The pause lets the answer out.
             () = self.gateway.drained.notified() => sleep(Duration::from_millis(200)).await,
         }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses};
 use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Slab, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use tokio::sync::Mutex;
 use utoipa_axum::routes;
 
@@ -15,7 +15,7 @@ use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Reader, Result, blocking,
     client::Assembly,
-    json::{Making, Pinned, Recipe},
+    json::{Forced, Making, Pinned, Recipe},
 };
 
 pub(super) fn routes() -> Routes {
@@ -44,20 +44,18 @@ async fn make(
             gallery.as_ref().map_or(Ok(()), |gallery| gallery.fits(&edited.layout))?;
             batch.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
         }
-        Recipe::Stressed { model, store, edits } => {
-            let edited = Edited::open(&gateway, model, edits, None).await?;
-            let stresses = edited.stresses(store).await?;
-            batch.each(&edited.layout, |block| edited.clone().stressed(block, stresses.clone())).await
+        Recipe::Forced(forced, edits) => {
+            let forcer = Forcer::open(&gateway, &client, forced, edits).await?;
+            batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await
         }
-        Recipe::Repumped { model, store } => {
-            let edited = Edited::open(&gateway, model, Vec::new(), None).await?;
-            let stresses = edited.stresses(store).await?;
-            batch.each(&edited.layout, |block| edited.clone().repumped(block, stresses.clone())).await
+        Recipe::Repumped(forced) => {
+            let forcer = Forcer::open(&gateway, &client, forced, Vec::new()).await?;
+            batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await
         }
         Recipe::Layered(layout) => {
             layout.validate()?;
             let make = async {
-                let assembly = Assembly::open(&client, layout.clone(), None).await?;
+                let assembly = Assembly::open(&client, layout.clone()).await?;
                 // One at a time, while those before are being saved. A worker has one core, and fresh memory is dear.
                 let turn = Mutex::new(());
                 let in_turn = async |block| {
@@ -141,35 +139,6 @@ impl Edited {
         .await
     }
 
-    async fn stresses(&self, store: String) -> Result<Arc<Stresses>> {
-        let layout = self.layout.clone();
-        let stresses = blocking(move || Ok(Arc::new(Stresses::open(&store, &layout)?))).await;
-        stresses.map_err(|error| self.gateway.locate_in(&self.layout, error))
-    }
-
-    async fn night(self: &Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<(Arc<Intake>, Night)> {
-        let (intake, layout) = (self.gateway.intake(self.rows.blob(block)).await?, self.layout.clone());
-        let night = blocking(move || Ok((intake.clone(), intake.night(&layout, block, &stresses)?))).await;
-        night.map_err(|error| self.gateway.locate_in(&self.layout, error))
-    }
-
-    async fn stressed(self: Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<Vec<Bytes>> {
-        let (intake, night) = self.night(block, stresses).await?;
-        if !intake.suits(&night) {
-            return Err(Recipe::needs_repumping());
-        } else if self.edits.is_empty() {
-            return Ok(vec![night.rhs.bytes().clone()]);
-        }
-        let outline = self.gateway.outline(self.rows.blob(block)).await?;
-        blocking(move || Ok(vec![self.editor()?.rhs(block, &outline.ids, &night.rhs, None)?.bytes().clone()])).await
-    }
-
-    async fn repumped(self: Arc<Self>, block: BlockId, stresses: Arc<Stresses>) -> Result<Vec<Bytes>> {
-        let ((intake, night), rows) =
-            tokio::try_join!(self.night(block, stresses), self.gateway.blob(self.rows.blob(block)))?;
-        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.rhs.bytes().clone()])).await
-    }
-
     async fn rhs(self: Arc<Self>, block: BlockId, night: Option<Gallery>, past: Option<&Reader>) -> Result<Vec<Bytes>> {
         let layout = self.layout.clone();
         let outline = match blocking(move || Ok(Outline::of_tile(&layout, block))).await? {
@@ -184,5 +153,52 @@ impl Edited {
             Ok(vec![edited.bytes().clone()])
         })
         .await
+    }
+}
+
+/// A stored layered model, and the stresses of another night or time step.
+struct Forcer {
+    edited: Arc<Edited>,
+    stresses: Stresses,
+    /// The heads before a time step.
+    past: Option<Reader>,
+}
+
+impl Forcer {
+    async fn open(gateway: &Arc<Gateway>, client: &Client, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
+        let edited = Edited::open(gateway, forced.model, edits, None).await?;
+        let layout = edited.layout.clone();
+        let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing)?));
+        let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
+        let (stresses, past) = tokio::try_join!(stresses, client.result_to_follow(forced.after, &edited.layout))?;
+        Ok(Arc::new(Self { edited, stresses, past }))
+    }
+
+    async fn night(self: &Arc<Self>, block: BlockId) -> Result<(Arc<Intake>, Night)> {
+        let Edited { gateway, layout, rows, .. } = &*self.edited;
+        let past = async {
+            let Some(past) = &self.past else { return Ok(Vec::new()) };
+            past.on_patch(block, &gateway.outline(rows.blob(block)).await?).await
+        };
+        let ((intake, past), this) = (tokio::try_join!(gateway.intake(rows.blob(block)), past)?, self.clone());
+        let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses, &past)?));
+        blocking(night).await.map_err(|error| gateway.locate_in(layout, error))
+    }
+
+    async fn rhs(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
+        let ((intake, night), edited) = (self.night(block).await?, self.edited.clone());
+        if !intake.suits(&night) {
+            return Err(Recipe::needs_repumping());
+        } else if edited.edits.is_empty() {
+            return Ok(vec![night.rhs.bytes().clone()]);
+        }
+        let outline = edited.gateway.outline(edited.rows.blob(block)).await?;
+        blocking(move || Ok(vec![edited.editor()?.rhs(block, &outline.ids, &night.rhs, None)?.bytes().clone()])).await
+    }
+
+    async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
+        let rows = self.edited.gateway.blob(self.edited.rows.blob(block));
+        let ((intake, night), rows) = tokio::try_join!(self.night(block), rows)?;
+        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.rhs.bytes().clone()])).await
     }
 }

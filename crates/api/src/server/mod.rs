@@ -12,6 +12,8 @@ mod manifests;
 mod metrics;
 mod models;
 mod page;
+mod simulations;
+mod stepper;
 mod uploads;
 mod vectors;
 mod watch;
@@ -52,6 +54,7 @@ fn routes() -> Routes {
         metrics::routes(),
         models::routes(),
         jobs::routes(),
+        simulations::routes(),
         vectors::routes(),
         blocks::routes(),
         uploads::routes(),

@@ -99,7 +99,7 @@ impl Budget {
         if let Some(job) = self.job {
             let client = self.connection.client()?;
             let reader = client.reader(job, Which::default()).await?;
-            let budget = reader.budget(&client, ReadBy::Workers, &Steps::new("summing").progress()).await?;
+            let budget = reader.budget(ReadBy::Workers, &Steps::new("summing").progress()).await?;
             output.result(&budget, || display::budget(&budget));
         } else if let Some(folder) = self.aquifer {
             let account = blocking(move || account(&folder, self.heads)).await?;

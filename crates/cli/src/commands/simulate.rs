@@ -1,10 +1,10 @@
-//! Solving a layered groundwater model in Zarr.
+//! Solving a layered groundwater model in Zarr, and following those that a cluster is solving.
 
 use std::{mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
     Cut, Layered, Progress, ReadBy, Source,
-    json::{self, Job, Which},
+    json::{self, Job, Plan, Which},
 };
 use serde::Serialize;
 
@@ -25,9 +25,11 @@ Examples:
   freewheel simulate /data/valley.zarr              The workers read it, each its own windows
   freewheel simulate valley.zarr --send             They cannot reach it, so it is sent from here
   freewheel simulate valley.zarr --here --out heads/
+  freewheel simulate /data/years.zarr --detach --keep-every 12
 
 docs/python.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
-Run again, it goes on where it stopped: --discard spares the last step.
+A cluster takes the time steps by itself, so Ctrl-C stops only the following. See `freewheel simulations`.
+Run again, it follows again, or goes on where it stopped: --discard spares the last step.
 The exit status is 0 if every step is certified and 3 if not.")]
 pub struct Simulate {
     /// The Zarr folder
@@ -38,7 +40,22 @@ pub struct Simulate {
     /// Read the folder here and send the blocks, since the workers cannot reach it
     #[arg(long, conflicts_with = "here")]
     send: bool,
-    /// What to call the model. A time step is NAME@STEP [default: after the folder]
+    /// Return as soon as the cluster has undertaken the time steps
+    #[arg(long, conflicts_with_all = ["here", "send", "out", "discard"])]
+    detach: bool,
+    /// Keep and report only these steps, counted from 0, and the last [default: all]
+    #[arg(long, value_name = "STEP,..", value_delimiter = ',')]
+    keep: Option<Vec<u32>>,
+    /// Keep and report only every Nth step, and the last
+    #[arg(long, value_name = "N", conflicts_with = "keep", value_parser = clap::value_parser!(u32).range(1..))]
+    keep_every: Option<u32>,
+    /// Keep and report only the last step
+    #[arg(long, conflicts_with_all = ["keep", "keep_every"])]
+    keep_last: bool,
+    /// Leave out the water budgets, for each of which the workers read the whole store
+    #[arg(long)]
+    no_budget: bool,
+    /// What to call the model [default: after the folder]
     #[arg(long)]
     name: Option<String>,
     #[command(flatten)]
@@ -76,23 +93,67 @@ impl Simulate {
             None => embedded(&Source::Layered(model.clone()), Cut::default(), None)?,
         };
 
-        let (mut exit, mut step, read_by, steps) = (Exit::Done, 0, model.read_by, Steps::new("solving"));
-        let warning = model.summary.warning();
-        let hear = async |time: Option<f64>, job: &Job| {
+        let (times, warning) = (&model.summary.times, model.summary.warning());
+        let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
+        let plan = Plan {
+            each: usual,
+            keep: self.keep.clone().or(self.keep_every.map(every)).or(self.keep_last.then(Vec::new)),
+        };
+        if self.detach {
+            if times.is_empty() {
+                return Err(Failure::bad_input("this model has no times; `load` it, and `submit` it without --wait"));
+            }
+            let started = client.start_simulation(&model, &plan).await?;
+            output.result(&started, || display::simulations(std::slice::from_ref(&started)));
+            return Ok(Exit::Done);
+        }
+
+        let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
+        let hear = async |step: usize, job: &Job| {
+            let time = times.get(step).copied();
             let mut state = State { time, job, budget: None, out: None, warning: warning.as_deref() };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
-                state.budget = Some(reader.budget(&client, read_by, &Progress::default()).await?);
+                if !self.no_budget {
+                    state.budget = Some(reader.budget(model.read_by, &Progress::default()).await?);
+                }
                 state.out = self.keeping.save(&step.to_string(), &reader).await?;
             }
-            (exit, step) = (Exit::after(job), step + 1);
+            exit = Exit::after(job);
             let name = time.map_or("steady state".into(), |time| format!("time {time}"));
             let text =
                 || display::member(&name, job, &[]) + &state.budget.as_ref().map(display::budget).unwrap_or_default();
             steps.aside(|| output.result(&state, text));
             Ok::<_, Failure>(())
         };
-        client.simulate(model, usual, self.keeping.afterwards(self.here), hear).await?;
+        client.simulate(&model, &plan, self.keeping.afterwards(self.here), hear).await?;
         Ok(exit)
+    }
+}
+
+/// List the transient models that the cluster is solving, or has solved
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel simulations
+  freewheel simulations --json | jq '.[0].certified'    The job of each step so far
+  freewheel simulations --cancel valley")]
+pub struct Simulations {
+    /// End the simulation of this model. The steps that it has kept stay, and `simulate` goes on from there
+    #[arg(long, value_name = "MODEL")]
+    cancel: Option<String>,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Simulations {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let simulations = match &self.cancel {
+            Some(model) => vec![client.cancel_simulation(model).await?],
+            None => client.simulations().await?,
+        };
+        output.result(&simulations, || display::simulations(&simulations));
+        Ok(Exit::Done)
     }
 }

@@ -1,7 +1,7 @@
 //! Tables of models, jobs and workers.
 
 use console::style;
-use freewheel_api::json::{Cluster, Job, Link, Model, Site, Worker};
+use freewheel_api::json::{Cluster, Job, Link, Model, Simulation, SimulationState, Site, Worker};
 
 use super::{count, many, reports::coloured, seconds, table::table};
 
@@ -34,6 +34,33 @@ pub fn jobs(jobs: &[Job], models: &[Model]) -> String {
         ]
     };
     table([">JOB", "MODEL", "STATE", ">RESIDUAL", ">TIME", "METHOD", ""], jobs.iter().map(row))
+}
+
+pub fn simulations(simulations: &[Simulation]) -> String {
+    if simulations.is_empty() {
+        return "There are no simulations. Start one with `freewheel simulate`.\n".into();
+    }
+    let row = |it: &Simulation| {
+        let state = match it.state {
+            SimulationState::Running => style("running").cyan(),
+            SimulationState::Finished => style("finished").green(),
+            SimulationState::Failed => style("failed").red(),
+            SimulationState::Cancelled => style("cancelled").yellow(),
+        };
+        let why = it
+            .failed_job
+            .map(|job| format!("job {job} is not certified"))
+            .or(it.error.as_ref().map(ToString::to_string));
+        let latest = it.certified.last().map_or("-".into(), u64::to_string);
+        [
+            it.name.clone(),
+            state.to_string(),
+            format!("{} of {}", it.certified.len(), it.steps),
+            latest,
+            why.unwrap_or_default(),
+        ]
+    };
+    table(["MODEL", "STATE", ">CERTIFIED", ">LATEST JOB", ""], simulations.iter().map(row))
 }
 
 pub fn cluster(cluster: &Cluster) -> String {

@@ -14,7 +14,7 @@ use std::{
 
 use console::style;
 pub use inspection::inspection;
-pub use lists::{cluster, jobs, models};
+pub use lists::{cluster, jobs, models, simulations};
 pub use progress::{Descent, Steps};
 pub use reports::{estimate, loss, member, status, verdict, verification};
 use serde::Serialize;

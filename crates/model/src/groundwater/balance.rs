@@ -3,7 +3,7 @@
 //! Every flow but that between two confined cells is first written as a [`Term`]. If all of a cell's terms turn out to
 //! be linear they are folded into its row, so that a confined model is a plain linear system.
 
-use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Storage, Stress};
+use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Reservoir, Storage, Stress};
 use crate::{
     Stencil,
     kind::{
@@ -162,6 +162,20 @@ impl Balance {
         self.terms.iter().filter_map(|&(_, term)| if let Term::Well { rate } = term { Some(rate) } else { None })
     }
 
+    /// What stores the cell's water, in a time step.
+    #[inline]
+    pub fn reservoir(&self) -> Option<Reservoir> {
+        self.terms.iter().find_map(|&(exchange, term)| match term {
+            Term::Store { extent, elastic, pores, .. } => {
+                Some(Reservoir { elastic, water_table: Some((extent, pores)) })
+            }
+            Term::Boundary { conductance: elastic, .. } if exchange == Some(Exchange::Storage) => {
+                Some(Reservoir { elastic, water_table: None })
+            }
+            _ => None,
+        })
+    }
+
     /// Whether the cell that has just ended is joined to nothing.
     #[inline]
     pub fn is_isolated(&self) -> bool {
@@ -248,8 +262,9 @@ impl Balance {
         let Some(pores) = specific_yield.map(|specific_yield| specific_yield * area / duration) else {
             return self.bound(Exchange::Storage, elastic, past_head, NO_FLOOR);
         };
-        let store = |past| Term::Store { extent: Extent { bottom, thickness }, elastic, pores, past };
-        self.terms.push((Some(Exchange::Storage), store(self.loss(store(0.0), past_head))));
+        let extent = Extent { bottom, thickness };
+        let past = Reservoir { elastic, water_table: Some((extent, pores)) }.holds(past_head);
+        self.terms.push((Some(Exchange::Storage), Term::Store { extent, elastic, pores, past }));
         self.diagonal += elastic + pores;
     }
 

@@ -17,7 +17,7 @@ mod unstructured;
 pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
-pub use stress::{Storage, Stress};
+pub use stress::{Reservoir, Storage, Stress};
 pub use unstructured::{Account, Connection, Unstructured};
 
 /// What is wrong with a cell. It completes a sentence that begins with the cell's name, which only its grid knows.

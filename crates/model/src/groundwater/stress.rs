@@ -1,6 +1,10 @@
 //! What gives water to a cell or takes it away, other than its neighbours.
 
 use super::Exchange;
+use crate::kind::{
+    Row,
+    groundwater::{Extent, Term},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Stress {
@@ -46,6 +50,25 @@ pub struct Storage {
     pub specific_yield: Option<f64>,
     pub past_head: f64,
     pub duration: f64,
+}
+
+/// A cell's storage, as it appears in one time step's equation. Both numbers are for each unit of the step's duration.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reservoir {
+    /// The volume that it takes in for each unit by which its head rises, while it is wet through.
+    pub elastic: f64,
+    /// Where a convertible cell lies, and the same volume for its pores.
+    pub water_table: Option<(Extent, f64)>,
+}
+
+impl Reservoir {
+    /// What it holds at this head, but for a constant.
+    #[inline]
+    pub fn holds(self, head: f64) -> f64 {
+        let Some((extent, pores)) = self.water_table else { return self.elastic * head };
+        let store = Term::Store { extent, elastic: self.elastic, pores, past: 0.0 };
+        store.flow(Row { entries: &[1.0], own: 0, terms: &[] }, &[head]).out.value()
+    }
 }
 
 impl Stress {

@@ -86,6 +86,10 @@ impl<'a> TilePoints<'a> {
         self.within[0] as usize
     }
 
+    pub fn stored_rows(&self) -> usize {
+        self.stored_ids().len()
+    }
+
     /// The row number of each stored row.
     pub(crate) fn stored_ids(&self) -> &[u64] {
         &self.ids[..self.within[self.layout.overlap as usize] as usize]

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, Worker};
+use freewheel_protocol::{Config, Input, ModelId, Output, Refusal, Reply, Request, RequestId, Worker};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -25,6 +25,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
     Request { request: Request, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
+    OpenMemos(oneshot::Sender<Vec<ModelId>>),
     Drain,
     Fail(Error),
 }
@@ -181,6 +182,7 @@ impl Driver {
                 self.replies.insert(id, reply);
                 self.handle(Input::Request { id, request, patience });
             }
+            Command::OpenMemos(reply) => drop(reply.send(self.worker.open_memos())),
             Command::Drain => self.handle(Input::Drain),
             Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
         }

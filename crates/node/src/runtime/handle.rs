@@ -3,7 +3,7 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use freewheel_protocol::{BlobName, Catalog, Config, Refusal, Reply, Request, Transaction, WorkerId};
+use freewheel_protocol::{BlobName, Catalog, Config, ModelId, Refusal, Reply, Request, Transaction, WorkerId};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -41,6 +41,13 @@ impl Handle {
         let (reply, replied) = oneshot::channel();
         self.0.commands.send(Command::Request { request, patience, reply }).ok();
         replied.await.unwrap_or(Err(Refusal::Unavailable))
+    }
+
+    /// If this worker is the coordinator, the models whose memos say that there is more to do. No other is asked.
+    pub async fn open_memos(&self) -> Vec<ModelId> {
+        let (reply, replied) = oneshot::channel();
+        self.0.commands.send(Command::OpenMemos(reply)).ok();
+        replied.await.unwrap_or_default()
     }
 
     /// The records under these key prefixes, read linearizably and all at one revision.

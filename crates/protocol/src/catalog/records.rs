@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freewheel_certificate::{Amplification, Certificate, Residual};
 use freewheel_iteration::Method;
-use freewheel_model::{BlockId, Gallery, Hash};
+use freewheel_model::{BlockId, Forcing, Gallery, Hash};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,16 @@ pub struct ModelRecord {
     pub amplification: Option<Amplification>,
     /// The vector that proved it, if one was needed.
     pub witness: Option<Dataset>,
+    pub memo: Option<Memo>,
+}
+
+/// What the API keeps with a model, as safely as the model itself: how far its simulation has come. The protocol never
+/// reads the text.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memo {
+    pub text: String,
+    /// Whether there is more to do, which is then up to the worker that coordinates.
+    pub is_open: bool,
 }
 
 impl ModelRecord {
@@ -80,8 +90,8 @@ pub struct JobRecord {
     pub rhs: Dataset,
     /// If the right-hand side was generated, and so can be again.
     pub rhs_gallery: Option<Gallery>,
-    /// The store that its recharge and wells came from, if they are not the model's own.
-    pub stresses: Option<String>,
+    /// What the right-hand side was made from, if it came from Zarr and is not the model's own.
+    pub forcing: Option<Forcing>,
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
     pub from_job: Option<JobId>,
@@ -177,7 +187,7 @@ impl JobRecord {
             model: spec.model,
             rhs,
             rhs_gallery: None,
-            stresses: if let crate::Rhs::Stressed(_, store) = &spec.rhs { Some(store.clone()) } else { None },
+            forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
             guess: None,
             from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
             options: spec.options,

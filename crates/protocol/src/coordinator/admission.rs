@@ -39,7 +39,7 @@ impl Coordinator {
         };
         let (rhs, rhs_gallery) = match &spec.rhs {
             Rhs::Model => (model.rhs, None),
-            Rhs::Uploaded(upload) | Rhs::Stressed(upload, _) => (uploaded(upload, |uploads| uploads.rhs)?, None),
+            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => (uploaded(upload, |uploads| uploads.rhs)?, None),
             Rhs::Gallery(gallery) => {
                 check_gallery(gallery, &model)?;
                 // Its hash is known only once the workers have made it.

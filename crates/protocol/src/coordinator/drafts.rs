@@ -127,6 +127,7 @@ impl Coordinator {
                 gallery,
                 amplification: None,
                 witness: None,
+                memo: None,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);

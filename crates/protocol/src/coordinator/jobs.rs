@@ -73,7 +73,7 @@ impl Coordinator {
         let same_rhs = match rhs {
             Rhs::Model => model.rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
-            Rhs::Uploaded(upload) | Rhs::Stressed(upload, _) => upload.pinned().hash == job.rhs.hash,
+            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => upload.pinned().hash == job.rhs.hash,
         };
         let same_guess = match guess {
             Guess::Zero => job.guess.is_none() && job.from_job.is_none(),

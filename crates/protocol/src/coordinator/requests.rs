@@ -86,6 +86,7 @@ impl Coordinator {
             Request::BeginLoad { name, layout, gallery } => self.begin_load(now, name, layout, gallery, sites),
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),
+            Request::ReplaceMemo { model, old, new } => self.replace_memo(*model, old, new),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),

@@ -108,6 +108,12 @@ impl Worker {
         }
     }
 
+    /// The models whose [memos](crate::Memo) say that there is more to do, if this worker is the coordinator.
+    pub fn open_memos(&self) -> Vec<crate::ModelId> {
+        let Stage::Running(running) = &self.0 else { return Vec::new() };
+        running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::open_memos)
+    }
+
     /// The unit that the outstanding [`Output::Compute`] is for.
     pub fn unit_computing(&self) -> Option<UnitId> {
         match &self.0 {

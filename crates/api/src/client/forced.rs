@@ -1,0 +1,107 @@
+//! A job under the stresses of another night or time step, which the workers read from Zarr and add to what they have.
+//!
+//! That changes only the right-hand side, so the model's set-up is kept. There are two exceptions, whose jobs run on models
+//! of their own. A well that pumps from a water table is a term of its row, so if it changes the stored rows are edited.
+//! And a time step of another length, or with other boundaries, has other rows, which are assembled from the store.
+
+use freewheel_layered::Stresses;
+use freewheel_model::{Edit, Forcing, Layout, Origin};
+use futures::FutureExt;
+use serde_json::json;
+
+use super::{
+    Client, Progress, ReadBy,
+    assembly::{open, origin},
+    edited::derived_name,
+};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Forced, Job, Model, Recipe, Submission},
+};
+
+impl Client {
+    /// Returns once the job is acknowledged. The submission has a key, and is on the `original` model.
+    pub(super) async fn submit_forced(
+        &self,
+        original: &Model,
+        forcing: Forcing,
+        mut submission: Submission,
+    ) -> Result<Job> {
+        let edits = std::mem::take(&mut submission.edits);
+        let has_other_rhs = submission.take_gallery(original)?.is_some() || submission.step.is_some();
+        if has_other_rhs || edits.iter().any(Edit::changes_matrix) {
+            return Err(Error::invalid(
+                "stresses cannot go with `step`, a night of the gallery or edits to the matrix",
+            ));
+        }
+        let (model, after) = match (&forcing, submission.from_job) {
+            (Forcing::Stresses(_), _) => (original.clone(), None),
+            _ if !edits.is_empty() => return Err(Error::invalid("a time step from Zarr takes no edits")),
+            (Forcing::TimeStep(0), _) => {
+                let first = Submission {
+                    model: self.model_of_step(original, 0).await?.id.to_string(),
+                    time_step: None,
+                    ..submission
+                };
+                return self.submit_stored(&first).await;
+            }
+            (&Forcing::TimeStep(step), Some(job)) => (self.model_of_step(original, step).await?, Some(job)),
+            _ => return Err(Error::invalid("a time step needs `from_job`, whose result is the state before it")),
+        };
+
+        let layout = self.layout(model.id).await?;
+        let origin = origin(&layout)?;
+        // The copies of the model's own store were compared when it was loaded.
+        let approval = async {
+            let Forcing::Stresses(store) = &forcing else { return Ok(()) };
+            Ok(Stresses::check_aquifer(origin, &self.compare_copies(&layout, store).await?)?)
+        };
+        let (approval, forced) = (approval.boxed().shared(), |model| Forced { model, forcing: forcing.clone(), after });
+        let on = async |model: u64| {
+            let recipe = Recipe::Forced(forced(model), edits.clone());
+            let submission = Submission { model: model.to_string(), ..submission.clone() };
+            self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), &recipe, approval.clone()))
+                .await
+        };
+        // A copy that is stale explains more than whatever it made go wrong.
+        let (approved, job) = tokio::join!(approval.clone(), on(model.id));
+        match approved.and(job) {
+            Err(error) if error == Recipe::needs_repumping() => {}
+            outcome => return outcome,
+        }
+        // By the key, since the same path may hold another night's stresses tomorrow.
+        let (name, recipe) = (derived_name(&model, &json!(submission.key)), Recipe::Repumped(forced(model.id)));
+        on(self.store_made(&name, (*layout).clone(), &recipe, &Progress::default()).await?.id).await
+    }
+
+    /// The model that has a time step's rows, which is made if need be. To be called where the store can be read.
+    async fn model_of_step(&self, original: &Model, step: u32) -> Result<Model> {
+        let layout = self.layout(original.id).await?;
+        let rows_of_step = rows_of_step(&layout).await?;
+        let no_such =
+            || Error::invalid(format!("{} has only the steps 0 to {}", original.name, rows_of_step.len() - 1));
+        let first = *rows_of_step.get(step as usize).ok_or_else(no_such)?;
+        if first == 0 {
+            return Ok(original.clone());
+        }
+        let origin = Origin { step: Some(first), ..origin(&layout)?.clone() };
+        let (name, layout) =
+            (name_of_step(&original.name, first), Layout { origin: Some(origin), ..(*layout).clone() });
+        match self.model(&name).await {
+            Ok(model) if *self.layout(model.id).await? == layout => Ok(model),
+            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
+            _ => self.store_layered(&name, layout, ReadBy::Workers, &Progress::default()).await,
+        }
+    }
+}
+
+/// For each step of a transient model as it was first loaded, the first step that has the same rows.
+pub(crate) async fn rows_of_step(layout: &Layout) -> Result<Vec<u32>> {
+    let origin = origin(layout)?;
+    let rows_of_step = if origin.step == Some(0) { open(&origin.store).await?.rows_of_step() } else { Vec::new() };
+    if rows_of_step.is_empty() { Err(Error::invalid("this model has no time steps")) } else { Ok(rows_of_step) }
+}
+
+pub(super) fn name_of_step(model: &str, step: u32) -> String {
+    format!("{}@{step}", &model[..model.floor_char_boundary(150)])
+}

@@ -1,0 +1,91 @@
+//! A transient model's passage through its times, which the cluster sees to by itself.
+
+use freewheel_protocol::{Memo, ModelRecord};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use utoipa::ToSchema;
+
+use super::Submission;
+use crate::{Error, Result};
+
+/// What is asked for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Plan {
+    /// The model, and the tolerance and other options of every step.
+    pub each: Submission,
+    /// The steps whose results stay stored, counted from 0. The last always stays, and by default all do.
+    pub keep: Option<Vec<u32>>,
+}
+
+/// A simulation as it was committed. Each step is an ordinary job, with its own certificate.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Simulation {
+    pub model: u64,
+    pub name: String,
+    pub plan: Plan,
+    pub state: SimulationState,
+    pub steps: u32,
+    /// The job of each step that has been certified. Those that were not to be kept have since been deleted.
+    pub certified: Vec<u64>,
+    /// The job of the next step, if it ended without a certificate.
+    pub failed_job: Option<u64>,
+    /// Why the next step could not be submitted. While the simulation is running, it is being tried again.
+    pub error: Option<Error>,
+    /// Rises whenever the simulation is started or taken up again, so that its jobs get new keys.
+    pub attempt: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum SimulationState {
+    Running,
+    Finished,
+    Failed,
+    Cancelled,
+}
+
+impl Plan {
+    /// So that the record, which is written whole after each step, stays small.
+    const MOST_STEPS: usize = 20_000;
+
+    pub(crate) fn check(&self, steps: usize) -> Result<()> {
+        self.each.tolerance().map_err(Error::invalid)?;
+        let is_wrong = |keep: &Vec<u32>| keep.len() > steps || keep.iter().any(|&step| step as usize >= steps);
+        if json!(self.each) != json!(self.each.options_only()) {
+            Err(Error::invalid(
+                "a simulation's steps take a model, tolerances and options, but no key, vectors or edits",
+            ))
+        } else if steps > Self::MOST_STEPS {
+            Err(Error::invalid(format!(
+                "a simulation may have {} steps at most; divide the model's times",
+                Self::MOST_STEPS
+            )))
+        } else if self.keep.as_ref().is_some_and(is_wrong) {
+            Err(Error::invalid(format!("only steps from 0 to {} can be kept, each once", steps - 1)))
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn keeps(&self, step: usize, steps: usize) -> bool {
+        step + 1 >= steps || self.keep.as_ref().is_none_or(|keep| keep.contains(&(step as u32)))
+    }
+}
+
+impl Simulation {
+    /// The key of the next step's job. Whoever submits that step, and however often, it is the same job.
+    pub(crate) fn next_key(&self) -> String {
+        format!("simulation-{}-{}-step-{}", self.model, self.attempt, self.certified.len())
+    }
+
+    pub(crate) fn of(model: &ModelRecord) -> Result<Option<Self>> {
+        let unreadable = |why| Error::conflict(format!("the simulation of {} cannot be read: {why}", model.name));
+        model.memo.as_ref().map(|memo| serde_json::from_str(&memo.text).map_err(unreadable)).transpose()
+    }
+
+    pub(crate) fn memo(&self) -> Memo {
+        let text = serde_json::to_string(self).expect("it has a JSON form");
+        Memo { text, is_open: self.state == SimulationState::Running }
+    }
+}
