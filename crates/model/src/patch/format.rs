@@ -19,7 +19,7 @@ use crate::{
 
 const MAGIC: &[u8; 7] = b"FWPATCH";
 const VERSION: u8 = 1;
-const VERSION_WITH_ANNEX: u8 = 2;
+const VERSION_WITH_ANNEX: u8 = VERSION | 0x80;
 
 impl Patch {
     pub fn encode(&self) -> Bytes {
