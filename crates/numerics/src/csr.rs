@@ -262,7 +262,7 @@ impl CsrView<'_> {
 }
 
 #[inline(always)]
-fn prefetch<T>(address: *const T) {
+pub(crate) fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is a hint that takes any address, and every x86-64 processor has it.
     unsafe {

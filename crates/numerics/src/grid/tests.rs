@@ -1,7 +1,10 @@
 //! The kernels against plain sparse matrices, and the whole method in lockstep.
 
 use super::{
-    coarsening::{Coarsening, Keep, coarsen, galerkin},
+    coarsening::{
+        Coarsening, Keep, coarsen,
+        galerkin::{self, Part},
+    },
     cycle::{Level, Smoothing},
     network::{Column, Network},
     *,
@@ -209,7 +212,7 @@ fn for_each_level(mut check: impl FnMut(&Network<4>, &Coarsening<4>, &Network<4>
         let mut a = Network::read(plan, &find, &mut read).a;
         for _ in 0..3 {
             let coarsening = coarsen(&a, &vec![Column::ONE; a.len()], &shape, Keep::AtLeast(&vec![false; a.len()]));
-            let coarse = galerkin::coarser(&a, &coarsening, &vec![Column::ONE; coarsening.kept.len()], None);
+            let coarse = galerkin::coarser(&a, &coarsening, &vec![Column::ONE; coarsening.kept.len()], Part::Whole);
             check(&a, &coarsening, &coarse);
             a = coarse;
         }
@@ -267,7 +270,7 @@ fn a_pass_is_gauss_seidel_on_columns_one_colour_after_another() {
             // On so few rows this is Gaussian elimination.
             algebraic::Multigrid::new(Csr::from_triplets(4, 4, own).view()).correct(&residual, &mut x[cells]);
         }
-        let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()], None);
+        let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()], Part::Whole);
         let mut level = Level::new(copy, Smoothing { sweeps: 2, omega: 1.0 });
         level.b = columns(&b);
         level.smooth();

@@ -18,6 +18,24 @@ use crate::grid::{
 
 const NONE: u32 = u32::MAX;
 
+/// A fine column's weight on a coarse one, and that less the weight at the other end of a link.
+#[derive(Clone, Copy)]
+struct Parent<const N: usize> {
+    column: usize,
+    weight: Column<N>,
+    difference: Column<N>,
+}
+
+/// How much of a level goes into a product.
+#[derive(Clone, Copy)]
+pub(crate) enum Part<'a> {
+    Whole,
+    /// The columns in a tile's [rim](Shape::is_in_rim).
+    Rim(&'a Shape),
+    /// The same on the finest level, where the tile's own cells and the faces after them are all that count.
+    OwnRim(&'a Shape),
+}
+
 /// The coarse conductances, as they are summed.
 struct Sums<'a, const N: usize> {
     present: &'a [Column<N>],
@@ -28,39 +46,47 @@ struct Sums<'a, const N: usize> {
     /// The edges from each column to later ones form a list: its latest, and the one before each.
     latest: Vec<u32>,
     earlier: Vec<u32>,
+    /// The edge between each pair of the present fine column's parents, since its links will need them again.
+    of_pairs: Vec<usize>,
 }
 
 vectorised! {
-    /// `present` is 1 for each coarse cell that exists. With a `tile`, only its cells and the faces after them count.
+    /// `present` is 1 for each coarse cell that exists.
     pub(crate) fn coarser<const N: usize>(
         a: &Network<N>,
         coarsening: &Coarsening<N>,
         present: &[Column<N>],
-        tile: Option<&Shape>,
+        part: Part,
     ) -> Network<N> {
-        let (Coarsening { p, deficits, plan, .. }, mut sums) = (coarsening, Sums::new(present));
-        let (mut own, mut differences) = (Vec::new(), Vec::new());
+        let (Coarsening { p, deficits, plan, .. }, places) = (coarsening, &a.plan.places);
+        let counts = |place| if let Part::OwnRim(shape) = part { shape.owns(place) } else { true };
+        let (mut sums, mut parents) = (Sums::new(present), Vec::new());
         for i in 0..a.len() {
-            if tile.is_some_and(|tile| !tile.owns(a.plan.places[i])) {
+            if matches!(part, Part::Rim(shape) | Part::OwnRim(shape) if !shape.is_in_rim(places[i])) {
                 continue;
             }
-            own.clear();
-            for parent in p.row(i) {
-                own.push(parent);
+            parents.clear();
+            for (column, weight) in p.row(i) {
+                parents.push(Parent { column, weight, difference: weight });
             }
-            sums.add_column(&own, deficits[i], a.ground[i], a.below[i]);
+            let (own, scale) = (parents.len(), f32::from(counts(places[i])));
+            sums.add_column(&parents, deficits[i], a.ground[i] * scale, a.below[i] * scale);
             for (j, conductance) in a.links(i) {
-                if a.plan.places[j] < a.plan.places[i] {
+                // A link is taken from the end with more parents, which usually include the other end's.
+                if (p.parents_of(j), j) > (own, i) || !counts(places[i].min(places[j])) {
                     continue;
                 }
-                differences.clone_from(&own);
-                for (parent, weight) in p.row(j) {
-                    match differences.iter_mut().find(|(known, _)| *known == parent) {
-                        Some((_, difference)) => *difference -= weight,
-                        None => differences.push((parent, Column::ZERO - weight)),
+                for (column, weight) in p.row(j) {
+                    match parents[..own].iter_mut().find(|parent| parent.column == column) {
+                        Some(parent) => parent.difference = parent.weight - weight,
+                        None => parents.push(Parent { column, weight, difference: Column::ZERO - weight }),
                     }
                 }
-                sums.add_link(&differences, deficits[i] - deficits[j], conductance);
+                sums.add_link(&parents, deficits[i] - deficits[j], conductance);
+                parents.truncate(own);
+                for parent in &mut parents {
+                    parent.difference = parent.weight;
+                }
             }
         }
         let Sums { mut below, mut ground, mut edges, ends, .. } = sums;
@@ -87,11 +113,12 @@ impl<'a, const N: usize> Sums<'a, N> {
             ends: Vec::with_capacity(edges),
             latest: vec![NONE; columns],
             earlier: Vec::with_capacity(edges),
+            of_pairs: Vec::new(),
         }
     }
 
     #[inline(always)]
-    fn edge(&mut self, a: usize, b: usize) -> &mut Column<N> {
+    fn edge(&mut self, a: usize, b: usize) -> usize {
         let (first, second) = (a.min(b), a.max(b) as u32);
         let mut edge = self.latest[first];
         while edge != NONE && self.ends[edge as usize][1] != second {
@@ -103,31 +130,35 @@ impl<'a, const N: usize> Sums<'a, N> {
             self.ends.push([first as u32, second]);
             self.edges.push(Column::ZERO);
         }
-        &mut self.edges[edge as usize]
+        edge as usize
     }
 
-    /// A level link, given the differences of its ends' weights and of their deficits.
+    /// A level link from the column that was added last, given its parents and then any others of the other end.
     #[inline(always)]
-    fn add_link(&mut self, differences: &[(usize, Column<N>)], of_deficits: Column<N>, conductance: Column<N>) {
-        for (k, &(a, difference)) in differences.iter().enumerate() {
-            let flow = conductance * difference;
-            self.ground[a] -= flow * of_deficits;
-            for &(b, other) in &differences[..k] {
-                *self.edge(a, b) -= flow * other;
+    fn add_link(&mut self, parents: &[Parent<N>], of_deficits: Column<N>, conductance: Column<N>) {
+        let mut pair = 0;
+        for (k, a) in parents.iter().enumerate() {
+            let flow = conductance * a.difference;
+            self.ground[a.column] -= flow * of_deficits;
+            for b in &parents[..k] {
+                let edge = if pair < self.of_pairs.len() { self.of_pairs[pair] } else { self.edge(a.column, b.column) };
+                self.edges[edge] -= flow * b.difference;
+                pair += 1;
             }
         }
     }
 
     /// A column's links to ground and between its own cells.
     #[inline(always)]
-    fn add_column(&mut self, parents: &[(usize, Column<N>)], deficit: Column<N>, ground: Column<N>, below: Column<N>) {
+    fn add_column(&mut self, parents: &[Parent<N>], deficit: Column<N>, ground: Column<N>, below: Column<N>) {
         let (sum, half) = (Column::ONE - deficit, below * 0.5);
         let drained = below * (deficit.raised(1) - deficit);
-        for (k, &(a, upper_a)) in parents.iter().enumerate() {
+        self.of_pairs.clear();
+        for (k, &Parent { column: a, weight: upper_a, .. }) in parents.iter().enumerate() {
             let lower_a = upper_a.raised(1);
             self.ground[a] += upper_a * (ground * sum + (drained - drained.lowered(1)));
             self.below[a] += half * (upper_a * sum.raised(1) + lower_a * sum);
-            for &(b, upper_b) in &parents[..k] {
+            for &Parent { column: b, weight: upper_b, .. } in &parents[..k] {
                 let lower_b = upper_b.raised(1);
                 let (step_a, step_b) = (upper_a - lower_a, upper_b - lower_b);
                 let mut in_upper = Column::ZERO - half * (upper_a * step_b + upper_b * step_a);
@@ -140,7 +171,9 @@ impl<'a, const N: usize> Sums<'a, N> {
                 self.below[b] += from_b - from_a;
                 in_upper -= from_a + from_b;
                 in_lower += from_a + from_b;
-                *self.edge(a, b) += in_upper + in_lower.lowered(1) - ground * upper_a * upper_b;
+                let edge = self.edge(a, b);
+                self.of_pairs.push(edge);
+                self.edges[edge] += in_upper + in_lower.lowered(1) - ground * upper_a * upper_b;
             }
         }
     }

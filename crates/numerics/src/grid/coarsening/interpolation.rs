@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use crate::grid::{network::Column, vectorised};
+use crate::grid::{
+    network::{Column, streamed},
+    vectorised,
+};
 
 pub(crate) struct Interpolation<const N: usize> {
     /// For each fine column, where its parents and their weights are.
@@ -38,7 +41,13 @@ impl<const N: usize> Interpolation<N> {
     #[inline(always)]
     pub fn row(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
         let span = self.spans[i].start as usize..self.spans[i].end as usize;
-        self.parents[span.clone()].iter().zip(&self.weights[span]).map(|(&parent, &weight)| (parent as usize, weight))
+        let entries = self.parents[span.clone()].iter().zip(&self.weights[span]);
+        entries.map(|(&parent, weight)| (parent as usize, *streamed(weight)))
+    }
+
+    #[inline(always)]
+    pub fn parents_of(&self, i: usize) -> usize {
+        self.spans[i].len()
     }
 
     /// One column of `P coarse`.

@@ -140,9 +140,12 @@ impl<const N: usize> Weights<N> {
     pub fn drags(&self, below: &[Column<N>]) -> bool {
         let mut drags = false;
         for &Parent { column, pull, weight } in &self.parents {
-            let from_below = below[column].in_series(pull.raised(1));
-            let from_above = below[column].in_series(pull).lowered(1);
-            drags |= ((pull + from_below.max(from_above)) * MOST_DRAG).falls_below(weight * weight * self.all);
+            let needed = weight * weight * self.all * MOST_DRAG.recip();
+            if pull.falls_below(needed) {
+                let from_below = below[column].in_series(pull.raised(1));
+                let from_above = below[column].in_series(pull).lowered(1);
+                drags |= (pull + from_below.max(from_above)).falls_below(needed);
+            }
         }
         drags
     }

@@ -7,7 +7,11 @@
 use std::array;
 
 use super::Smoother;
-use crate::grid::{coarsening::Interpolation, network::Column, vectorised};
+use crate::grid::{
+    coarsening::Interpolation,
+    network::{Column, streamed},
+    vectorised,
+};
 
 pub(crate) struct Finest<const N: usize> {
     pub smoother: Smoother<N>,
@@ -75,7 +79,8 @@ vectorised! {
             smoother.follow(front, r, z, mask);
             let Some(band) = bands.get(front.wrapping_sub(lag)) else { continue };
             for i in band.all() {
-                x[i] = array::from_fn(|layer| x[i][layer] + f64::from(z[i & mask].0[layer]));
+                let old = streamed(&x[i]);
+                x[i] = array::from_fn(|layer| old[layer] + f64::from(z[i & mask].0[layer]));
             }
             for i in band.free() {
                 r[i] -= smoother.a.outflow(i, |j| z[j & mask]);

@@ -6,7 +6,7 @@
 
 use crate::grid::{
     coarsening::Interpolation,
-    network::{Column, Ladder, Network},
+    network::{Column, Ladder, Network, streamed},
     vectorised,
 };
 
@@ -51,7 +51,7 @@ impl<const N: usize> Smoother<N> {
         for stage in 0..2 * self.smoothing.sweeps {
             let Some(band) = self.a.plan.bands.get(front.wrapping_sub(stage + 1)) else { continue };
             for i in band.colour(stage % 2) {
-                let (new, old) = (self.solve(i, b[i], |j| x[j & mask]), x[i & mask]);
+                let (new, old) = (self.solve(i, *streamed(&b[i]), |j| x[j & mask]), x[i & mask]);
                 x[i & mask] = old + (new - old) * self.smoothing.omega;
             }
         }
@@ -59,8 +59,9 @@ impl<const N: usize> Smoother<N> {
 
     /// The heads that satisfy one column's equations, given its neighbours'.
     #[inline(always)]
-    pub fn solve(&self, i: usize, b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        Ladder { below: self.a.below[i], inverse_pivots: self.inverse_pivots[i] }.heads(self.a.inflow(i, b, heads))
+    fn solve(&self, i: usize, b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
+        let (&below, &inverse_pivots) = (streamed(&self.a.below[i]), streamed(&self.inverse_pivots[i]));
+        Ladder { below, inverse_pivots }.heads(self.a.inflow(i, b, heads))
     }
 }
 

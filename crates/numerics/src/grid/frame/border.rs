@@ -14,6 +14,7 @@ use crate::grid::{
 struct Outlet<const N: usize> {
     inside: usize,
     outside: usize,
+    edge: usize,
     coarse: usize,
     weights: Column<N>,
 }
@@ -27,10 +28,10 @@ impl<const N: usize> Border<N> {
         // Of a face's two cells, the later is the one on the line.
         for later in (0..a.len()).filter(|&i| shape.is_on_line(places[i])) {
             let is_own = shape.owns(places[later]);
-            for (earlier, _) in a.links(later).filter(|&(j, _)| places[j] < places[later]) {
+            for (earlier, edge) in a.edges_of(later).filter(|&(j, _)| places[j] < places[later]) {
                 if shape.owns(places[earlier]) != is_own {
                     let (inside, outside) = if is_own { (later, earlier) } else { (earlier, later) };
-                    let outlet = |(coarse, weights)| Outlet { inside, outside, coarse, weights };
+                    let outlet = |(coarse, weights)| Outlet { inside, outside, edge, coarse, weights };
                     outlets.extend(ancestors(interpolations, later).into_iter().map(outlet));
                 }
             }
@@ -39,9 +40,8 @@ impl<const N: usize> Border<N> {
     }
 
     pub fn add_outflow(&self, coarsest: &mut [[f64; N]], a: &Network<N>, x: &[[f64; N]]) {
-        for &Outlet { inside, outside, coarse, weights } in &self.0 {
-            let (_, conductances) = a.links(inside).find(|&(j, _)| j == outside).expect("a face is a link");
-            for (layer, conductance) in (conductances * weights).0.into_iter().enumerate() {
+        for &Outlet { inside, outside, edge, coarse, weights } in &self.0 {
+            for (layer, conductance) in (a.conductance(edge) * weights).0.into_iter().enumerate() {
                 coarsest[coarse][layer] += f64::from(conductance) * (x[inside][layer] - x[outside][layer]);
             }
         }

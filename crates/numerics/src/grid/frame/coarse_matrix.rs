@@ -19,22 +19,27 @@ pub struct CoarseMatrix {
 }
 
 impl CoarseMatrix {
-    /// From the tile's part of the frame's coarsest level.
-    pub(super) fn new<const N: usize>(a: &Network<N>, shape: &Shape, points: &Points) -> Self {
+    /// What lies on the tile's border comes from the products on its rim, and the rest from the `whole` coarsest level.
+    pub(super) fn new<const N: usize>(whole: &Network<N>, on_rim: &Network<N>, shape: &Shape, points: &Points) -> Self {
         let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
-        let mut matrix = Self::default();
-        for (i, layer) in (0..a.len()).flat_map(|i| (0..N).map(move |layer| (i, layer))) {
-            let Some(point) = points.of(i * N + layer) else { continue };
-            let link = |other: usize, conductance: f32| {
-                let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
-                Some((point, other, softness * conductance))
-            };
-            let (level, below) = (|| a.links(i).map(|(j, it)| (j, it.0[layer])), a.below[i].0[layer]);
-            matrix.sideways.extend(level().filter(|&(j, _)| i < j).filter_map(|(j, it)| link(j * N + layer, it)));
-            matrix.upright.extend(link(i * N + (layer + 1) % N, below));
-            // The margin covers the rounding of a row's sum by the tier above, and gives every point a diagonal.
-            let margin = 1e-14 * (below + level().map(|(_, it)| it).sum::<f32>()) + 1e-32;
-            matrix.ground.push((point, softness * a.ground[i].0[layer] + margin));
+        let (places, mut matrix) = (&whole.plan.places, Self::default());
+        for i in (0..whole.len()).filter(|&i| shape.touches(places[i])) {
+            let is_on_border = |j: usize| shape.is_on_border(places[j]) && shape.is_on_border(places[i]);
+            let within = whole.links(i).filter(|&(j, _)| shape.touches(places[j]) && !is_on_border(j));
+            let links = Vec::from_iter(within.chain(on_rim.links(i).filter(|&(j, _)| is_on_border(j))));
+            let a = if is_on_border(i) { on_rim } else { whole };
+            for (layer, point) in (0..N).filter_map(|layer| Some((layer, points.of(i * N + layer)?))) {
+                let link = |other: usize, conductance: f32| {
+                    let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;
+                    Some((point, other, softness * conductance))
+                };
+                let (level, below) = (|| links.iter().map(|&(j, it)| (j, it.0[layer])), a.below[i].0[layer]);
+                matrix.sideways.extend(level().filter(|&(j, _)| i < j).filter_map(|(j, it)| link(j * N + layer, it)));
+                matrix.upright.extend(link(i * N + (layer + 1) % N, below));
+                // The margin covers the rounding of a row's sum by the tier above, and gives every point a diagonal.
+                let margin = 1e-14 * (below + level().map(|(_, it)| it).sum::<f32>()) + 1e-32;
+                matrix.ground.push((point, softness * a.ground[i].0[layer] + margin));
+            }
         }
         matrix
     }
@@ -49,6 +54,7 @@ impl CoarseMatrix {
             entries[j as usize].2 += conductance;
             entries.extend([(i, j, -conductance), (j, i, -conductance)]);
         }
+        entries.retain(|&(_, _, value)| value != 0.0);
         entries
     }
 

@@ -2,7 +2,10 @@
 
 use super::Shape;
 use crate::grid::{
-    coarsening::{Interpolation, Keep, coarsen, galerkin},
+    coarsening::{
+        Interpolation, Keep, coarsen,
+        galerkin::{self, Part},
+    },
     cycle::{Bottom, Krylov, Level, Multigrid, Smoothing, Stage},
     network::{Column, Network},
 };
@@ -21,16 +24,16 @@ pub(super) struct Descent<const N: usize> {
     /// To the finest level.
     pub p: Interpolation<N>,
     pub coarser: Multigrid<N>,
-    /// The tile's part of the coarsest level. It is made by products of its own, since it must match the tile's part of
-    /// the residual: a lens on the border would otherwise be moved by one tile for what the other has already mended.
-    pub on_tile: Network<N>,
+    /// The part of the coarsest level that comes from the tile's [rim](Shape::is_in_rim). What lies on the border must be
+    /// shared between two tiles just as the residual is, or one would move a lens there for what the other had already mended.
+    pub on_rim: Network<N>,
     /// For each of the coarsest columns, its number on the finest level.
     pub origins: Vec<u32>,
 }
 
 impl<const N: usize> Choices<N> {
     pub fn descend(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
-        let (mut networks, mut interpolations, mut on_tile) = (Vec::new(), Vec::new(), None);
+        let (mut networks, mut interpolations, mut on_rim) = (Vec::new(), Vec::new(), None);
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
         for depth in 0..shape.depth() {
             let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
@@ -43,23 +46,23 @@ impl<const N: usize> Choices<N> {
             }
             origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
             let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
-            on_tile = Some(match &on_tile {
-                Some(on_tile) => galerkin::coarser(on_tile, &coarsening, &present, None),
-                None => galerkin::coarser(finest, &coarsening, &present, Some(shape)),
+            on_rim = Some(match &on_rim {
+                Some(on_rim) => galerkin::coarser(on_rim, &coarsening, &present, Part::Rim(shape)),
+                None => galerkin::coarser(finest, &coarsening, &present, Part::OwnRim(shape)),
             });
-            networks.push(galerkin::coarser(a, &coarsening, &present, None));
+            networks.push(galerkin::coarser(a, &coarsening, &present, Part::Whole));
             interpolations.push(coarsening.p);
             coarser_present = Some(present);
         }
 
-        let (coarsest, on_tile) = networks.pop().zip(on_tile).expect("a frame has a coarser level");
+        let (coarsest, on_rim) = networks.pop().zip(on_rim).expect("a frame has a coarser level");
         let is_private = |&i: &usize| !self.on_lines[origins[i] as usize] && !shape.touches(coarsest.plan.places[i]);
         let private = (0..coarsest.len()).filter(is_private).collect();
         let bottom = Bottom::new(Level::new(coarsest, Smoothing { sweeps: 2, omega: 1.0 }), private);
         let p = interpolations.remove(0);
         let stages =
             networks.into_iter().zip(interpolations).zip(1..).map(|((a, p), depth)| stage(a, p, depth)).collect();
-        Descent { p, coarser: Multigrid { stages, bottom }, on_tile, origins }
+        Descent { p, coarser: Multigrid { stages, bottom }, on_rim, origins }
     }
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Levels<const N: usize> {
     pub own_residual: Vec<Column<N>>,
     pub choices: Choices<N>,
     pub border: Border<N>,
+    /// The links from the ring inwards: the two columns, and the edge.
+    pub inlets: Vec<[usize; 3]>,
     pub shape: Shape,
 }
 
@@ -55,12 +57,10 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn follow_ring(&mut self, r: &mut [f32]) {
         let (r, a): (&mut [Column<N>], _) = (cast_slice_mut(r), &self.finest.smoother.a);
-        for i in a.plan.ring() {
-            for (j, conductance) in a.links(i).filter(|&(j, _)| !self.shape.is_on_ring(a.plan.places[j])) {
-                let inflow = conductance * r[i];
-                r[j] += inflow;
-                self.finest.p.restrict(j, inflow, &mut self.coarser.first().b);
-            }
+        for &[outside, inside, edge] in &self.inlets {
+            let inflow = a.conductance(edge) * r[outside];
+            r[inside] += inflow;
+            self.finest.p.restrict(inside, inflow, &mut self.coarser.first().b);
         }
     }
 
@@ -100,6 +100,6 @@ impl<const N: usize> AnyLevels for Levels<N> {
     fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
         let descent = self.choices.descend(&self.finest.smoother.a, &self.shape);
         (self.finest.p, self.coarser) = (descent.p, descent.coarser);
-        CoarseMatrix::new(&descent.on_tile, &self.shape, points)
+        CoarseMatrix::new(self.coarser.bottom.level.a(), &descent.on_rim, &self.shape, points)
     }
 }

@@ -49,13 +49,16 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
     let mut survey = Network::<N>::read(plan, &find, read);
     let (on_lines, betweens) = lines::choose(&survey, &find, &shape);
     let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
-    let Descent { p, mut coarser, on_tile, origins } = choices.descend(&survey.a, &shape);
+    let Descent { p, mut coarser, on_rim, origins } = choices.descend(&survey.a, &shape);
     let points = Points::new(&survey, &origins, coarser.bottom.private());
     let ring = ring(&survey, betweens, &origins, &points, &shape, neighbours);
 
     let a = survey.a;
     let interpolations = Vec::from_iter([&p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p)));
     let (border, slots) = (Border::new(&shape, &a, &interpolations), N * a.len());
+    let inlets =
+        a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
+    let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
     let (finest, own_residual) =
         (Finest { smoother: Smoother::new(a, SMOOTHING), p, is_own }, coarser.first().b.clone());
@@ -64,8 +67,8 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         r: vec![0.0; slots],
         drift: Drift::default(),
         coarse: vec![0.0; points.cells.len()],
-        matrix: CoarseMatrix::new(&on_tile, &shape, &points),
-        levels: Box::new(Levels { finest, coarser, own_residual, choices, border, shape: shape.clone() }),
+        matrix: CoarseMatrix::new(coarser.bottom.level.a(), &on_rim, &shape, &points),
+        levels: Box::new(Levels { finest, coarser, own_residual, choices, border, inlets, shape: shape.clone() }),
         points,
         ring,
         shape,

@@ -36,8 +36,22 @@ impl Shape {
     }
 
     /// Whether a place is in the tile, or on the lines just after it.
+    #[inline]
     pub(crate) fn touches(&self, place: Place) -> bool {
         self.own.iter().zip(place).all(|(own, at)| (own.start..=own.end).contains(&at))
+    }
+
+    /// Whether a place is on the lines that bound the tile.
+    pub(crate) fn is_on_border(&self, place: Place) -> bool {
+        self.touches(place) && self.own.iter().zip(place).any(|(own, at)| at == own.start || at == own.end)
+    }
+
+    /// Whether a place is in one of the tile's outermost squares of the coarsest level, or on a side of one.
+    #[inline]
+    pub(crate) fn is_in_rim(&self, place: Place) -> bool {
+        let is_near_an_end =
+            |(own, at): (&Range<u32>, u32)| at <= own.start + self.spacing || at + self.spacing >= own.end;
+        self.own.iter().zip(place).any(is_near_an_end) && self.touches(place)
     }
 
     /// Whether a place is on the frame's outermost lines, where the grid goes on or may do so.

@@ -14,6 +14,15 @@ pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
 
+/// Returns an element of an array that is being read in order, and starts to fetch what lies about a band further on.
+///
+/// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst.
+#[inline(always)]
+pub(crate) fn streamed<T>(element: &T) -> &T {
+    crate::csr::prefetch(std::ptr::from_ref(element).wrapping_byte_add(8192));
+    element
+}
+
 #[derive(Clone, Copy, Default)]
 struct Link {
     to: u32,
@@ -61,8 +70,22 @@ impl<const N: usize> Network<N> {
     /// A column's neighbours, and the conductances to them.
     #[inline(always)]
     pub fn links(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
-        let links = &self.links[self.starts[i] as usize..self.starts[i + 1] as usize];
-        links.iter().map(|link| (link.to as usize, self.edges[link.edge as usize]))
+        self.links_of(i).iter().map(|link| (link.to as usize, self.edges[link.edge as usize]))
+    }
+
+    /// A column's neighbours, and the numbers of the edges to them.
+    pub fn edges_of(&self, i: usize) -> impl Iterator<Item = (usize, usize)> {
+        self.links_of(i).iter().map(|link| (link.to as usize, link.edge as usize))
+    }
+
+    #[inline(always)]
+    pub fn conductance(&self, edge: usize) -> Column<N> {
+        self.edges[edge]
+    }
+
+    #[inline(always)]
+    fn links_of(&self, i: usize) -> &[Link] {
+        &self.links[self.starts[i] as usize..self.starts[i + 1] as usize]
     }
 
     /// Sets one cell's conductances on the finest level.
@@ -90,8 +113,10 @@ impl<const N: usize> Network<N> {
     /// `b` and what would flow into a column from its neighbours, were its own heads zero.
     #[inline(always)]
     pub fn inflow(&self, i: usize, mut b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        for (j, conductance) in self.links(i) {
-            b += conductance * heads(j);
+        let links = self.links_of(i);
+        links.first().map(streamed);
+        for link in links {
+            b += *streamed(&self.edges[link.edge as usize]) * heads(link.to as usize);
         }
         b
     }
@@ -101,7 +126,7 @@ impl<const N: usize> Network<N> {
     pub fn outflow(&self, i: usize, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
         let here = heads(i);
         let downwards = self.below[i] * (here - here.raised(1));
-        let mut outflow = self.ground[i] * here + (downwards - downwards.lowered(1));
+        let mut outflow = *streamed(&self.ground[i]) * here + (downwards - downwards.lowered(1));
         for (j, conductance) in self.links(i) {
             outflow += conductance * (here - heads(j));
         }
