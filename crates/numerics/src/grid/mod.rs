@@ -1,14 +1,14 @@
 //! Multigrid for groundwater flow on layered grids of any outline, after Dendy's black-box multigrid (1982).
 //!
-//! The cells under one place form a *column*, which the processor handles as one vector. A level is a [`network`] of
+//! The cells under one place form a *column*, which the processor handles as one vector. A level is a *network* of
 //! columns joined by conductances, so a place with no active cell costs nothing. The smoother solves each column
 //! exactly, so no ratio of vertical to horizontal conductance can hurt it.
 //!
-//! [`coarsening`] keeps every other row and column of places, and besides those any column that cannot be interpolated
+//! Coarsening keeps every other row and column of places, and besides those any column that cannot be interpolated
 //! from them, such as one on an island or in a lens of gravel. It looks only at the matrix nearby, so two overlapping
 //! subdomains make the same choices along their common border without exchanging a message.
 //!
-//! A [`Frame`] is one such subdomain, with its [`cycle`].
+//! A [`Frame`] is one such subdomain, with its cycle.
 
 mod coarsening;
 mod cycle;

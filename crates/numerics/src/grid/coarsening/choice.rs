@@ -7,7 +7,7 @@
 use super::{Interpolation, weights::Weights};
 use crate::grid::{
     Shape,
-    network::{Column, Network, Place, Plan},
+    network::{Column, Network, Place, Plan, streamed},
     vectorised,
 };
 
@@ -104,7 +104,7 @@ impl<const N: usize> Chooser<'_, N> {
             self.gather(i, is_usable);
         }
         let Self { weights, present, p, deficits, status, .. } = self;
-        weights.solve(present[i], present);
+        weights.solve(*streamed(&present[i]), present);
         if may_stay && (weights.is_adrift(present[i]) || weights.drags(&a.below)) {
             status[i] = Status::Coarse;
         } else {
@@ -117,7 +117,7 @@ impl<const N: usize> Chooser<'_, N> {
     fn gather(&mut self, i: usize, is_usable: impl Fn(usize) -> bool) {
         let Self { a, status, p, deficits, weights, .. } = self;
         let is_parent = |j: usize| status[j] == Status::Coarse && is_usable(j);
-        weights.begin(a.ground[i], a.below[i]);
+        weights.begin(*streamed(&a.ground[i]), *streamed(&a.below[i]));
         for (k, conductance) in a.links(i) {
             weights.link(conductance);
             if is_parent(k) {

@@ -12,7 +12,7 @@
 use super::Coarsening;
 use crate::grid::{
     Shape,
-    network::{Column, Network},
+    network::{Column, Network, streamed},
     vectorised,
 };
 
@@ -70,7 +70,8 @@ vectorised! {
                 parents.push(Parent { column, weight, difference: weight });
             }
             let (own, scale) = (parents.len(), f32::from(counts(places[i])));
-            sums.add_column(&parents, deficits[i], a.ground[i] * scale, a.below[i] * scale);
+            let [&deficit, &ground, &below] = [&deficits[i], &a.ground[i], &a.below[i]].map(streamed);
+            sums.add_column(&parents, deficit, ground * scale, below * scale);
             for (j, conductance) in a.links(i) {
                 // A link is taken from the end with more parents, which usually include the other end's.
                 if (p.parents_of(j), j) > (own, i) || !counts(places[i].min(places[j])) {
@@ -82,7 +83,7 @@ vectorised! {
                         None => parents.push(Parent { column, weight, difference: Column::ZERO - weight }),
                     }
                 }
-                sums.add_link(&parents, deficits[i] - deficits[j], conductance);
+                sums.add_link(&parents, deficit - deficits[j], conductance);
                 parents.truncate(own);
                 for parent in &mut parents {
                     parent.difference = parent.weight;

@@ -70,7 +70,9 @@ impl<const N: usize> Network<N> {
     /// A column's neighbours, and the conductances to them.
     #[inline(always)]
     pub fn links(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
-        self.links_of(i).iter().map(|link| (link.to as usize, self.edges[link.edge as usize]))
+        let links = self.links_of(i);
+        links.first().map(streamed);
+        links.iter().map(|link| (link.to as usize, *streamed(&self.edges[link.edge as usize])))
     }
 
     /// A column's neighbours, and the numbers of the edges to them.
@@ -113,10 +115,8 @@ impl<const N: usize> Network<N> {
     /// `b` and what would flow into a column from its neighbours, were its own heads zero.
     #[inline(always)]
     pub fn inflow(&self, i: usize, mut b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        let links = self.links_of(i);
-        links.first().map(streamed);
-        for link in links {
-            b += *streamed(&self.edges[link.edge as usize]) * heads(link.to as usize);
+        for (j, conductance) in self.links(i) {
+            b += conductance * heads(j);
         }
         b
     }

@@ -12,34 +12,45 @@ use crate::{Breach, Client, Node, Order, Simulation};
 const POLISHED: &str = "began to polish";
 const TAKEN_UP: &str = "took it up again";
 
+/// Where the floor lies depends on the method's rounding, so each scene is played with both of these bounds on the error.
+const MAX_ERRORS: [f64; 2] = [0.04, 0.004];
+
 #[test]
 fn a_job_that_is_polished_keeps_its_method() {
-    let are_polished = [0.04, 0.004].map(|max_error| {
-        let statistics = play(0..4, &[2, 2], async move |simulation, client, _| {
+    let statistics = MAX_ERRORS.map(|max_error| {
+        play(0..4, &[2, 2], async move |simulation, client, _| {
             let job = submit_at_the_floor(simulation, client, max_error).await?;
             see_certified_and_count(simulation, client, job, POLISHED).await
-        });
-        statistics.counts.contains_key(POLISHED)
+        })
     });
-    assert!(are_polished.contains(&true), "every job was lucky enough to need no polishing");
+    assert!(
+        statistics.iter().any(|it| it.counts.contains_key(POLISHED)),
+        "every job was lucky enough to need no polishing"
+    );
 }
 
 /// Gauss-Seidel alone would take hours from there.
 #[test]
 fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
-    let statistics = play(0..4, &[2, 2], async |simulation, client, _| {
-        let job = submit_at_the_floor(simulation, client, 0.04).await?;
-        let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
-        while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
-            for node in (0..4).map(Node) {
-                let disk = &mut simulation.world()[node].disk;
-                disk.rotten.extend(disk.synced.keys().filter(|name| name.dataset.0 > job.id.0 && name.block.0 == 0));
+    let statistics = MAX_ERRORS.map(|max_error| {
+        play(0..4, &[2, 2], async move |simulation, client, _| {
+            let job = submit_at_the_floor(simulation, client, max_error).await?;
+            let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
+            while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
+                for node in (0..4).map(Node) {
+                    let disk = &mut simulation.world()[node].disk;
+                    disk.rotten
+                        .extend(disk.synced.keys().filter(|name| name.dataset.0 > job.id.0 && name.block.0 == 0));
+                }
+                simulation.sleep(Duration::from_millis(5)).await;
             }
-            simulation.sleep(Duration::from_millis(5)).await;
-        }
-        see_certified_and_count(simulation, client, job, TAKEN_UP).await
+            see_certified_and_count(simulation, client, job, TAKEN_UP).await
+        })
     });
-    assert!(statistics.counts.contains_key(TAKEN_UP), "every job was lucky enough to need no polishing");
+    assert!(
+        statistics.iter().any(|it| it.counts.contains_key(TAKEN_UP)),
+        "every job was lucky enough to need no polishing"
+    );
 }
 
 /// An earlier job has left a witness.
