@@ -7,11 +7,11 @@ use super::{
 };
 use crate::{Grid, Tile};
 
-const GRAVEL: f64 = 1e3;
-const CLAY: f64 = 1e-3;
-const THICKNESS: f64 = 20.0;
+pub(super) const GRAVEL: f64 = 1e3;
+pub(super) const CLAY: f64 = 1e-3;
+pub(super) const THICKNESS: f64 = 20.0;
 /// Clay takes in little. With the basin's recharge, heads would grow until rounding hid a residual of 1e-8.
-const FORCING: f64 = 1e-2;
+pub(super) const FORCING: f64 = 1e-2;
 
 /// The basin gives the rivers, the recharge and the wells.
 pub(super) struct Contrast(pub Basin);

@@ -3,6 +3,7 @@
 
 mod aquifer;
 mod basin;
+mod channels;
 mod contrast;
 mod cube;
 mod fishery;
@@ -22,7 +23,7 @@ pub use transport::Flow;
 pub use web::Web;
 
 use self::{
-    basin::Basin, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
+    basin::Basin, channels::Channels, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
     transport::Transport, wetland::Wetland,
 };
 use crate::{BlockId, Census, Cutting, Layout, Parts, Patch, Result, SiteShare, Slab, error::ensure};
@@ -50,6 +51,8 @@ pub enum Gallery {
     Fishery { side: u32, seed: u64, horizon: u32, night: u32 },
     /// A solute carried by a flow through eight layers, by upwind differences. 8 side² unknowns.
     Transport { side: u32, seed: u64, flow: Flow, night: u32 },
+    /// Eight layers of thin gravel channels in a clay that is a million times tighter, cut by faults. 8 side² unknowns.
+    Channels { side: u32, seed: u64, night: u32 },
 }
 
 /// A model that makes its own blocks.
@@ -66,7 +69,7 @@ trait Source {
 }
 
 impl Gallery {
-    pub const NAMES: [&str; 8] = ["basin", "ragged", "contrast", "mesh", "cube", "transport", "wetland", "fishery"];
+    pub const NAMES: [&str; 9] = ["basin", "ragged", "contrast", "channels", "mesh", "cube", "transport", "wetland", "fishery"];
 
     /// The arid basin on its first night.
     pub fn basin(side: u32, seed: u64) -> Self {
@@ -79,6 +82,7 @@ impl Gallery {
         let (Self::Basin { night: tonight, .. }
         | Self::Ragged { night: tonight, .. }
         | Self::Contrast { night: tonight, .. }
+        | Self::Channels { night: tonight, .. }
         | Self::Mesh { night: tonight, .. }
         | Self::Transport { night: tonight, .. }
         | Self::Wetland { night: tonight, .. }
@@ -155,6 +159,7 @@ impl Gallery {
             Self::Basin { side, seed, night, .. } => ("basin", side, seed, night),
             Self::Ragged { side, seed, night } => ("ragged", side, seed, night),
             Self::Contrast { side, seed, night } => ("contrast", side, seed, night),
+            Self::Channels { side, seed, night } => ("channels", side, seed, night),
             Self::Mesh { side, seed, night } => ("mesh", side, seed, night),
             Self::Cube { side, seed, night } => ("cube", side, seed, night),
             Self::Wetland { side, seed, night } => ("wetland", side, seed, night),
@@ -170,6 +175,7 @@ impl Gallery {
             Self::Basin { climate, .. } => Box::new(Basin { climate, ..basin }),
             Self::Ragged { .. } => Box::new(Ragged(basin)),
             Self::Contrast { .. } => Box::new(Contrast(basin)),
+            Self::Channels { .. } => Box::new(Channels(basin)),
             Self::Mesh { .. } => Box::new(Mesh::new(basin)),
             Self::Cube { .. } => Box::new(Cube { side, noise: basin.noise, night }),
             Self::Wetland { .. } => Box::new(Wetland(Basin { climate: Climate::Wet, ..basin })),

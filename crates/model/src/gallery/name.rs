@@ -38,6 +38,7 @@ impl FromStr for Gallery {
             "basin" => Self::Basin { side: side?, seed, climate: options.take("climate")?.unwrap_or_default(), night },
             "ragged" => Self::Ragged { side: side?, seed, night },
             "contrast" => Self::Contrast { side: side?, seed, night },
+            "channels" => Self::Channels { side: side?, seed, night },
             "mesh" => Self::Mesh { side: side?, seed, night },
             "cube" => Self::Cube { side: side?, seed, night },
             "wetland" => Self::Wetland { side: side?, seed, night },
