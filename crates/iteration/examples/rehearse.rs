@@ -57,6 +57,9 @@ struct Options {
     /// Solve again on the same set-up, once for each of these.
     #[arg(long, value_delimiter = ',')]
     again: Vec<Twist>,
+    /// Each site's part of the blocks, such as 8,5,5. They are equal by default.
+    #[arg(long, value_delimiter = ',')]
+    shares: Vec<f64>,
     /// How long a pause lasts, or how long it takes to replace a lost unit.
     #[arg(long, default_value_t = 0.2)]
     fault_s: f64,
@@ -135,7 +138,8 @@ fn main() -> Result<(), Box<dyn Error>> {
 
 impl Options {
     fn parts(&self) -> Result<Parts, Box<dyn Error>> {
-        let sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
+        let mut sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
+        sites.iter_mut().zip(&self.shares).for_each(|(site, &share)| site.share = share);
         let cutting =
             Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
         let folder = Path::new(&self.system);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Unit, UnitId,
-    hierarchy::{aggregated, algebraic, layered},
+    hierarchy::{aggregated, algebraic, layered, network},
     krylov::{KrylovBlock, Summer},
     lockstep::{LockstepBlock, LockstepUpper},
     nonlinear::Linearised,
@@ -170,6 +170,7 @@ impl Method {
         let set_up = match self {
             Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
             Method::FlowTiers => aggregated::set_up(layout, Arc::clone(&patch)),
+            _ if network::suits(layout) => network::set_up(layout, Arc::clone(&patch)),
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
         TieredBlock::new(patch, set_up, parent)

@@ -6,6 +6,7 @@ mod compensated;
 mod csr;
 pub mod grid;
 mod krylov;
+pub mod network;
 mod relaxation;
 
 pub use compensated::compensated_residual;

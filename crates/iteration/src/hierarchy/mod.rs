@@ -9,7 +9,10 @@
 
 pub mod aggregated;
 pub mod algebraic;
+mod descent;
 pub mod layered;
+pub mod network;
+mod numbering;
 mod reorder;
 mod rows;
 

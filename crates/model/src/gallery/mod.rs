@@ -23,8 +23,8 @@ pub use transport::Flow;
 pub use web::Web;
 
 use self::{
-    basin::Basin, channels::Channels, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise, ragged::Ragged,
-    transport::Transport, wetland::Wetland,
+    basin::Basin, channels::Channels, contrast::Contrast, cube::Cube, fishery::Fishery, mesh::Mesh, noise::Noise,
+    ragged::Ragged, transport::Transport, wetland::Wetland,
 };
 use crate::{BlockId, Census, Cutting, Layout, Parts, Patch, Result, SiteShare, Slab, error::ensure};
 
@@ -69,7 +69,8 @@ trait Source {
 }
 
 impl Gallery {
-    pub const NAMES: [&str; 9] = ["basin", "ragged", "contrast", "channels", "mesh", "cube", "transport", "wetland", "fishery"];
+    pub const NAMES: [&str; 9] =
+        ["basin", "ragged", "contrast", "channels", "mesh", "cube", "transport", "wetland", "fishery"];
 
     /// The arid basin on its first night.
     pub fn basin(side: u32, seed: u64) -> Self {

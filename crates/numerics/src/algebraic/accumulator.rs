@@ -7,7 +7,7 @@ use super::Interpolation;
 /// Negative zero marks an untouched sum: adding to it gives the term, and terms that cancel give positive zero.
 const UNTOUCHED: f64 = -0.0;
 
-pub(super) struct Accumulator {
+pub(crate) struct Accumulator {
     sums: Vec<f64>,
     touched: Vec<u32>,
     count: usize,
@@ -44,7 +44,7 @@ impl Accumulator {
 }
 
 /// The accumulator, in a form that stays in registers.
-pub(super) struct Batch<'a> {
+pub(crate) struct Batch<'a> {
     sums: &'a mut [f64],
     touched: &'a mut [u32],
     count: usize,

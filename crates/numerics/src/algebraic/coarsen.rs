@@ -11,6 +11,8 @@ use crate::Csr;
 
 /// A point strongly depends on another if their coupling is at least this part of its strongest.
 const STRONG: f32 = 0.25;
+/// Others lean on a point if their rows give it this much weight in all.
+const LEAST_REACH: f64 = 0.1;
 /// Demand is counted up to here. Any point in such demand is as good as another.
 const MOST_DEMAND: u8 = 63;
 /// The front keeps within this many consecutive points until it has settled them all, and so within the cache.
@@ -62,12 +64,40 @@ pub fn coarsen(strength: &Strength, own: usize) -> Vec<bool> {
     states[..own].iter().map(|&state| state == COARSE).collect()
 }
 
+/// Makes more of the own points coarse, so that each neighbour can interpolate the border from what it holds. A *view*
+/// lists the own points that one neighbour holds. `reach` is the weight that others' rows already give each point.
+///
+/// Along a thin channel, coarse points are soon much further apart than any overlap is wide. A neighbour would then hold
+/// a piece of gravel without its coarse point, and interpolate it from the clay around it. So a point that others lean on
+/// stays coarse, unless it strongly depends on a coarse point that they hold too.
+pub fn keep_in_view(strength: &Strength, is_coarse: &mut [bool], reach: &[f64], views: impl Iterator<Item = Vec<u32>>) {
+    let own = is_coarse.len();
+    let mut is_leant_on: Vec<bool> = reach[..own].iter().map(|&reach| reach >= LEAST_REACH).collect();
+    let sources_of_others = (own..strength.points()).flat_map(|i| strength.pulls.row(i).0).map(|&j| j as usize);
+    sources_of_others.filter(|&j| j < own).for_each(|j| is_leant_on[j] = true);
+    let mut is_held = vec![false; strength.points()];
+    for view in views {
+        view.iter().for_each(|&i| is_held[i as usize] = true);
+        for i in view.iter().map(|&i| i as usize).filter(|&i| is_leant_on[i] && !strength.is_settled(i)) {
+            let strong = least_strong(strength.pulls.row(i).1);
+            is_coarse[i] |= !strength.pulls.entries(i).any(|(j, pull)| pull >= strong && is_held[j] && is_coarse[j]);
+        }
+        view.iter().for_each(|&i| is_held[i as usize] = false);
+    }
+}
+
+/// The weakest of some pulls on one point that would count as strong.
+#[inline(always)]
+fn least_strong(pulls: &[f32]) -> f32 {
+    STRONG * pulls.iter().fold(0.0, |most, &pull| if pull > most { pull } else { most })
+}
+
 /// For each point, those on which it strongly depends.
 fn sources(strength: &Strength) -> Csr<()> {
     let mut sources = Csr::with_capacity(strength.points(), strength.points(), strength.pulls.columns.len());
     for i in 0..strength.points() {
         let pulls = strength.pulls.row(i).1;
-        let strong = STRONG * pulls.iter().fold(0.0, |most, &pull| if pull > most { pull } else { most });
+        let strong = least_strong(pulls);
         sources.push_wanted(pulls.len(), strength.pulls.entries(i).map(|(j, pull)| (j as u32, (), pull >= strong)));
         sources.end_row();
     }

@@ -17,13 +17,15 @@ mod thinning;
 mod transfer;
 mod weights;
 
-pub use coarsen::coarsen;
+pub(crate) use accumulator::Accumulator;
+pub use coarsen::{coarsen, keep_in_view};
 pub use dominance::dominating_scales;
 pub use flows::Flows;
 pub use interpolation::Interpolation;
 pub use level::Level;
 pub use multigrid::Multigrid;
 pub use smoother::Smoother;
+pub(crate) use smoother::largest_product;
 pub use strength::{Strength, is_dominant, is_dominant_by};
 pub use thinning::thinned;
 pub use transfer::Transfer;

@@ -174,7 +174,7 @@ impl Pass {
     }
 }
 
-#[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx2"))]
 fn sweep(slices: &[Slice], mut words: &[[i32; LANES]], mask: u32, steps: &[f32], z: &mut [f32]) {
     // Cut to the mask, the vectors need no further checks of bounds.
     let (steps, z) = (&steps[..=mask as usize], &mut z[..=mask as usize]);
@@ -192,7 +192,7 @@ fn sweep(slices: &[Slice], mut words: &[[i32; LANES]], mask: u32, steps: &[f32],
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512bw+avx512dq", "x86_64+avx2"))]
-fn largest_product(a: &[f64], b: &[f64]) -> f64 {
+pub(crate) fn largest_product(a: &[f64], b: &[f64]) -> f64 {
     // As integers, which order the same way and may be compared in any order.
     f64::from_bits(a.iter().zip(b).fold(0, |largest, (a, b)| (a * b).abs().to_bits().max(largest)))
 }

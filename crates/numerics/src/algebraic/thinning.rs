@@ -1,15 +1,19 @@
 //! Taking the fill out of a symmetric coarse matrix (compare Falgout and Schroder, 2014).
 //!
 //! Seen as a network, most links of a Galerkin product are weak. They cannot simply be dropped, for the weak links across
-//! a clay are all that holds the aquifer under it. So a link goes only if there is a detour for its flow: a much stronger
-//! link from one of its ends, and then one that is at least as strong to the other. Both take on its conductance.
+//! a clay are all that holds the aquifer under it. So a link goes only if there is a detour for its flow, over two much
+//! stronger links. Both take on its conductance, and a little more.
+//!
+//! That little makes the thinned matrix at least as stiff as the whole, for every vector. Some conductances of a Galerkin
+//! product are negative, and where the ground has strong contrasts they nearly cancel the others. A change that is small
+//! beside each link can then make the matrix far too soft, or indefinite, and an iteration on it runs away.
 
 use crate::{Csr, CsrView};
 
 /// How many of a point's strongest links may start a detour.
 const DETOURS: usize = 4;
-/// A detour starts with a link at least this many times as strong as the one that it replaces.
-const STRONGER: f64 = 8.0;
+/// A link may go if it is at most this part of the geometric mean of its detour's.
+const WEAKER: f64 = 0.1;
 
 /// Reads the upper triangle and the rows' sums, and keeps those sums.
 pub fn thinned(a: CsrView) -> Csr {
@@ -79,10 +83,13 @@ impl Network {
             for (j, second) in ends.entries(k).filter(|&(j, _)| link_to[j] != NONE) {
                 let [direct, first, second] = [link_to[j], first, second].map(|link| link as usize);
                 let flow = conductances[direct];
-                // A negative conductance must not use up the link that takes it on.
-                if conductances[first] >= STRONGER * flow.abs() && conductances[second] >= flow.max(-2.0 * flow) {
-                    conductances[first] += flow;
-                    conductances[second] += flow;
+                let (near, far) = (conductances[first], conductances[second]);
+                if flow != 0.0 && near.min(far) >= flow.abs() && flow * flow <= WEAKER * WEAKER * near * far {
+                    // With drops `a` and `b` along the detour, the link's energy is `flow (a² + b² + 2ab)`, and for any
+                    // positive `t`, `|2ab| ≤ a²/t + b²t`. This `t` stiffens both links by the same part.
+                    let t = (far / near).sqrt();
+                    conductances[first] += flow + flow.abs() / t;
+                    conductances[second] += flow + flow.abs() * t;
                     conductances[direct] = 0.0;
                 }
             }
@@ -108,9 +115,23 @@ mod tests {
 
     #[test]
     fn the_flow_through_a_clay_takes_a_detour_and_none_of_it_is_lost() {
-        let (aquifers, clay) = ([(0, 1, 1024.0), (2, 3, 1024.0)], [(0, 2, 2.0), (1, 3, 2.0), (0, 3, 1.0)]);
-        let expected = [(0, 1, 1025.0), (2, 3, 1024.0), (0, 2, 2.0), (1, 3, 3.0)];
+        let (aquifers, clay) = ([(0, 1, 1024.0), (2, 3, 1024.0)], [(0, 2, 4.0), (1, 3, 4.0), (0, 3, 1.0)]);
+        let expected = [(0, 1, 1041.0), (2, 3, 1024.0), (0, 2, 4.0), (1, 3, 5.0625)];
         assert_thins_to(4, &[&aquifers[..], &clay].concat(), &expected);
+    }
+
+    #[test]
+    fn links_that_nearly_cancel_leave_no_vector_softer() {
+        // One heavy term, which vanishes on `(1, 0, 20, 0)`, as a link of gravel does between two rows of an interpolation.
+        let w = [20.0, -19.5, -1.0, 0.5];
+        let a = Csr::from_triplets(4, 4, (0..16).map(|k| (k / 4, k % 4, w[k as usize / 4] * w[k as usize % 4])));
+        let thin = thinned(a.view());
+        assert!(thin.values.len() < a.values.len());
+        for code in 0..5_u32.pow(4) {
+            let u = [1, 5, 25, 125].map(|digit| [-20.0, -1.0, 0.0, 1.0, 20.0][(code / digit % 5) as usize]);
+            let energy = |a: &Csr| (0..4).map(|i| u[i] * a.view().dot(i, &u)).sum::<f64>();
+            assert!(energy(&thin) >= energy(&a) - 1e-6, "{u:?}");
+        }
     }
 
     #[test]

@@ -7,8 +7,7 @@ use freewheel_model::{Neighbour, Patch};
 use freewheel_numerics::Csr;
 use serde::{Deserialize, Serialize};
 
-use super::descent::Descent;
-use crate::hierarchy::{CoarsePart, CoarsePoint};
+use crate::hierarchy::{CoarsePart, CoarsePoint, descent::Descent, numbering::Numbering};
 
 /// Some rows, as they travel.
 #[derive(Serialize, Deserialize)]
@@ -42,8 +41,7 @@ impl Border {
     /// Also returns a message for each neighbour.
     pub fn new(descent: &Descent) -> (Self, Vec<Bytes>) {
         let patch = &descent.rows.patch;
-        let point = |(&point, &owner): (&u32, _)| CoarsePoint { id: patch.ids[point as usize], owner };
-        let points: Vec<_> = descent.points.iter().zip(&descent.owners).map(point).collect();
+        let points = descent.coarse_points();
         let (mut exports, mut messages) = (Vec::new(), Vec::new());
         for neighbour in &patch.neighbours {
             let adjacent = descent.restriction(&neighbour.exports[0]);
@@ -67,8 +65,7 @@ impl Border {
     pub fn join(&mut self, descent: &Descent, heard: &[Bytes]) -> Option<()> {
         let patch: &Patch = &descent.rows.patch;
         let (own, stored, near) = (patch.own_rows(), patch.stored_rows(), patch.within[1] as usize);
-        let mut numbering = Numbering::default();
-        self.points.iter().for_each(|&point| _ = numbering.of(point));
+        let mut numbering = Numbering::starting_with(std::mem::take(&mut self.points));
         let (mut adjacent, mut ring) = (vec![Vec::new(); near - own], vec![Vec::new(); patch.ids.len() - stored]);
         let mut couplings = Vec::new();
         (heard.len() == patch.neighbours.len()).then_some(())?;
@@ -113,7 +110,8 @@ impl Border {
         let flows = couplings.view().product(descent.interpolation(&touched).view());
         let across = self.adjacent.view().transpose().view().product(flows.view());
 
-        let mut inner = Csr { width: descent.points.len(), ..descent.inner.clone().expect("there is a level") };
+        let mut inner =
+            Csr { width: descent.points.len(), ..descent.matrices.inner.clone().expect("there is a level") };
         inner.starts.resize(self.points.len() + 1, inner.columns.len() as u32);
         inner.view().sum(across.view())
     }
@@ -144,20 +142,4 @@ fn from_rows(width: usize, rows: Vec<Vec<(u32, f64)>>) -> Csr {
 
 fn triplets(a: &Csr) -> impl Iterator<Item = (u32, u32, f64)> {
     (0..a.height()).flat_map(|i| a.entries(i).map(move |(j, value)| (i as u32, j as u32, value)))
-}
-
-/// Numbers coarse points in the order that they are met.
-#[derive(Default)]
-struct Numbering {
-    points: Vec<CoarsePoint>,
-    numbers: BTreeMap<u64, u32>,
-}
-
-impl Numbering {
-    fn of(&mut self, point: CoarsePoint) -> u32 {
-        *self.numbers.entry(point.id).or_insert_with(|| {
-            self.points.push(point);
-            self.points.len() as u32 - 1
-        })
-    }
 }

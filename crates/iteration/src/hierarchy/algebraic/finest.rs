@@ -13,7 +13,6 @@ use freewheel_numerics::{
 use crate::hierarchy::rows::{Rows, Ties};
 
 pub(super) struct Finest {
-    pub transfer: Transfer,
     /// Each row whose interpolation fades, with the weight that it has lost for each unit of its tie to the ring.
     pub faded: Vec<(u32, f64)>,
     /// The coarse matrix of the patch, tied to the ring, is the sum of these. The couplings between own rows never fade,
@@ -23,13 +22,14 @@ pub(super) struct Finest {
 }
 
 impl Finest {
-    pub fn new(rows: &Rows, mut transfer: Transfer) -> Self {
+    /// Makes the first `transfer` fade on the overlap.
+    pub fn new(rows: &Rows, transfer: &mut Transfer) -> Self {
         let faded = fade(&mut transfer.interpolation, rows, rows.ties());
         if let Some(restriction) = &mut transfer.restriction {
             fade(restriction, rows, rows.column_ties());
         }
         let outer = transfer.galerkin(rows.outer(&[]).view());
-        Self { transfer, faded, outer, inner: None }
+        Self { faded, outer, inner: None }
     }
 }
 

@@ -1,8 +1,6 @@
 //! A hierarchy for any matrix in any numbering, on which neighbours agree by exchanging one bit a point.
 //!
-//! Each block runs classical multigrid's set-up on its whole patch, as if the patch were sealed. At each level it
-//! chooses which of its *own* points are coarse, and hears its neighbours' choices for the rest. Two neighbours thus
-//! interpolate from the same points with nearly the same matrices, and get nearly the same weights where they meet.
+//! Each block runs classical multigrid's set-up on its whole patch, in a [descent](super::descent).
 //!
 //! A row of `P` is, by definition, what its owner computed. One last exchange passes on the few rows that others need
 //! exactly. So the solution is a fixed point whatever the blocks chose, and only the way there rests on how well they
@@ -11,30 +9,23 @@
 //! If A is not symmetric, residuals are restricted by an `R` of their own, and `Pᵀ` should be read as `Rᵀ` throughout.
 
 mod border;
-mod descent;
 mod finest;
 mod sweep;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freewheel_model::{Layout, Patch};
+use freewheel_model::{DEFAULT_OVERLAP, Layout, Patch};
 
-use self::{border::Border, descent::Descent, sweep::Sweeper};
-use super::{Progress, SetUp};
-
-/// A coarse point costs a parent about as much as eight rows cost a block. With this many rows to a coarse point for
-/// each block, a parent's cycle takes half as long as a block's sweep.
-const RATIO_FOR_EACH_BLOCK: f64 = 16.0;
-/// Beyond this, coarse points lie further apart than the overlap is wide, and sweeps are lost.
-const LARGEST_RATIO: f64 = 400.0;
-/// A block keeps about this many coarse points at least, so that they stand for its inside and not just its border.
-const FEWEST_COARSE_POINTS: f64 = 20.0;
+use self::{border::Border, finest::Finest, sweep::Sweeper};
+use super::{
+    Progress, SetUp,
+    descent::{self, Descent, Matrices, Start},
+    rows::Rows,
+};
 
 pub fn set_up(layout: &Layout, patch: Arc<Patch>) -> Box<dyn SetUp> {
-    let blocks = layout.blocks.len() as f64;
-    let ratio = (RATIO_FOR_EACH_BLOCK * blocks).min(layout.active() as f64 / blocks / FEWEST_COARSE_POINTS);
-    Box::new(Stage::Start { patch, is_symmetric: layout.symmetric, ratio: ratio.min(LARGEST_RATIO) })
+    Box::new(Stage::Start { patch, is_symmetric: layout.symmetric, ratio: descent::ratio(layout) })
 }
 
 enum Stage {
@@ -45,10 +36,10 @@ enum Stage {
         is_symmetric: bool,
     },
     /// The next level's own coarse points are chosen, and the neighbours' are awaited.
-    Choosing(Descent),
+    Choosing(Descent, Option<Finest>),
     /// The rows of `P` on the neighbours' borders are awaited.
-    Joining(Descent, Border),
-    Finishing(Descent, Border),
+    Joining(Descent, Finest, Border),
+    Finishing(Descent, Finest, Border),
     Over,
 }
 
@@ -64,28 +55,48 @@ impl SetUp for Stage {
 impl Stage {
     fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)> {
         Some(match self {
-            Self::Start { patch, ratio, is_symmetric } => Self::speak(Descent::new(patch, ratio, is_symmetric)),
-            Self::Choosing(mut descent) => {
-                descent.descend(heard)?;
-                Self::speak(descent)
+            Self::Start { patch, ratio, is_symmetric } => {
+                let mut descent = descent_from(Rows::new(patch), ratio, is_symmetric);
+                let choices = descent.choose();
+                (Self::Choosing(descent, None), Progress::Exchange(choices))
             }
-            Self::Joining(descent, mut border) => {
+            Self::Choosing(mut descent, finest) => {
+                let former = descent.descend(heard)?;
+                let mut finest = finest.unwrap_or_else(|| Finest::new(&descent.rows, &mut descent.transfers[0]));
+                finest.inner = finest.inner.or(former);
+                Self::speak(descent, finest)
+            }
+            Self::Joining(descent, finest, mut border) => {
                 border.join(&descent, heard)?;
                 let part = border.coarse_part();
-                (Self::Finishing(descent, border), Progress::Coarse(part))
+                (Self::Finishing(descent, finest, border), Progress::Coarse(part))
             }
-            Self::Finishing(descent, border) => (Self::Over, Progress::Done(Box::new(Sweeper::new(descent, border)))),
+            Self::Finishing(descent, finest, border) => {
+                (Self::Over, Progress::Done(Box::new(Sweeper::new(descent, finest, border))))
+            }
             Self::Over => return None,
         })
     }
 
-    fn speak(mut descent: Descent) -> (Self, Progress) {
+    fn speak(mut descent: Descent, finest: Finest) -> (Self, Progress) {
         if descent.exchanges_left > 0 {
             let choices = descent.choose();
-            (Self::Choosing(descent), Progress::Exchange(choices))
+            (Self::Choosing(descent, Some(finest)), Progress::Exchange(choices))
         } else {
             let (border, rows) = Border::new(&descent);
-            (Self::Joining(descent, border), Progress::Exchange(rows))
+            (Self::Joining(descent, finest, border), Progress::Exchange(rows))
         }
     }
+}
+
+/// A descent that starts from the patch's rows.
+fn descent_from(rows: Rows, ratio: f64, is_symmetric: bool) -> Descent {
+    let (own, stored, overlap) = (rows.patch.own_rows(), rows.patch.stored_rows() as u32, rows.patch.overlap());
+    // Along a flow, each level doubles the spacing. Once that far outruns the overlap, neighbours' weights part ways.
+    // With symmetry that costs sweeps, but without it the method diverges.
+    let most_levels = if is_symmetric { u32::MAX } else { 1 + overlap.clamp(1, DEFAULT_OVERLAP as usize).ilog2() };
+    let column_outer = (!is_symmetric).then(|| rows.outer(&rows.column_ties()));
+    let matrices = Matrices { inner: None, outer: rows.outer(&rows.ties()), column_outer };
+    let start = Start { overlap, roots: (0..stored).collect(), own, point_of: Some, matrices };
+    Descent::new(rows, start, ratio, descent::levels_for(ratio).min(most_levels))
 }

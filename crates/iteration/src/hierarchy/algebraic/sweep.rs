@@ -12,9 +12,8 @@ use freewheel_numerics::{
     algebraic::{Flows, Level, Multigrid, Transfer},
 };
 
-use super::{border::Border, descent::Descent, finest::Finest};
-use crate::hierarchy::Hierarchy;
-use crate::hierarchy::rows::Rows;
+use super::{border::Border, finest::Finest};
+use crate::hierarchy::{Hierarchy, descent::Descent, rows::Rows};
 
 const SWEEPS: u32 = 1;
 
@@ -46,10 +45,10 @@ pub(super) struct Sweeper {
 }
 
 impl Sweeper {
-    pub fn new(descent: Descent, border: Border) -> Self {
-        let Descent { rows, finest, lower, points: coarse_points, inner: last, .. } = { descent };
-        let Finest { transfer, faded, outer, inner } = finest.expect("there is at least one level");
-        let second = inner.or(last).expect("that level has its matrix").view().sum(outer.view());
+    pub fn new(descent: Descent, finest: Finest, border: Border) -> Self {
+        let Descent { rows, transfers: mut lower, points: coarse_points, matrices, .. } = { descent };
+        let (Finest { faded, outer, inner }, transfer) = (finest, lower.remove(0));
+        let second = inner.or(matrices.inner).expect("that level has its matrix").view().sum(outer.view());
         let (a, own, outward_rows) = (rows.view(), rows.patch.own_rows(), rows.border());
         let mut outward = Csr::new(a.width);
         for &i in &outward_rows {
