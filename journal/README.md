@@ -20,6 +20,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
 | [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |
 | [algebraic-cost.md](algebraic-cost.md) | Where that path's time and memory go |
+| [networks.md](networks.md) | Aggregates in front of it, for a third of the set-up |
+| [runaways.md](runaways.md) | Why the tiers diverged, twice, and the brake |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |

@@ -224,7 +224,7 @@ They recomputed 9,656 results, 2,551 reports and 1,726 bounds.
 | 1 | 32018, 32027 | A wetland asked for 1e-8 took 38 steps at its floor, stepped down and certified. Another, asked for an error of 1e-5, said that 7e-5 could be proved. | The review's requests were wrong: with no faults those two name floors of 2e-8 and of 5e-5 to 7e-5. |
 | 1 | 31001, 31025, 32027, 32093 | No result was fetched. A site had been destroyed, and the recorder waived every job older than that, even one certified afterwards. | The test was too weak, and now asks for those results. |
 | 2 | 31031 | **A breach of promise 2.** A job with an edited matrix was submitted again just as it paused. The answer was its last committed record, which named no missing block, so the client did not make the model again. The job stayed paused. | **Fixed** in `a283ef3`. The cause was read from the record and the code. The race is rare, so that seed's passing shows little. |
-| 2 | 30106 | `--method tiers` diverged on `basin:side=114,seed=760391` in 18 blocks, four times of four. | **Open.** No fault is needed: in the rehearsal it diverges when the sites have 8, 5 and 5 blocks, and converges on five other cuts. The cut follows measured speeds, so the seed passed twice. `grid-tiers`, which is the default there, solved it. |
+| 2 | 30106 | `--method tiers` diverged on `basin:side=114,seed=760391` in 18 blocks, four times of four. | **Fixed**: [the sketches were thinned until they were too soft](runaways.md). No fault is needed: in the rehearsal it diverges when the sites have 8, 5 and 5 blocks, and converges on five other cuts. The cut follows measured speeds, so the seed passed twice. `grid-tiers`, which is the default there, solved it. |
 | 2, 3 | Simulator: 2056370 | After a drain, a job that named `plain` had found no witness in a minute, and its user cancelled it. | **Open.** |
 | 3 | 30016 | A worker got SIGTERM 0.2 s after its launch, before it had logged anything, and died of it. | **Open**, and like 1183 above. It had not joined, so this is a crash like any other. The test is unchanged. |
 

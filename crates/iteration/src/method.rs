@@ -173,7 +173,7 @@ impl Method {
             _ if network::suits(layout) => network::set_up(layout, Arc::clone(&patch)),
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
-        TieredBlock::new(patch, set_up, parent)
+        TieredBlock::new(patch, set_up, parent, layout.symmetric)
     }
 
     fn is_tiered(self) -> bool {

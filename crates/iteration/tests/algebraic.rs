@@ -1,11 +1,16 @@
-//! The algebraic hierarchy by itself: blocks take their sweeps in step, under a top that is solved to the last digits.
+//! The algebraic hierarchies by themselves: blocks take their sweeps in step, under a top that is solved to the last digits.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use freewheel_iteration::hierarchy::{CoarsePart, Hierarchy, Progress, algebraic};
-use freewheel_model::{Cutting, Gallery, Parts, Patch, System};
+use freewheel_iteration::hierarchy::{CoarsePart, Hierarchy, Progress, SetUp, algebraic, network};
+use freewheel_model::{Cutting, Gallery, Layout, Parts, Patch, System};
 use freewheel_numerics::{ConjugateResiduals, Csr, algebraic::Multigrid};
+
+type Kind = fn(&Layout, Arc<Patch>) -> Box<dyn SetUp>;
+
+const CLASSICAL: Kind = algebraic::set_up;
+const NETWORK: Kind = network::set_up;
 
 /// What a block's set-up heard and said, and what it left.
 #[derive(Default)]
@@ -20,8 +25,8 @@ fn place_among_neighbours(of: &Patch, block: usize) -> usize {
     of.neighbours.iter().position(|neighbour| neighbour.block.index() == block).expect("the relation is mutual")
 }
 
-fn set_up(parts: &Parts) -> Vec<Block> {
-    let start = |patch: &Patch| algebraic::set_up(&parts.layout, Arc::new(patch.clone()));
+fn set_up(kind: Kind, parts: &Parts) -> Vec<Block> {
+    let start = |patch: &Patch| kind(&parts.layout, Arc::new(patch.clone()));
     let mut set_ups: Vec<_> = parts.patches.iter().map(start).collect();
     let mut blocks: Vec<Block> = parts.patches.iter().map(|_| Block::default()).collect();
     let mut heard = vec![Vec::new(); blocks.len()];
@@ -45,11 +50,11 @@ fn set_up(parts: &Parts) -> Vec<Block> {
 }
 
 /// How many sweeps bring the residual down by eight digits. Gives up at 300.
-fn sweeps(system: &System, blocks: u32, overlap: u32) -> usize {
+fn sweeps(kind: Kind, system: &System, blocks: u32, overlap: u32) -> usize {
     let cutting = Cutting { blocks: Some(blocks), overlap: Some(overlap), threads: 1, ..Cutting::default() };
     let parts = system.cut(&cutting).unwrap().parts().unwrap();
     let (mut hierarchies, coarse): (Vec<_>, Vec<_>) =
-        set_up(&parts).into_iter().map(|block| (block.hierarchy.unwrap(), block.part)).unzip();
+        set_up(kind, &parts).into_iter().map(|block| (block.hierarchy.unwrap(), block.part)).unzip();
 
     // A point that its owner does not list would be missing here.
     let owned =
@@ -128,27 +133,50 @@ fn transport(side: u32) -> System {
 #[test]
 fn more_blocks_take_no_more_sweeps() {
     let basin = gallery("basin:side=96");
-    let counts = [1, 4, 36].map(|blocks| sweeps(&basin, blocks, 8));
+    let counts = [1, 4, 36].map(|blocks| sweeps(CLASSICAL, &basin, blocks, 8));
     assert!(counts.iter().all(|&count| count <= 16), "{counts:?} sweeps");
 }
 
 #[test]
 fn any_overlap_serves_on_a_shuffled_mesh() {
     let mesh = gallery("mesh:side=48");
-    let counts = [0, 1, 3, 12].map(|overlap| sweeps(&mesh, 9, overlap));
+    let counts = [0, 1, 3, 12].map(|overlap| sweeps(CLASSICAL, &mesh, 9, overlap));
     assert!(counts[0] <= 120 && counts[1] <= 50 && counts[2] <= 25 && counts[3] <= 25, "{counts:?} sweeps");
 }
 
 #[test]
 fn blocks_may_have_only_a_few_rows() {
-    let counts = [0, 2].map(|overlap| sweeps(&gallery("mesh:side=8"), 150, overlap));
+    let counts = [0, 2].map(|overlap| sweeps(CLASSICAL, &gallery("mesh:side=8"), 150, overlap));
     assert!(counts.iter().all(|&count| count <= 100), "{counts:?} sweeps");
 }
 
 #[test]
 fn transport_converges_with_rows_of_either_sign() {
-    let counts = [0, 8].map(|overlap| sweeps(&transport(150), 16, overlap));
+    let counts = [0, 8].map(|overlap| sweeps(CLASSICAL, &transport(150), 16, overlap));
     assert!(counts[0] <= 80 && counts[1] <= 20, "{counts:?} sweeps");
+}
+
+#[test]
+fn a_network_takes_as_few_sweeps_in_any_ground_and_any_number_of_blocks() {
+    for model in ["basin:side=80", "contrast:side=80", "channels:side=80", "ragged:side=80", "mesh:side=64"] {
+        let counts = [1, 16].map(|blocks| sweeps(NETWORK, &gallery(model), blocks, 8));
+        assert!(counts.iter().all(|&count| count <= 24), "{model}: {counts:?} sweeps");
+    }
+}
+
+#[test]
+fn a_network_may_have_tiny_blocks_and_a_narrow_overlap() {
+    let counts =
+        [(8, 150), (48, 9)].map(|(side, blocks)| sweeps(NETWORK, &gallery(&format!("mesh:side={side}")), blocks, 2));
+    assert!(counts.iter().all(|&count| count <= 50), "{counts:?} sweeps");
+}
+
+/// Along a channel, coarse points would soon lie far outside a neighbour's overlap.
+#[test]
+fn gravel_that_crosses_a_border_is_not_mistaken_for_the_clay_around_it() {
+    let channels = gallery("channels:side=96");
+    let counts = [CLASSICAL, NETWORK].map(|kind| sweeps(kind, &channels, 9, 2));
+    assert!(counts[0] <= 16 && counts[1] <= 26, "{counts:?} sweeps");
 }
 
 fn mesh_parts() -> Parts {
@@ -158,27 +186,31 @@ fn mesh_parts() -> Parts {
 #[test]
 fn a_successor_that_hears_the_same_says_the_same() {
     let parts = mesh_parts();
-    let lost = set_up(&parts).swap_remove(4);
-    let mut successor = algebraic::set_up(&parts.layout, Arc::new(parts.patches[4].clone()));
-    let (mut said, mut part) = (Vec::new(), None);
-    for heard in &lost.heard {
-        match successor.advance(heard) {
-            Progress::Exchange(messages) => said.push(messages),
-            Progress::Coarse(coarse) => part = Some(coarse),
-            _ => {}
+    for kind in [CLASSICAL, NETWORK] {
+        let lost = set_up(kind, &parts).swap_remove(4);
+        let mut successor = kind(&parts.layout, Arc::new(parts.patches[4].clone()));
+        let (mut said, mut part) = (Vec::new(), None);
+        for heard in &lost.heard {
+            match successor.advance(heard) {
+                Progress::Exchange(messages) => said.push(messages),
+                Progress::Coarse(coarse) => part = Some(coarse),
+                _ => {}
+            }
         }
+        assert!(said.len() > 2 && said == lost.said && part == Some(lost.part));
     }
-    assert!(said.len() > 2 && said == lost.said && part == Some(lost.part));
 }
 
 #[test]
 fn a_message_cut_short_fails_the_set_up_and_nothing_else() {
     let parts = mesh_parts();
-    let heard = set_up(&parts).swap_remove(4).heard;
-    for step in (0..heard.len()).filter(|&step| heard[step].iter().any(|message| !message.is_empty())) {
-        let mut set_up = algebraic::set_up(&parts.layout, Arc::new(parts.patches[4].clone()));
-        heard[..step].iter().for_each(|heard| _ = set_up.advance(heard));
-        let cut: Vec<Bytes> = heard[step].iter().map(|message| message.slice(..message.len() / 2)).collect();
-        assert!(matches!(set_up.advance(&cut), Progress::Failed), "step {step}");
+    for kind in [CLASSICAL, NETWORK] {
+        let heard = set_up(kind, &parts).swap_remove(4).heard;
+        for step in (0..heard.len()).filter(|&step| heard[step].iter().any(|message| !message.is_empty())) {
+            let mut set_up = kind(&parts.layout, Arc::new(parts.patches[4].clone()));
+            heard[..step].iter().for_each(|heard| _ = set_up.advance(heard));
+            let cut: Vec<Bytes> = heard[step].iter().map(|message| message.slice(..message.len() / 2)).collect();
+            assert!(matches!(set_up.advance(&cut), Progress::Failed), "step {step}");
+        }
     }
 }

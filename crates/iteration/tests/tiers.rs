@@ -3,7 +3,7 @@
 mod rehearsal;
 
 use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
-use freewheel_model::{Gallery, Parts, SiteShare};
+use freewheel_model::{Gallery, Layout, Parts, SiteShare};
 use rehearsal::{Fleet, Rehearsal, basin, block, line};
 
 const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
@@ -231,5 +231,18 @@ fn sites_come_to_agree_although_each_rounds_in_its_own_way() {
     for method in TIERED {
         let outcome = Rehearsal::new(&parts, method, FLEET).solve(1e-11, 6.0);
         assert!(outcome.residual <= 1e-11, "{method}: {outcome:?}");
+    }
+}
+
+/// The tops' sketches of this cut were once thinned until they were too soft, and the residual grew without bound.
+#[test]
+fn both_algebraic_hierarchies_converge_on_a_cut_where_one_once_ran_away() {
+    let mut sites = SiteShare::equal(["north", "middle", "south"]);
+    sites.iter_mut().zip([8.0, 5.0, 5.0]).for_each(|(site, share)| site.share = share);
+    let gallery = Gallery::basin(114, 760391);
+    for non_diffusive in [true, false] {
+        let parts = gallery.parts(&Layout { non_diffusive, ..gallery.layout(&sites, Some(18)).unwrap() });
+        let outcome = Rehearsal::new(&parts, Method::Tiers, FLEET).solve(1e-8, 3.0);
+        assert!(outcome.residual <= 1e-8, "{outcome:?}");
     }
 }

@@ -42,6 +42,9 @@ pub struct Layout {
     pub closed: bool,
     /// Whether most rows are pulled far harder than they pull back, as in transport by a flow.
     pub advective: bool,
+    /// Whether many rows are unlike a balance of flows through conductances: their couplings have the sign of the
+    /// diagonal, or outweigh it.
+    pub non_diffusive: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,
     /// Present if A is PageRank's: the identity, less this times a matrix whose columns each sum to 1 or are empty.

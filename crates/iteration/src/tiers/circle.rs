@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 
 use freewheel_model::Slab;
 
+use super::brake::Brake;
 use crate::{
     Channel, Payload, UnitId, Update,
     channels::{ACCORD, GUESS, LAST_CHANGE, STANDING},
@@ -60,7 +61,11 @@ pub(super) struct Heard {
     accord: Option<Slab<f64>>,
     /// Whether it has spoken since the last sweep that counted towards settling.
     has_answered: bool,
+    /// Whether it has spoken in the present round.
+    is_in_round: bool,
     unsent: Option<Slab<f64>>,
+    /// What it was last sent.
+    sent: Option<Slab<f64>>,
     /// What was said to it at the last sweep that counted.
     said_before: Option<Slab<f64>>,
 }
@@ -115,6 +120,8 @@ pub(super) struct Circle {
     settling: Option<Settling>,
     /// It is a block that is no successor and has no guess.
     is_cold: bool,
+    /// Only on a symmetric system. Along a flow, a residual may well grow for many rounds.
+    brake: Option<Brake>,
 }
 
 struct Settling {
@@ -127,14 +134,16 @@ struct Settling {
 }
 
 impl Circle {
-    pub fn new(contacts: Vec<Contact>) -> Self {
+    pub fn new(contacts: Vec<Contact>, is_symmetric: bool) -> Self {
+        let brake = is_symmetric.then(Brake::default);
         let index = contacts.iter().enumerate().map(|(i, contact)| (contact.unit, i)).collect();
-        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None, is_cold: false }
+        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None, is_cold: false, brake }
     }
 
     pub fn begin(&mut self, late: bool, is_cold: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
         (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
+        self.brake.iter_mut().for_each(|brake| *brake = Brake::default());
         self.settling = late.then_some(Settling {
             sweeps: 0,
             flat_sweeps: 0,
@@ -172,7 +181,7 @@ impl Circle {
                     settling.stir = settling.stir.max(mean_square_change(old, &values));
                 }
                 run.former = run.values.replace(values).filter(|_| run.standing == Some(Standing::UnderWay));
-                (run.is_fresh, run.has_answered) = (true, true);
+                (run.is_fresh, run.has_answered, run.is_in_round) = (true, true, true);
             }
             _ => {}
         }
@@ -201,6 +210,10 @@ impl Circle {
     /// Notes a sweep, after which a unit that is not settling is under way. A successor that `may_join` is too, if it has
     /// settled.
     pub fn note_sweep(&mut self, residual_squared: f64, may_join: bool) {
+        if let Some(brake) = self.brake.as_mut().filter(|_| self.contacts.iter().all(|it| it.run.is_in_round)) {
+            self.contacts.iter_mut().for_each(|contact| contact.run.is_in_round = false);
+            brake.note_round(residual_squared);
+        }
         let counts = self.sweep_would_count();
         if let Some(settling) = &mut self.settling {
             settling.sweeps_ahead = if counts { 0 } else { settling.sweeps_ahead.saturating_add(1) };
@@ -237,8 +250,12 @@ impl Circle {
     pub fn flush(&mut self, publish: &mut Vec<Update>) {
         let is_settling = self.is_settling();
         for contact in self.contacts.iter_mut().filter(|contact| !is_settling || contact.is_waiting()) {
-            let values = contact.run.unsent.take();
-            publish.extend(values.map(|values| Update::values(contact.unit, contact.outbound, values)));
+            let Some(mut values) = contact.run.unsent.take() else { continue };
+            if let Some(brake) = &self.brake {
+                values = brake.restrain(contact.run.sent.as_ref(), values);
+                contact.run.sent = Some(values.clone());
+            }
+            publish.push(Update::values(contact.unit, contact.outbound, values));
         }
         for Contact { unit, run, .. } in &mut self.contacts {
             publish.extend(run.last_change.take().map(|change| Update::values(*unit, LAST_CHANGE, vec![change])));

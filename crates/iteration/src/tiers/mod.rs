@@ -11,9 +11,11 @@
 //! | coarse | unit, its children | `u` at their points |
 //!
 //! A share depends on nobody else's values, so the sum of the latest shares is exact for some vector, whatever the mix
-//! of versions. Nobody waits for a round. There is no proof of convergence: snapshots supervise.
+//! of versions. Nobody waits for a round. There is no proof of convergence: a [brake] stops a runaway, and snapshots
+//! supervise.
 
 mod block;
+mod brake;
 mod circle;
 mod tree;
 mod upper;

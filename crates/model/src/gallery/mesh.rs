@@ -202,6 +202,7 @@ impl Source for Mesh {
             symmetric: true,
             closed: false,
             advective: false,
+            non_diffusive: false,
             has_dense_rows: false,
             damping: None,
             nonlinear: None,

@@ -10,7 +10,7 @@ use crate::{
     parallel,
     partition::{GridCut, Groups, Owners, is_small_world, overlap, sited, small_world_blocks},
     patch::{Partitioned, Ranges},
-    remedy::{Prescription, is_advective},
+    remedy::{Prescription, is_advective, is_diffusive},
 };
 
 impl System {
@@ -61,6 +61,7 @@ impl System {
             symmetric: prescription.symmetric,
             closed: survey.symmetric && prescription.is_singular(),
             advective: !prescription.symmetric && is_advective(&self.matrix),
+            non_diffusive: !is_diffusive(&self.matrix),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
             nonlinear,
             ..layout

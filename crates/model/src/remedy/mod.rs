@@ -10,7 +10,7 @@ mod pins;
 mod sample;
 mod scales;
 
-pub(crate) use sample::is_advective;
+pub(crate) use sample::{is_advective, is_diffusive};
 pub(crate) use scales::Scales;
 
 use crate::{

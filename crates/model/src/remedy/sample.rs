@@ -43,6 +43,13 @@ impl Sample {
     }
 }
 
+/// Whether nearly all rows, just as they are given, balance flows through conductances.
+pub(crate) fn is_diffusive(matrix: &Matrix) -> bool {
+    const ROUNDING: f64 = 1e-12;
+    let sample = Sample::of(matrix);
+    sample.is_diffusive && sample.fits(ROUNDING)[0]
+}
+
 /// Whether, in most rows, the couplings differ from their mirror images as upwind ones do at a Péclet number over 1.
 pub(crate) fn is_advective(matrix: &Matrix) -> bool {
     let is_skewed = |&row: &u32| {

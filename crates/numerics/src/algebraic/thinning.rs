@@ -122,13 +122,13 @@ mod tests {
 
     #[test]
     fn links_that_nearly_cancel_leave_no_vector_softer() {
-        // One heavy term, which vanishes on `(1, 0, 20, 0)`, as a link of gravel does between two rows of an interpolation.
-        let w = [20.0, -19.5, -1.0, 0.5];
+        // One heavy term, which vanishes on `(0, -1, 19, 19)`, as a link of gravel does between two rows of an interpolation.
+        let w = [20.0, -19.0, -0.5, -0.5];
         let a = Csr::from_triplets(4, 4, (0..16).map(|k| (k / 4, k % 4, w[k as usize / 4] * w[k as usize % 4])));
         let thin = thinned(a.view());
         assert!(thin.values.len() < a.values.len());
         for code in 0..5_u32.pow(4) {
-            let u = [1, 5, 25, 125].map(|digit| [-20.0, -1.0, 0.0, 1.0, 20.0][(code / digit % 5) as usize]);
+            let u = [1, 5, 25, 125].map(|digit| [-19.0, -1.0, 0.0, 1.0, 19.0][(code / digit % 5) as usize]);
             let energy = |a: &Csr| (0..4).map(|i| u[i] * a.view().dot(i, &u)).sum::<f64>();
             assert!(energy(&thin) >= energy(&a) - 1e-6, "{u:?}");
         }

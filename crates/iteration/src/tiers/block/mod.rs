@@ -70,12 +70,12 @@ enum Task {
 }
 
 impl TieredBlock {
-    pub(crate) fn new(patch: Arc<Patch>, set_up: Box<dyn SetUp>, parent: UnitId) -> Self {
+    pub(crate) fn new(patch: Arc<Patch>, set_up: Box<dyn SetUp>, parent: UnitId, is_symmetric: bool) -> Self {
         let ring = |neighbour: &Neighbour| Contact::new(neighbour.block.into(), Channel::Ring, Channel::Ring);
         let mut contacts: Vec<_> = patch.neighbours.iter().map(ring).collect();
         contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share));
         let stage = Stage::SettingUp(Exchanges::new(set_up, &patch));
-        Self { patch, stage, coarse_rows: None, circle: Circle::new(contacts), run: Run::default() }
+        Self { patch, stage, coarse_rows: None, circle: Circle::new(contacts, is_symmetric), run: Run::default() }
     }
 
     fn parent(&self) -> &Contact {

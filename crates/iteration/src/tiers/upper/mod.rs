@@ -74,7 +74,7 @@ impl UpperUnit {
         let inbound = if parent.is_some() { Channel::Coarse } else { Channel::Share };
         contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
         let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric));
-        let (is_top, circle) = (parent.is_none(), Circle::new(contacts));
+        let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric));
         Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
     }
 
