@@ -78,7 +78,8 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
-        let grid = layered::suits(layout.upright().as_ref().unwrap_or(layout)).then_some(Method::GridTiers);
+        let is_grid = layered::suits(layout.upright().as_ref().unwrap_or(layout));
+        let grid = (is_grid && !layout.has_lenses).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);

@@ -8,6 +8,7 @@ use std::{
 use freewheel_model::{
     BlockId, Census, Cutting, Error, Grid, Hash, Layout, Origin, Result, Slab, Tile,
     groundwater::Formulation,
+    has_lenses,
     kind::{Kind, Nonlinear, groundwater::Groundwater},
 };
 use serde::{Deserialize, Serialize};
@@ -71,6 +72,8 @@ pub struct Summary {
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
     pub has_mask: bool,
+    /// Whether a sample of its conductivities is full of lenses or channels.
+    pub has_lenses: bool,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,
     /// If the store is not sealed: the variables that lack some chunks, which are taken to hold only the fill value.
@@ -152,15 +155,18 @@ impl Aquifer {
         let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
         let origin = Origin { store, is_sealed, variables, plan, layers, step: None, after: None };
         let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
-        Ok(Summary {
-            grid,
-            times,
-            rows_of_step: self.rows_of_step(),
-            nonlinear: has_water_table || switches,
-            has_mask,
-            origin,
-            gaps,
-        })
+        // A flaw in the conductivities is left for the load to find, and to report with its place.
+        let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);
+        let (rows_of_step, nonlinear) = (self.rows_of_step(), has_water_table || switches);
+        Ok(Summary { grid, times, rows_of_step, nonlinear, has_mask, has_lenses, origin, gaps })
+    }
+
+    /// Those of a window's cells, in order of row number.
+    fn conductivities(&self, window: &Tile) -> Result<Vec<f64>> {
+        let k = self.field("k", window, 0)?.expect("a store with a bottom has a k");
+        let places = (0..window.rows.len()).flat_map(|row| (0..window.columns.len()).map(move |column| (row, column)));
+        let cells = places.flat_map(|(row, column)| (0..self.layers.len()).map(move |layer| [row, column, layer, 0]));
+        Ok(cells.map(|cell| k.at(cell)).collect())
     }
 
     /// Refuses a store that is not the sealed one from which a model's layout was made. Its stresses may differ if
@@ -314,7 +320,8 @@ impl Summary {
             None => Layout::of_grid(self.grid, &cutting.sites, cutting.blocks_for(self.grid.cells()))?,
         };
         let nonlinear = self.nonlinear.then(|| Nonlinear { kind: Groundwater.name().into(), margin: 0.0 });
-        Ok(Layout { nonlinear, origin: Some(origin), overlap: cutting.overlap.unwrap_or(tiled.overlap), ..tiled })
+        let overlap = cutting.overlap.unwrap_or(tiled.overlap);
+        Ok(Layout { nonlinear, origin: Some(origin), overlap, has_lenses: self.has_lenses, ..tiled })
     }
 }
 

@@ -45,6 +45,8 @@ pub struct Layout {
     /// Whether many rows are unlike a balance of flows through conductances: their couplings have the sign of the
     /// diagonal, or outweigh it.
     pub non_diffusive: bool,
+    /// Whether it is a grid whose ground is [full of lenses or channels](crate::has_lenses).
+    pub has_lenses: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,
     /// Present if A is PageRank's: the identity, less this times a matrix whose columns each sum to 1 or are empty.

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{assert_faithful, three_sites};
-use freewheel_model::{BlockId, Gallery, Layout, System};
+use freewheel_model::{BlockId, Cutting, Gallery, Layout, System};
 
 fn small_models() -> impl Iterator<Item = Gallery> {
     let side = |name| if name == "cube" { 14 } else { 40 };
@@ -149,5 +149,17 @@ fn a_misspelt_model_is_refused_by_name() {
     ] {
         let error = text.parse::<Gallery>().unwrap_err().to_string();
         assert!(error.contains(complaint), "{error}");
+    }
+}
+
+#[test]
+fn lenses_and_channels_are_told_from_faults_as_a_model_and_as_a_matrix() {
+    for (name, has_lenses) in [("basin", false), ("ragged", false), ("contrast", true), ("channels", true)] {
+        for seed in 1..4 {
+            let model: Gallery = format!("{name}:side=130,seed={seed}").parse().unwrap();
+            let as_a_matrix = model.system(1).unwrap().cut(&Cutting::default()).unwrap();
+            assert_eq!(model.cut(&Cutting::default()).unwrap().has_lenses, has_lenses, "{model}");
+            assert_eq!(as_a_matrix.layout().has_lenses, has_lenses, "{model}");
+        }
     }
 }

@@ -5,6 +5,7 @@ use crate::{
     BlockId, Census, Grid, Layout, Patch, Result, SiteShare, Slab, Stencil, Tile,
     error::ensure,
     groundwater::{self, Balance, Face, Stress},
+    has_lenses,
     patch::TilePoints,
 };
 
@@ -99,7 +100,8 @@ impl<A: Aquifer> Source for A {
     }
 
     fn layout(&self, sites: &[SiteShare], blocks: u32) -> Result<Layout> {
-        Layout::of_grid(self.grid(), sites, blocks)
+        let read = |window: &Tile| Ok(self.cells(window).iter().map(|cell| cell.conductivity).collect());
+        Ok(Layout { has_lenses: has_lenses(self.grid(), read)?, ..Layout::of_grid(self.grid(), sites, blocks)? })
     }
 
     fn census(&self, threads: usize) -> Result<Option<Census>> {

@@ -203,6 +203,7 @@ impl Source for Mesh {
             closed: false,
             advective: false,
             non_diffusive: false,
+            has_lenses: false,
             has_dense_rows: false,
             damping: None,
             nonlinear: None,

@@ -4,8 +4,9 @@ use std::sync::OnceLock;
 
 use super::{Blocks, Input, Irregular};
 use crate::{
-    BlockInfo, Cutting, Layout, Result, SiteShare, System,
+    BlockInfo, Cutting, Grid, Layout, Result, SiteShare, System, Tile,
     error::ensure,
+    has_lenses,
     matrix::Matrix,
     parallel,
     partition::{GridCut, Groups, Owners, is_small_world, overlap, sited, small_world_blocks},
@@ -73,12 +74,21 @@ impl System {
         let (GridCut::Upright(grid) | GridCut::ByLayers(grid)) = cut;
         let (tiled, prescription) =
             self.describe(Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?);
-        let upright = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), ..tiled };
+        let row_of = |cell| if matches!(cut, GridCut::ByLayers(_)) { grid.by_layers(cell) } else { cell };
+        let has_lenses = has_lenses(grid, |window| Ok(self.diagonals_in(grid, window, row_of)))?;
+        let upright = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), has_lenses, ..tiled };
         let (layout, blocks) = match cut {
             GridCut::Upright(_) => (upright, Blocks::Tiles),
             GridCut::ByLayers(_) => (upright.clone().turned(), Blocks::TurnedTiles(Box::new(upright))),
         };
         Ok(Input { system: self.clone(), layout, prescription, blocks })
+    }
+
+    /// The size of each cell's diagonal entry, or 0 if it has no other.
+    fn diagonals_in(&self, grid: Grid, window: &Tile, row_of: impl Fn(u64) -> u64) -> Vec<f64> {
+        let cells = window.places().flat_map(|(row, column)| grid.top(row, column)..grid.top(row, column + 1));
+        let diagonal = |row: u32| self.matrix.get(row, row).abs() * f64::from(self.matrix.row(row).count() > 1);
+        cells.map(|cell| diagonal(row_of(cell) as u32)).collect()
     }
 
     fn cut_into_ranges(&self, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Input> {
