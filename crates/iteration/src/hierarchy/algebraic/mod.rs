@@ -1,6 +1,6 @@
 //! A hierarchy for any matrix in any numbering, on which neighbours agree by exchanging one bit a point.
 //!
-//! Each block runs classical multigrid's set-up on its whole patch, in a [descent](super::descent).
+//! Each block runs classical multigrid's set-up on its whole patch, in a *descent*.
 //!
 //! A row of `P` is, by definition, what its owner computed. One last exchange passes on the few rows that others need
 //! exactly. So the solution is a fixed point whatever the blocks chose, and only the way there rests on how well they

@@ -2,7 +2,7 @@
 //!
 //! The patch's rows are merged into aggregates of four, which takes no exchange. The patch's cycle goes on merging in
 //! the same way. The tier above needs a smoother interpolation than that, or it would misjudge the longest errors. So
-//! `P` is [classical](super::descent) from the aggregates down, where there is only a quarter of the work.
+//! `P` is classical from the aggregates down, where there is only a quarter of the work.
 //!
 //! The coarse matrix is not `PᵀA P`, which aggregates make twice too stiff. It need not be: a share is the restricted
 //! residual plus the block's part of that matrix times its own coarse values, so the solution is a fixed point for any.
