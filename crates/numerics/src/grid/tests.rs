@@ -5,7 +5,7 @@ use super::{
         Coarsening, Keep, coarsen,
         galerkin::{self, Part},
     },
-    cycle::{Level, Smoothing},
+    cycle::Level,
     network::{Column, Network},
     *,
 };
@@ -257,21 +257,21 @@ fn the_coarse_network_is_the_galerkin_product_trimmed() {
 }
 
 #[test]
-fn a_pass_is_gauss_seidel_on_columns_one_colour_after_another() {
+fn a_pass_is_over_relaxation_of_columns_one_colour_after_another() {
     for_each_level(|a, coarsening, coarse| {
         let (matrix, b) = (sparse(coarse), randoms(4 * coarse.len()));
         let mut x = vec![0.0; b.len()];
-        for column in [0, 1, 0, 1].iter().flat_map(|&k| coarse.plan.bands.iter().flat_map(move |band| band.colour(k))) {
+        for column in [0, 1].iter().flat_map(|&k| coarse.plan.bands.iter().flat_map(move |band| band.colour(k))) {
             let cells = 4 * column..4 * column + 4;
             let own = cells.clone().flat_map(|i| matrix.entries(i).map(move |(j, value)| (i, j, value)));
             let own =
                 own.filter(|(_, j, _)| cells.contains(j)).map(|(i, j, value)| (i as u32 % 4, j as u32 % 4, value));
-            let residual = Vec::from_iter(cells.clone().map(|i| b[i] - matrix.view().dot(i, &x)));
+            let residual = Vec::from_iter(cells.clone().map(|i| 1.15 * (b[i] - matrix.view().dot(i, &x))));
             // On so few rows this is Gaussian elimination.
             algebraic::Multigrid::new(Csr::from_triplets(4, 4, own).view()).correct(&residual, &mut x[cells]);
         }
         let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()], Part::Whole);
-        let mut level = Level::new(copy, Smoothing { sweeps: 2, omega: 1.0 });
+        let mut level = Level::new(copy);
         level.b = columns(&b);
         level.smooth();
         assert!(distance(&flat(&level.x), &x) < 1e-3);

@@ -6,6 +6,7 @@
 use super::Level;
 use crate::{Csr, algebraic, grid::network::Column};
 
+const SWEEPS: usize = 2;
 /// How many algebraic cycles make the private columns follow new coarse values.
 const CYCLES_TO_FOLLOW: usize = 3;
 
@@ -51,7 +52,7 @@ impl<const N: usize> Bottom<N> {
     }
 
     pub fn smooth(&mut self) {
-        self.level.smooth();
+        (0..SWEEPS).for_each(|_| self.level.smooth());
         self.correct_private();
     }
 

@@ -6,7 +6,7 @@
 
 use std::array;
 
-use super::Smoother;
+use super::{Smoother, level::LAG};
 use crate::grid::{
     coarsening::Interpolation,
     network::{Column, streamed},
@@ -68,16 +68,16 @@ vectorised! {
         r: &mut [Column<N>],
         mut restricted: Restricted<N>,
     ) -> f64 {
-        let (smoother, bands, lag) = (&finest.smoother, &finest.smoother.a.plan.bands, finest.smoother.lag());
+        let (smoother, bands) = (&finest.smoother, &finest.smoother.a.plan.bands);
         let widest = bands.iter().map(|band| band.all().len()).max().unwrap_or(0);
-        let mask = ((lag + 2) * widest).next_power_of_two() - 1;
+        let mask = ((LAG + 2) * widest).next_power_of_two() - 1;
         let (z, mut squares) = (&mut vec![Column::ZERO; mask + 1][..=mask], [0.0; N]);
-        for front in 0..bands.len() + lag {
+        for front in 0..bands.len() + LAG {
             for i in bands.get(front).map_or(0..0, |band| band.all()) {
                 z[i & mask] = finest.p.prolong(i, coarse);
             }
             smoother.follow(front, r, z, mask);
-            let Some(band) = bands.get(front.wrapping_sub(lag)) else { continue };
+            let Some(band) = bands.get(front.wrapping_sub(LAG)) else { continue };
             for i in band.all() {
                 let old = streamed(&x[i]);
                 x[i] = array::from_fn(|layer| old[layer] + f64::from(z[i & mask].0[layer]));

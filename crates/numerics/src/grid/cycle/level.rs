@@ -10,18 +10,15 @@ use crate::grid::{
     vectorised,
 };
 
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct Smoothing {
-    pub sweeps: usize,
-    /// Over-relaxation.
-    pub omega: f32,
-}
+/// Over-relaxation.
+const OMEGA: f32 = 1.15;
+/// How many bands the end of a pass is behind its front: one for each colour, and one for the residual.
+pub(super) const LAG: usize = 3;
 
 /// Gauss-Seidel on whole columns, one colour after the other.
 pub(crate) struct Smoother<const N: usize> {
     pub a: Network<N>,
     pub inverse_pivots: Vec<Column<N>>,
-    pub smoothing: Smoothing,
 }
 
 pub(crate) struct Level<const N: usize> {
@@ -31,8 +28,8 @@ pub(crate) struct Level<const N: usize> {
 }
 
 impl<const N: usize> Smoother<N> {
-    pub fn new(a: Network<N>, smoothing: Smoothing) -> Self {
-        Self { inverse_pivots: inverse_pivots(&a), a, smoothing }
+    pub fn new(a: Network<N>) -> Self {
+        Self { inverse_pivots: inverse_pivots(&a), a }
     }
 
     /// Follows a change of the conductances.
@@ -40,19 +37,14 @@ impl<const N: usize> Smoother<N> {
         self.inverse_pivots = inverse_pivots(&self.a);
     }
 
-    /// How many bands the end of a pass is behind its front.
-    pub fn lag(&self) -> usize {
-        2 * self.smoothing.sweeps + 1
-    }
-
     /// Smooths the bands behind the `front`. Column `i` is at `i & mask` in `x`.
     #[inline(always)]
     pub fn follow(&self, front: usize, b: &[Column<N>], x: &mut [Column<N>], mask: usize) {
-        for stage in 0..2 * self.smoothing.sweeps {
-            let Some(band) = self.a.plan.bands.get(front.wrapping_sub(stage + 1)) else { continue };
-            for i in band.colour(stage % 2) {
+        for colour in 0..2 {
+            let Some(band) = self.a.plan.bands.get(front.wrapping_sub(colour + 1)) else { continue };
+            for i in band.colour(colour) {
                 let (new, old) = (self.solve(i, *streamed(&b[i]), |j| x[j & mask]), x[i & mask]);
-                x[i & mask] = old + (new - old) * self.smoothing.omega;
+                x[i & mask] = old + (new - old) * OMEGA;
             }
         }
     }
@@ -66,9 +58,9 @@ impl<const N: usize> Smoother<N> {
 }
 
 impl<const N: usize> Level<N> {
-    pub fn new(a: Network<N>, smoothing: Smoothing) -> Self {
+    pub fn new(a: Network<N>) -> Self {
         let (x, b) = (vec![Column::ZERO; a.len()], vec![Column::ZERO; a.len()]);
-        Self { smoother: Smoother::new(a, smoothing), x, b }
+        Self { smoother: Smoother::new(a), x, b }
     }
 
     pub fn a(&self) -> &Network<N> {
@@ -101,14 +93,14 @@ vectorised! {
     ) {
         let (smoother, x, b) = (&level.smoother, &mut level.x[..], &level.b[..]);
         let bands = &smoother.a.plan.bands;
-        for front in 0..bands.len() + smoother.lag() {
+        for front in 0..bands.len() + LAG {
             if let (Some(band), Some((p, coarse))) = (bands.get(front), correction) {
                 for i in band.all() {
                     x[i] += p.prolong(i, coarse);
                 }
             }
             smoother.follow(front, b, x, usize::MAX);
-            let last = bands.get(front.wrapping_sub(smoother.lag()));
+            let last = bands.get(front.wrapping_sub(LAG));
             if let (Some(band), Some((p, _)), Some(restricted)) = (last, correction, &mut restricted) {
                 for i in band.free() {
                     p.restrict(i, b[i] - smoother.a.outflow(i, |j| x[j]), restricted);

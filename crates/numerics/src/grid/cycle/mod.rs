@@ -3,12 +3,10 @@
 
 mod bottom;
 mod finest;
-mod krylov;
 mod level;
 mod multigrid;
 
 pub(crate) use bottom::Bottom;
 pub(crate) use finest::Finest;
-pub(crate) use krylov::Krylov;
-pub(crate) use level::{Level, Smoother, Smoothing};
+pub(crate) use level::{Level, Smoother};
 pub(crate) use multigrid::{Multigrid, Stage};

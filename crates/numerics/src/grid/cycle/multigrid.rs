@@ -1,18 +1,12 @@
-//! A cycle over the levels below the finest.
+//! A W-cycle over the levels below the finest.
 
-use super::{Bottom, Krylov, Level};
+use super::{Bottom, Level};
 use crate::grid::{coarsening::Interpolation, network::Column};
 
-/// A level, and what a cycle does there.
 pub(crate) struct Stage<const N: usize> {
     pub level: Level<N>,
     /// The interpolation from the next coarser level.
     pub p: Interpolation<N>,
-    /// Whether it asks the next level for a second correction, as in a W-cycle.
-    pub asks_twice: bool,
-    /// If present, the cycle from here down only suggests directions to this, as in a K-cycle (Notay and Vassilevski,
-    /// 2008).
-    pub krylov: Option<Krylov<N>>,
 }
 
 pub(crate) struct Multigrid<const N: usize> {
@@ -26,9 +20,9 @@ impl<const N: usize> Multigrid<N> {
         first(&mut self.stages, &mut self.bottom)
     }
 
-    /// Sets the first level's `x` from its `b`, which is spoilt. The bottom level's `x` is the first guess.
+    /// Sets the first level's `x` from its `b`. The bottom level's `x` is the first guess.
     pub fn solve(&mut self) {
-        solve(&mut self.stages, &mut self.bottom, true);
+        cycle(&mut self.stages, &mut self.bottom, true);
     }
 
     /// Sets each level's `x` by interpolation from the bottom level's.
@@ -61,41 +55,19 @@ fn interpolate<'a, const N: usize>(stages: &'a mut [Stage<N>], bottom: &'a [Colu
     })
 }
 
-fn solve<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_guess: bool) {
-    let Some(mut krylov) = stages.first_mut().and_then(|stage| stage.krylov.take()) else {
-        return cycle(stages, bottom, has_guess);
-    };
-    if has_guess {
-        interpolate(stages, &bottom.level.x);
-    } else {
-        stages[0].level.x.fill(Column::ZERO);
-    }
-    krylov.start(&mut stages[0].level, has_guess);
-    loop {
-        cycle(stages, bottom, false);
-        if !krylov.step(&mut stages[0].level) {
-            break;
-        }
-    }
-    krylov.finish(&mut stages[0].level);
-    stages[0].krylov = Some(krylov);
-}
-
 fn cycle<const N: usize>(stages: &mut [Stage<N>], bottom: &mut Bottom<N>, has_guess: bool) {
-    let Some((Stage { level, p, asks_twice, .. }, coarser)) = stages.split_first_mut() else {
+    let Some((Stage { level, p }, coarser)) = stages.split_first_mut() else {
         if !has_guess {
             bottom.level.x.fill(Column::ZERO);
         }
         return bottom.smooth();
     };
     p.restrict_all(&mut first(coarser, bottom).b, &level.b);
-    solve(coarser, bottom, has_guess);
+    cycle(coarser, bottom, has_guess);
+    let Level { x, b, .. } = first(coarser, bottom);
     level.x.fill(Column::ZERO);
-    if *asks_twice {
-        let Level { x, b, .. } = first(coarser, bottom);
-        b.fill(Column::ZERO);
-        level.correct(p, x, Some(b));
-        solve(coarser, bottom, false);
-    }
+    b.fill(Column::ZERO);
+    level.correct(p, x, Some(b));
+    cycle(coarser, bottom, false);
     level.correct(p, &first(coarser, bottom).x, None);
 }

@@ -6,7 +6,7 @@ use crate::grid::network::Network;
 /// The detail gives way when the coarse values move, so the Galerkin product is stiffer than what it stands for. A top
 /// that believed it would misjudge the other sites, and learn better only a crossing later. So each level's product is
 /// scaled by this.
-const SOFTNESS_A_LEVEL: f32 = 0.93;
+const SOFTNESS_A_LEVEL: f32 = 0.95;
 
 /// Two points and the conductance between them.
 type Link = (u32, u32, f32);

@@ -1,4 +1,4 @@
-//! Coarsening a frame's finest level down to its coarsest, and what a cycle does on each.
+//! Coarsening a frame's finest level down to its coarsest.
 
 use super::Shape;
 use crate::grid::{
@@ -6,7 +6,7 @@ use crate::grid::{
         Interpolation, Keep, coarsen,
         galerkin::{self, Part},
     },
-    cycle::{Bottom, Krylov, Level, Multigrid, Smoothing, Stage},
+    cycle::{Bottom, Level, Multigrid, Stage},
     network::{Column, Network},
 };
 
@@ -58,21 +58,9 @@ impl<const N: usize> Choices<N> {
         let (coarsest, on_rim) = networks.pop().zip(on_rim).expect("a frame has a coarser level");
         let is_private = |&i: &usize| !self.on_lines[origins[i] as usize] && !shape.touches(coarsest.plan.places[i]);
         let private = (0..coarsest.len()).filter(is_private).collect();
-        let bottom = Bottom::new(Level::new(coarsest, Smoothing { sweeps: 2, omega: 1.0 }), private);
+        let bottom = Bottom::new(Level::new(coarsest), private);
         let p = interpolations.remove(0);
-        let stages =
-            networks.into_iter().zip(interpolations).zip(1..).map(|((a, p), depth)| stage(a, p, depth)).collect();
+        let stages = networks.into_iter().zip(interpolations).map(|(a, p)| Stage { level: Level::new(a), p }).collect();
         Descent { p, coarser: Multigrid { stages, bottom }, on_rim, origins }
-    }
-}
-
-/// The first coarser level is too large to visit often, but one visit is too few. The second fits in the cache, so it is
-/// solved well.
-fn stage<const N: usize>(a: Network<N>, p: Interpolation<N>, depth: usize) -> Stage<N> {
-    Stage {
-        krylov: (depth == 2).then(|| Krylov::new(a.len())),
-        level: Level::new(a, Smoothing { sweeps: 1, omega: if depth < 3 { 1.3 } else { 1.0 } }),
-        asks_twice: depth == 1,
-        p,
     }
 }

@@ -10,7 +10,7 @@ use crate::grid::{
 };
 
 /// The first coarser level is too stiff for a channel between its lines, so its correction is stretched.
-const OVERCORRECTION: f32 = 1.25;
+const OVERCORRECTION: f32 = 1.15;
 
 /// [`Levels`] of any width. Vectors have a number for each slot.
 pub(super) trait AnyLevels: Send {

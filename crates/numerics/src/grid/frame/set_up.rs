@@ -12,11 +12,9 @@ use super::{
 use crate::grid::{
     Plan,
     coarsening::lines::{self, Between},
-    cycle::{Finest, Smoother, Smoothing},
+    cycle::{Finest, Smoother},
     network::{Network, ReadColumn, Survey},
 };
-
-const SMOOTHING: Smoothing = Smoothing { sweeps: 2, omega: 1.3 };
 
 impl Frame {
     pub const MOST_LAYERS: usize = 128;
@@ -60,8 +58,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
     let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
-    let (finest, own_residual) =
-        (Finest { smoother: Smoother::new(a, SMOOTHING), p, is_own }, coarser.first().b.clone());
+    let (finest, own_residual) = (Finest { smoother: Smoother::new(a), p, is_own }, coarser.first().b.clone());
     Frame {
         x: vec![0.0; slots],
         r: vec![0.0; slots],
