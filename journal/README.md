@@ -15,7 +15,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 
 | The numerics | |
 | --- | --- |
-| [layered-grids.md](layered-grids.md) | Structured multigrid, the main job's path |
+| [columns.md](columns.md) | Multigrid on a graph of columns, for coasts and islands: the main job's path |
+| [layered-grids.md](layered-grids.md) | The stencils that came before it, and the weights that it kept |
 | [slow-places.md](slow-places.md) | Why some seeds were slow, and sweeps by residual |
 | [algebraic-multigrid.md](algebraic-multigrid.md) | The cycle for any matrix |
 | [algebraic-hierarchy.md](algebraic-hierarchy.md) | A coarse level agreed one bit at a time |

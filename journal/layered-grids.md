@@ -1,5 +1,7 @@
 # Multigrid for layered grids
 
+The stencils of this page have since given way to [a graph of columns](columns.md), which kept their weights and their trimmed products.
+
 **The problem.** Algebraic multigrid costs about 1,500 ns an unknown to set up, and its interpolation takes several
 crossings of the slow link to agree on. A groundwater model is nearly always a layered grid. The bet was that
 black-box multigrid (Dendy), coarsening only sideways, would set up in 30 to 50 ns and sweep in 5 to 10 with no exchange.
