@@ -79,8 +79,10 @@ class Problem:
         if ground.formulation == "newton":
             wet_part = np.where(is_vertical, 1, (wet / thickness)[np.where(drop > 0, one, other)])
             return conductance(thickness) * wet_part * drop
-        falls = is_vertical & (ground.formulation == "perched") & (ground.convertible & (heads < ground.top))[other]
-        return conductance(wet) * np.where(falls, heads[one] - ground.bottom[one], drop)
+        falls = is_vertical & (ground.formulation == "perched") & ground.convertible[other]
+        upper = np.where(ground.convertible, np.maximum(heads, ground.bottom), heads)[one]
+        lower = np.where((heads < ground.top)[other], ground.bottom[one], heads[other])
+        return conductance(wet) * np.where(falls, upper - lower, drop)
 
     def _stresses(self, heads):
         ground, gains = self.aquifer, np.zeros_like(heads)

@@ -86,9 +86,10 @@ def groundwater(system, h, only_outer=False):
     t, u = own_wet[cell], wet(other, bottom, thickness)
     cross(cell, entry, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
 
-    cell, entry, fixed_head, conductance, is_upper, top, lip, _ = tagged(3)
+    cell, entry, fixed_head, conductance, is_upper, top, lip, dries = tagged(3)
     other = beyond(cell, entry, fixed_head)
     upper, lower = np.where(is_upper, h[cell], other), np.where(is_upper, other, h[cell])
+    upper = np.where(dries, np.maximum(upper, lip), upper)
     cross(cell, entry, np.where(is_upper, 1, -1) * conductance * (upper - np.where(lower < top, lip, lower)))
 
     cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)

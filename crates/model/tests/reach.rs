@@ -26,7 +26,8 @@ fn terms() -> impl Strategy<Value = Term> {
             conductance: 1.0,
             is_upper,
             top,
-            lip
+            lip,
+            dries: false
         }),
     ]
 }

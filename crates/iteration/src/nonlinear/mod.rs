@@ -1,5 +1,6 @@
 //! Nonlinear systems. A block either relaxes their rows as they are, or is [`Linearised`] for one step of Newton's method.
 
+pub mod continuation;
 pub(crate) mod frozen_slopes;
 mod linearised;
 

@@ -221,7 +221,7 @@ impl Balance {
             let [near, far, wall] = face.resistances(&own, &other);
             Term::Face { beyond, extent: other.extent(), near, far, wall }
         } else if falls {
-            Term::Fall { beyond, conductance, is_upper, top: lower.top, lip: upper.bottom }
+            Term::Fall { beyond, conductance, is_upper, top: lower.top, lip: upper.bottom, dries: upper.is_convertible }
         } else if let Some(head) = other.fixed_head {
             boundary(Exchange::FixedHeads, conductance, head, NO_FLOOR)
         } else {

@@ -54,6 +54,11 @@ pub trait Kind: Sync {
     /// Sets `∂fᵢ/∂xⱼ` for each entry, or something near it. They come as zeros, and the own one must not stay so.
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]);
 
+    /// Sets slopes that are nearer to the true derivatives, and need not be symmetric. Only the last resort uses them.
+    fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {
+        self.slopes(row, x, derivatives);
+    }
+
     /// A number `m` such that `|fᵢ(x) − fᵢ(y)| ≥ m |xᵢ − yᵢ|` whenever no unknown differs by more than the own one.
     /// If every row has a positive one and `f` is continuous, the residual bounds the error. For `x − g(x)`, it is 1 less
     /// `g`'s contraction.

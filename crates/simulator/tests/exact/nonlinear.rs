@@ -121,12 +121,12 @@ impl Aquifer {
         let halves = [share * extents[0].thickness / conductance, (1.0 - share) * extents[1].thickness / conductance];
         let (falls, top) =
             (formulation == Formulation::Perched && dice.chance(0.3), self.level + dice.between(-1.0, 1.0));
-        let lip = top + dice.pick(&[0.0, 0.0, 0.1]);
+        let (lip, dries) = (top + dice.pick(&[0.0, 0.0, 0.1]), extents[0].bottom.is_finite());
         for (side, here, there) in [(0, upper, lower), (1, lower, upper)] {
             self.entries.extend([(here as u32, there as u32, -conductance), (here as u32, here as u32, conductance)]);
             let (beyond, extent, near, far) = (Beyond::Entry(there), extents[1 - side], halves[side], halves[1 - side]);
             if falls {
-                self.terms[here].push(Term::Fall { beyond, conductance, is_upper: side == 0, top, lip });
+                self.terms[here].push(Term::Fall { beyond, conductance, is_upper: side == 0, top, lip, dries });
             } else if extents.iter().any(|extent| extent.bottom.is_finite()) {
                 self.terms[here].push(match formulation {
                     Formulation::Newton => Term::Upstream { beyond, extent, conductance },

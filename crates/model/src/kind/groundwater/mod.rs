@@ -5,6 +5,7 @@
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
 //! them symmetric.
 
+mod derivatives;
 mod term;
 
 pub use term::{Beyond, Extent, Term};
@@ -111,11 +112,16 @@ impl Term {
                 let fails = own.holds(head, 0.0..NEARLY_DRY);
                 (part * rate, if fails { rate / (own.thickness * NEARLY_DRY) } else { 0.0 }, 0.0)
             }
-            Self::Fall { conductance, is_upper, top, lip, .. } => match (is_upper, other < top, head < top) {
-                (true, true, _) => ((exact(head) - lip) * conductance, conductance, 0.0),
-                (false, _, true) => ((exact(lip) - other) * conductance, SEEPAGE * conductance, -conductance),
-                _ => ((exact(head) - other) * conductance, conductance, -conductance),
-            },
+            Self::Fall { conductance, is_upper, top, lip, dries, .. } => {
+                // The level that drives the flow on each side, and how it follows the head there.
+                let level = |head: f64, is_upper: bool| {
+                    let is_low = if is_upper { dries && head < lip } else { head < top };
+                    if is_low { (lip, 0.0) } else { (head, conductance) }
+                };
+                let ((here, own_slope), (there, other_slope)) = (level(head, is_upper), level(other, !is_upper));
+                let drop = if own_slope + other_slope == 0.0 { exact(0.0) } else { exact(here) - there };
+                (drop * conductance, own_slope.max(SEEPAGE * conductance), -other_slope)
+            }
             Self::Store { extent, elastic, pores, past } => {
                 let wet = extent.wet(head, 0.0);
                 let elastic = wet * elastic / extent.thickness;
@@ -204,6 +210,17 @@ impl Kind for Groundwater {
             slopes[row.own] += flow.own_slope;
             if let Some(Beyond::Entry(entry)) = flow.beyond {
                 slopes[entry] += flow.other_slope;
+            }
+        }
+    }
+
+    fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {
+        let of_terms = Term::all(row).map(|term| term.derivatives(row, x)).chain(std::iter::repeat(None));
+        for (flow, exact) in flows(row, x).zip(of_terms) {
+            let [own, other] = exact.unwrap_or([flow.own_slope, flow.other_slope]);
+            derivatives[row.own] += own;
+            if let Some(Beyond::Entry(entry)) = flow.beyond {
+                derivatives[entry] += other;
             }
         }
     }

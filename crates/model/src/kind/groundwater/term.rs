@@ -29,7 +29,8 @@ pub enum Term {
     /// `near / t + far / t' + 2 wall / (t + t')`.
     Face { beyond: Beyond, extent: Extent, near: f64, far: f64, wall: f64 },
     /// A face between cells above each other. Once the lower head is below `top`, the flow is as if it were at `lip`.
-    Fall { beyond: Beyond, conductance: f64, is_upper: bool, top: f64, lip: f64 },
+    /// If the upper cell `dries`, the same goes for an upper head below `lip`, or it would draw water up out of nowhere.
+    Fall { beyond: Beyond, conductance: f64, is_upper: bool, top: f64, lip: f64, dries: bool },
     /// One implicit time step. The cell stores `elastic · t / thickness · (h − bottom − t / 2) + pores · t` less what
     /// that came to in the `past`, where `t` is `h − bottom` clipped to the cell. All three are per unit of time.
     Store { extent: Extent, elastic: f64, pores: f64, past: f64 },
@@ -59,8 +60,8 @@ impl Term {
             Self::Face { beyond, extent: Extent { bottom, thickness }, near, far, wall } => {
                 terms.extend([2.0, pair(beyond).0, pair(beyond).1, bottom, thickness, near, far, wall]);
             }
-            Self::Fall { beyond, conductance, is_upper, top, lip } => {
-                terms.extend([3.0, pair(beyond).0, pair(beyond).1, conductance, f64::from(is_upper), top, lip]);
+            Self::Fall { beyond, conductance, is_upper, top, lip, dries } => {
+                terms.extend([3.0, pair(beyond).0, pair(beyond).1, conductance, f64::from(is_upper), top, lip, f64::from(dries)]);
             }
             Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } => {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
@@ -88,7 +89,7 @@ impl Term {
             0 => Self::Cell(extent(a, b)),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
             2 => Self::Face { beyond: beyond()?, extent: extent(c, d), near: e, far: f, wall: g },
-            3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f },
+            3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f, dries: g != 0.0 },
             4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
             5 => Self::Well { rate: a },
             6 => Self::Upstream { beyond: beyond()?, extent: extent(c, d), conductance: e },
