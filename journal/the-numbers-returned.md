@@ -27,13 +27,14 @@ A model of 40 × 3 cells ended `NotCertified` for another reason: the floor was 
 answer lay far above them. Now a rough solve always comes first, and the floor is three times its certificate's own bound on
 rounding. That is one more solve for a confined model, some 0.4 s at 45,000 cells on a loaded machine. We did not retry with whatever floor a
 failed job reports. A model with no steady state runs away, its floor rises with it, and it would in the end be "certified".
+That loop has since gone, because [a job now measures its outer flows and its floor itself](../docs/accuracy.md#in-a-groundwater-model).
 
 `tests/test_exactness.py` checks every other door in rational arithmetic. None was at fault.
 
 ## MODFLOW input that was misread
 
 Of 64 small simulations with unusual input, five were silently wrong by 2 to 10 m, and one gave a traceback. Now 47 match
-MODFLOW to 1e-6 m, one warns, and 16 are refused with the file or the cell. MODFLOW itself gives no heads for three of those.
+MODFLOW to 1e-6 m, one warns, and 16 are refused with the file or the cell. ([One rule for dry cells](one-assembler.md) has since made that 46, 3 and 15.) MODFLOW itself gives no heads for three of those.
 
 - FloPy's reader for pandas swallows the line after `END PERIOD`. We use its other reader, which also reads `1.5d2`.
 - FloPy skips an OPTIONS block or a period of STO that is given by `OPEN/CLOSE`, and multiplies by a `FACTOR 0` that MODFLOW

@@ -43,7 +43,7 @@ def at(column, *values):
 
 
 def heads(simulation, **options):
-    return modflow.run(simulation.sim_path, rtol=1e-11, **options).heads.ravel()
+    return modflow.run(simulation.sim_path, **options).heads.ravel()
 
 
 # Freyberg's closure is 1e-8 between iterations, which leaves MODFLOW's heads 5.1e-8 from the exact solution
@@ -65,7 +65,7 @@ def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
     folder = shared / "real/modflow6" / name
     run = modflow.run(folder, max_error=1e-6)
     assert run.steps[-1].certificate.error_bound <= 1e-6
-    assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-13).heads)) <= 1e-6
+    assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-11).heads)) <= 1e-6
 
 
 @pytest.mark.filterwarnings("error")
@@ -133,17 +133,13 @@ def test_a_period_with_no_blank_line_before_it_is_read_or_else_refused(build, tm
         modflow.run(mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0))
 
 
-@pytest.mark.parametrize(
-    ("columns", "recharge", "rtol"), [(10, 1e-6, 1e-8), (10, 1e-6, 0.0), (40, 2e-5, 1e-8), (40, 2e-5, 1e-12)]
-)
-def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_written(
-    build, tmp_path, columns, recharge, rtol
-):
+@pytest.mark.parametrize(("columns", "recharge"), [(10, 1e-6), (10, 1e-10), (40, 2e-5), (40, 2e-2)])
+def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_written(build, tmp_path, columns, recharge):
     """The model lies high and barely flows, so the last bit of each head matters. Every conductance is exactly 32."""
     dis = dict(nlay=1, nrow=3, ncol=columns, delr=256.0, delc=256.0, top=512.0, botm=511.0)
     simulation = build(dis=dis, npf={"k": 32.0}, chd=[at(0, 512.0)], rcha={"recharge": recharge})
     simulation.get_model().ic.strt = 512.0
-    (step,) = modflow.run(simulation, rtol=rtol, hds=tmp_path / "out.hds").steps
+    (step,) = modflow.run(simulation, hds=tmp_path / "out.hds").steps
     with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
         assert np.array_equal(file.get_data(), step.heads)
 
@@ -154,7 +150,15 @@ def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_writt
         return Fraction(recharge) * 256**2 + sum(32 * (head[it] - head[row, column]) for it in beside if it in head)
 
     assert sum(imbalance(*cell) ** 2 for cell in head if cell != (0, 0)) <= Fraction(step.residual) ** 2
-    assert step.relative_residual <= rtol or step.residual <= 3 * step.certificate.rounding_bound
+    assert step.relative_residual <= 1e-8 or step.residual <= 3 * step.certificate.rounding_bound
+
+
+def test_a_confined_models_tolerance_does_not_depend_on_its_datum(build):
+    def certificate(datum):
+        dis, chd = strip(30, top=datum + 20, botm=datum), [at(0, datum + 10)]
+        return modflow.run(build(dis=dis, chd=chd, wel=[at(29, -3.0)]), rtol=1e-6).steps[0].certificate
+
+    assert [certificate(datum).outer_flows for datum in (0.0, 3000.0)] == pytest.approx([3 * np.sqrt(2)] * 2, rel=1e-5)
 
 
 def test_a_water_table_under_recharge_is_dupuits_ellipse(build):

@@ -8,8 +8,10 @@ import numpy as np
 import pytest
 from scipy import sparse
 
+import aquifer_trials
 import freewheel as package
 import random_nonlinear
+from aquifer_trials import Ending
 from freewheel import BadInput, DecisionProcess, Nonlinear
 from lab.build import ROOT
 from local_cluster import LocalCluster
@@ -88,6 +90,13 @@ def test_a_forest_is_worth_what_its_best_policy_earns():
 def test_no_certificate_of_a_random_badly_scaled_problem_is_false(make):
     endings = [random_nonlinear.trial(make, seed) for seed in range(30)]
     assert [failure for rtol, failure in endings if failure and rtol > 1e-8] == []
+
+
+def test_random_aquifers_are_certified_unless_their_water_cannot_balance():
+    """A slice of `bench/aquifers`. Newton's steps alone go round in circles on those from 107 on."""
+    endings = {seed: aquifer_trials.trial(seed).ending for seed in (*range(20), 107, 149, 163, 196, 292)}
+    good = Ending.CERTIFIED, Ending.AT_THE_FLOOR, Ending.NO_SOLUTION
+    assert {seed: ending for seed, ending in endings.items() if ending not in good} == {}
 
 
 CHAIN = sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (2, 2))

@@ -27,4 +27,3 @@ pub use tailored::Tailored;
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};
-pub use nonlinear::continuation::Continuation;

@@ -35,7 +35,7 @@ pub enum Method {
     /// Minimal residuals over consistent cuts, for matrices on which relaxation diverges.
     Krylov,
     /// Chaotic relaxation with Gauss-Seidel sweeps: slow, but sure to converge for an H-matrix. On a decision process,
-    /// this is value iteration.
+    /// this is value iteration. On any other nonlinear system, each block solves its whole patch in place of single rows.
     GaussSeidel,
     /// The best tiers' parts under conjugate gradients, with everybody waiting for everybody. Only a yardstick.
     Lockstep,
@@ -150,6 +150,9 @@ impl Method {
                 Box::new(PlainBlock::new(patch, Sweep::FrozenSlopes))
             }
             (Method::Plain, Some(patch)) => Box::new(PlainBlock::linear(patch, &layout)),
+            (Method::GaussSeidel, Some(patch)) if layout.nonlinear.is_some() && !contracts(&layout) => {
+                Box::new(PlainBlock::new(patch, Sweep::Continuation))
+            }
             (Method::GaussSeidel, Some(patch)) => Box::new(PlainBlock::new(patch, Sweep::GaussSeidel)),
             (Method::Krylov, Some(patch)) => Box::new(KrylovBlock::new(&layout, patch, parent())),
             (Method::Krylov, None) => Box::new(Summer::new(id, &tree())),

@@ -51,6 +51,8 @@ pub struct Layout {
     pub has_dense_rows: bool,
     /// Present if A is PageRank's: the identity, less this times a matrix whose columns each sum to 1 or are empty.
     pub damping: Option<f64>,
+    /// Whether it was assembled from [an aquifer on any grid](crate::groundwater::Unstructured).
+    pub is_aquifer: bool,
     /// Present if some rows have [`Terms`](crate::kind::Terms).
     pub nonlinear: Option<Nonlinear>,
     /// Present if the unknowns are the cells of a layered grid, and the blocks are tiles of it. The tiles are disjoint,
@@ -175,7 +177,9 @@ impl Layout {
 
     /// Whether each row is known to be a cell's balance of water, so that a relative tolerance is of the outer flows.
     pub fn is_water_balance(&self) -> bool {
-        self.origin.is_some() || self.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.kind == Groundwater.name())
+        self.is_aquifer
+            || self.origin.is_some()
+            || self.nonlinear.as_ref().is_some_and(|nonlinear| nonlinear.kind == Groundwater.name())
     }
 
     /// Whether the blocks are as large and lie at the same sites, as those of a model and of its edits do.

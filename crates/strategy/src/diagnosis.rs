@@ -70,7 +70,7 @@ impl Diagnosis {
     }
 
     /// What to tell the user of a job on which every method has failed.
-    pub fn likely_cause(&self, best: Option<Residual>) -> String {
+    pub fn likely_cause(&self, best: Option<Residual>, is_nonlinear: bool) -> String {
         if let Some(best) =
             best.filter(|best| best.norm <= AT_THE_FLOOR * best.rounding_bound && best.relative_to_rhs() < 1e-2)
         {
@@ -78,6 +78,11 @@ impl Diagnosis {
             return format!(
                 "the likely cause is rounding in float64, which allows a relative residual of about {least:.0e}"
             );
+        }
+        if is_nonlinear {
+            return "the equations may have no solution, or only an unstable one. In an aquifer, wells may take more than \
+                    can reach them; and a water table on steep ground needs upstream weighting"
+                .into();
         }
         let Self::Known { dominance: Dominance { row_ratio, column_ratio, .. }, .. } = *self else {
             return "the system may be singular or far from diagonally dominant, which `freewheel inspect` would show"

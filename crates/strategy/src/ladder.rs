@@ -113,7 +113,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     fn step_down(&mut self, how: &str) -> Next {
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
-            let advice = self.diagnosis.likely_cause(self.findings.best);
+            let advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
             return self.give_up(format!("the {method} method {how}, and none is left to try; {advice}"));
         };
         self.news.push(format!("the {method} method {how}, so the job stepped down to {next}"));

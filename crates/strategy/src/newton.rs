@@ -15,7 +15,7 @@ const SURELY_ENOUGH: f64 = 1e-6;
 /// Until news has gone round a few times, the live residual knows only of each block's own troubles.
 const LEAST_ROUNDS: u64 = 3;
 /// The residual need not fall at every step, least of all while switches are turning. But it must fall to this part...
-const PROGRESS: f64 = 0.9;
+const PROGRESS: f64 = 0.5;
 /// ...of its least within so many.
 const PATIENCE: u32 = 20;
 /// At the floor a lucky step may count as progress, but none falls to this part.

@@ -55,7 +55,7 @@ def run(
     simulation: str | os.PathLike[str] | flopy.mf6.MFSimulation,
     *,
     hds: str | os.PathLike[str] | None = None,
-    rtol: float = 1e-8,
+    rtol: float | None = None,
     max_error: float | None = None,
     time_limit_s: float | None = None,
     cluster: Cluster | None = None,
@@ -66,8 +66,9 @@ def run(
     Args:
         simulation: A folder with `mfsim.nam`, or FloPy's simulation. Nothing is written there.
         hds: Where to write every step's heads, for `flopy.utils.HeadFile`, once all have been found.
-        rtol: Each step ends when its `relative_residual` is at most this, or as small as float64 heads allow.
-        max_error: Also prove each step's heads to be this near an exact solution of that step's equations.
+        rtol: Each step ends when its `relative_residual` is at most this. The default is 1e-8, or as small as float64
+            heads allow if that is more. With `max_error` there is no default.
+        max_error: Prove each step's heads to be this near an exact solution of that step's equations.
         time_limit_s: Give up if one solve takes this long.
         cluster: Where to solve. The default is this machine.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.

@@ -85,9 +85,9 @@ pub struct Budget {
     #[arg(required_unless_present = "aquifer", conflicts_with = "aquifer")]
     job: Option<u64>,
     /// Instead of a job, a folder with aquifer.npz. This needs no cluster
-    #[arg(long, value_name = "FOLDER")]
+    #[arg(long, value_name = "FOLDER", requires = "heads")]
     aquifer: Option<PathBuf>,
-    /// The aquifer's heads [default: its initial ones]
+    /// The aquifer's heads
     #[arg(long, value_name = "FILE", conflicts_with = "job")]
     heads: Option<PathBuf>,
     #[command(flatten)]
@@ -101,16 +101,15 @@ impl Budget {
             let reader = client.reader(job, Which::default()).await?;
             let budget = reader.budget(ReadBy::Workers, &Steps::new("summing").progress()).await?;
             output.result(&budget, || display::budget(&budget));
-        } else if let Some(folder) = self.aquifer {
-            let account = blocking(move || account(&folder, self.heads)).await?;
+        } else if let Some((folder, heads)) = self.aquifer.zip(self.heads) {
+            let account = blocking(move || account(&folder, &heads)).await?;
             output.result(&account, || display::budget(&account.budget));
         }
         Ok(Exit::Done)
     }
 }
 
-fn account(folder: &Path, heads: Option<PathBuf>) -> Result<Account> {
-    let aquifer = Unstructured::open(folder)?;
-    let given = heads.map(Vector::open).transpose()?.map(|heads| heads.window(0..heads.len()));
-    Ok(aquifer.account(given.as_deref().unwrap_or(aquifer.initial_heads()))?)
+fn account(folder: &Path, heads: &Path) -> Result<Account> {
+    let heads = Vector::open(heads)?;
+    Ok(Unstructured::open(folder)?.account(&heads.window(0..heads.len()))?)
 }

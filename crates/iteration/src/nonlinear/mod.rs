@@ -1,9 +1,11 @@
-//! Nonlinear systems. A block either relaxes their rows as they are, or is [`Linearised`] for one step of Newton's method.
+//! Nonlinear systems. A block relaxes their rows as they are, or is [`Linearised`] for one step of Newton's method, or
+//! as a last resort solves its own patch by [`Continuation`].
 
-pub mod continuation;
+mod continuation;
 pub(crate) mod frozen_slopes;
 mod linearised;
 
+pub(crate) use continuation::Continuation;
 use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;

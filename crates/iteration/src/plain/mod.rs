@@ -25,7 +25,7 @@ use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
     channels::{ANSWER, GUESS, QUESTION},
     guess::{guess_for, is_guess, take_guess},
-    nonlinear::{self, frozen_slopes},
+    nonlinear::{self, Continuation, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
 
@@ -45,6 +45,8 @@ pub(crate) enum Sweep {
     GaussSeidel,
     /// Gauss-Seidel on a nonlinear system, with many cheap sweeps on [`frozen_slopes`] between.
     FrozenSlopes,
+    /// For a nonlinear system on which single rows would take for ever: the whole patch is solved, by [`Continuation`].
+    Continuation,
 }
 
 pub(crate) struct PlainBlock {
@@ -70,6 +72,7 @@ struct Run {
     sweeps_to_settle: u32,
     /// The squared residual that the last of those met.
     last_squared: f64,
+    continuation: Continuation,
 }
 
 /// What a neighbour has said.
@@ -162,7 +165,9 @@ impl PlainBlock {
             return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
         }
         let x = &mut self.run.x;
-        if self.sweep == Sweep::FrozenSlopes {
+        if self.sweep == Sweep::Continuation {
+            return self.run.continuation.sweep(&self.patch, &b, x);
+        } else if self.sweep == Sweep::FrozenSlopes {
             frozen_slopes::improve(&self.patch, &b, x);
         }
         if self.sweep != Sweep::Multigrid {

@@ -56,7 +56,7 @@ fn read(archive: &Archive) -> Result<Unstructured> {
         let cell = Cell { bottom, top, area, k, is_convertible: convertible != 0.0, fixed_head };
         (Some(cell).filter(|_| active != 0.0), initial_head)
     };
-    let (cells, initial_heads): (Vec<_>, _) = table(archive, "cells")?.into_iter().map(cell).unzip();
+    let (cells, initial_heads): (Vec<_>, Vec<_>) = table(archive, "cells")?.into_iter().map(cell).unzip();
     let index = |number: f64| {
         index_below(number, cells.len()).ok_or_else(|| invalid!("there is no cell {number}; they count from 0"))
     };
@@ -71,7 +71,7 @@ fn read(archive: &Archive) -> Result<Unstructured> {
     let connections = table(archive, "faces")?.into_iter().map(connection).collect::<Result<Vec<_>>>()?;
     let stresses = stresses(archive)?.into_iter().map(|(cell, stress)| Ok((index(cell)?, stress)));
     let stresses = stresses.collect::<Result<_>>()?;
-    Unstructured::new(formulation, cells, initial_heads, &connections, stresses)
+    Unstructured::new(formulation, cells, &initial_heads, &connections, stresses)
 }
 
 /// Each with its cell, which is the first column of every table.

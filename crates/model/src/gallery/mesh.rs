@@ -206,6 +206,7 @@ impl Source for Mesh {
             has_lenses: false,
             has_dense_rows: false,
             damping: None,
+            is_aquifer: false,
             nonlinear: None,
             grid: None,
             origin: None,

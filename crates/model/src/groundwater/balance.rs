@@ -76,13 +76,27 @@ impl Balance {
     #[inline(always)]
     pub fn cross_layered(&mut self, neighbour: impl Fn(usize, i32) -> Option<(Face, Cell)>) -> Stencil {
         let mut entry = 0;
-        let mut cross = |axis, step| {
-            let coupling = neighbour(axis, step).map_or(0.0, |(face, other)| self.cross(&face, &other, entry));
-            // The cell's own entry follows that of the cell above.
-            entry += usize::from(coupling != 0.0) + usize::from((axis, step) == (2, -1));
-            coupling
-        };
-        [cross(0, -1), cross(1, -1), cross(2, -1), 0.0, cross(2, 1), cross(1, 1), cross(0, 1)]
+        // Written out, so that each call is compiled for its own axis.
+        [
+            self.cross_next(neighbour(0, -1), &mut entry),
+            self.cross_next(neighbour(1, -1), &mut entry),
+            self.cross_next(neighbour(2, -1), &mut entry),
+            {
+                entry += 1;
+                0.0
+            },
+            self.cross_next(neighbour(2, 1), &mut entry),
+            self.cross_next(neighbour(1, 1), &mut entry),
+            self.cross_next(neighbour(0, 1), &mut entry),
+        ]
+    }
+
+    #[inline(always)]
+    fn cross_next(&mut self, neighbour: Option<(Face, Cell)>, entry: &mut usize) -> f64 {
+        let Some((face, other)) = neighbour else { return 0.0 };
+        let coupling = self.cross(&face, &other, *entry);
+        *entry += usize::from(coupling != 0.0);
+        coupling
     }
 
     #[inline]

@@ -10,9 +10,6 @@ use crate::{
     kind::{Terms, groundwater::Groundwater},
 };
 
-/// A cell's residual can be certified down to this much of its conductances times its heads.
-const ROUNDING: f64 = 64.0 * f64::EPSILON;
-
 /// A face, as the first of its two cells sees it.
 #[derive(Clone, Copy, Debug)]
 pub struct Connection {
@@ -24,7 +21,6 @@ pub struct Unstructured {
     formulation: Formulation,
     /// An inactive one is `None`.
     cells: Vec<Option<Cell>>,
-    initial_heads: Vec<f64>,
     /// Every connection between active cells, once from either side, in order of its cells.
     connections: Vec<Connection>,
     /// In order of cell.
@@ -35,10 +31,6 @@ pub struct Unstructured {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Account {
     pub budget: Budget,
-    /// The 2-norm of the cells' net gains from all but their free neighbours.
-    pub outer_flows: f64,
-    /// A residual this small can be certified, for heads of this size.
-    pub attainable_residual: f64,
     pub dry_cells: Vec<usize>,
     /// The cells that are too dry to give all that is withdrawn from them.
     pub failing_cells: Vec<usize>,
@@ -49,7 +41,7 @@ impl Unstructured {
     pub fn new(
         formulation: Formulation,
         cells: Vec<Option<Cell>>,
-        initial_heads: Vec<f64>,
+        initial_heads: &[f64],
         connections: &[Connection],
         mut stresses: Vec<(usize, Stress)>,
     ) -> Result<Self> {
@@ -80,13 +72,9 @@ impl Unstructured {
             |&it: &Connection| [it, Connection { cells: [it.cells[1], it.cells[0]], face: it.face.reversed() }];
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
-        let mut aquifer = Self { formulation, cells, initial_heads, connections, stresses };
-        aquifer.hold_what_is_adrift()?;
+        let mut aquifer = Self { formulation, cells, connections, stresses };
+        aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
-    }
-
-    pub fn initial_heads(&self) -> &[f64] {
-        &self.initial_heads
     }
 
     pub fn system(&self) -> Result<System> {
@@ -99,7 +87,7 @@ impl Unstructured {
             rhs.push(balance.write(&mut numbers));
             term_starts.push(numbers.len() as u64);
         })?;
-        let system = System::from_csr(&starts, &columns, &values, rhs)?;
+        let system = System { is_aquifer: true, ..System::from_csr(&starts, &columns, &values, rhs)? };
         if numbers.is_empty() {
             return Ok(system);
         }
@@ -109,16 +97,9 @@ impl Unstructured {
     pub fn account(&self, heads: &[f64]) -> Result<Account> {
         ensure!(heads.len() == self.cells.len(), "there are {} heads for {} cells", heads.len(), self.cells.len());
         let mut account = Account::default();
-        self.for_each_cell(|index, balance, row| {
-            let (Some(cell), head, mut net_gain) = (self.cells[index], heads[index], 0.0) else { return };
-            for (exchange, gain) in balance.gains(head) {
-                account.budget.include(exchange, gain);
-                net_gain += gain;
-            }
-            let largest_entry = row.iter().fold(0.0, |largest, &(_, entry)| entry.max(largest));
-            let rounding = ROUNDING * largest_entry * (head.abs() + cell.thickness());
-            account.outer_flows = account.outer_flows.hypot(net_gain);
-            account.attainable_residual = account.attainable_residual.hypot(rounding);
+        self.for_each_cell(|index, balance, _| {
+            let (Some(cell), head) = (self.cells[index], heads[index]) else { return };
+            balance.gains(head).for_each(|(exchange, gain)| account.budget.include(exchange, gain));
             account.dry_cells.extend((cell.is_convertible && head <= cell.bottom).then_some(index));
             account.failing_cells.extend(balance.falls_short(head).then_some(index));
         })?;
@@ -127,7 +108,7 @@ impl Unstructured {
 
     /// Where nothing holds the level of a group of cells, the equations are singular. That is harmless only if the water
     /// is at rest, and then its heads are fixed where they are.
-    fn hold_what_is_adrift(&mut self) -> Result<()> {
+    fn hold_what_is_adrift(&mut self, initial_heads: &[f64]) -> Result<()> {
         let count = self.cells.len();
         // One more member stands for all that holds a level.
         let (mut groups, mut is_stirred) = (Forest::new(count + 1), vec![false; count]);
@@ -136,7 +117,7 @@ impl Unstructured {
             if balance.is_anchored() || !balance.is_free() {
                 groups.join(cell, count);
             }
-            let is_level = row.iter().all(|&(other, _)| self.initial_heads[other] == self.initial_heads[cell]);
+            let is_level = row.iter().all(|&(other, _)| initial_heads[other] == initial_heads[cell]);
             is_stirred[cell] = balance.has_sources() || !is_level;
         })?;
         let held = groups.root(count);
@@ -145,7 +126,7 @@ impl Unstructured {
                 let advice = "give it a fixed or general head, a drain, or storage";
                 return Err(refuse(cell, format!("is joined to nothing that holds its level: {advice}")));
             }
-            self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(self.initial_heads[cell]));
+            self.cells[cell].iter_mut().for_each(|it| it.fixed_head = Some(initial_heads[cell]));
         }
         Ok(())
     }

@@ -64,6 +64,7 @@ impl System {
             advective: !prescription.symmetric && is_advective(&self.matrix),
             non_diffusive: !is_diffusive(&self.matrix),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),
+            is_aquifer: self.is_aquifer,
             nonlinear,
             ..layout
         };

@@ -126,7 +126,14 @@ impl System {
             (None, Some(vector)) => vector.check_len(unknowns).map(|()| vector),
             (None, None) => Err(invalid!("the matrix comes with no right-hand side; give one with --rhs")),
         };
-        Ok(Self { matrix, survey, rhs: rhs.map_err(|error| error.within(rhs_name))?, terms: None, damping: None })
+        Ok(Self {
+            matrix,
+            survey,
+            rhs: rhs.map_err(|error| error.within(rhs_name))?,
+            terms: None,
+            damping: None,
+            is_aquifer: false,
+        })
     }
 }
 

@@ -25,6 +25,7 @@ pub struct System {
     pub(crate) terms: Option<Box<(Terms, Nonlinear)>>,
     /// See [`Layout::damping`](crate::Layout::damping).
     pub(crate) damping: Option<f64>,
+    pub(crate) is_aquifer: bool,
 }
 
 impl System {
@@ -84,7 +85,7 @@ impl System {
 
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
-        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None, damping: None })
+        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None, damping: None, is_aquifer: false })
     }
 
     pub fn unknowns(&self) -> u64 {

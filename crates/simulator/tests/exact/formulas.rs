@@ -63,7 +63,12 @@ impl Equation<'_> {
             3.0 => {
                 let lower = |head: RBig| if head < exactly(e) { exactly(f) } else { head };
                 let upper = |head: RBig| if g == 0.0 { head } else { head.max(exactly(f)) };
-                exactly(c) * if d == 0.0 { lower(head.clone()) - upper(beyond()) } else { upper(head.clone()) - lower(beyond()) }
+                exactly(c)
+                    * if d == 0.0 {
+                        lower(head.clone()) - upper(beyond())
+                    } else {
+                        upper(head.clone()) - lower(beyond())
+                    }
             }
             4.0 => {
                 let wet = wet(head, a, b, 0.0);

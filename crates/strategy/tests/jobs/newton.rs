@@ -46,6 +46,14 @@ fn steps_that_get_nowhere_give_way_to_the_last_method_or_end_the_job() {
 }
 
 #[test]
+fn steps_that_only_crawl_give_way_too() {
+    let mut job = job();
+    let steps =
+        (0..100).take_while(|&step| job.strategy.is_linearised() && job.steps_to(0.99f64.powi(step)) == NEXT_STEP);
+    assert_eq!((steps.count(), job.method()), (21, Method::GaussSeidel));
+}
+
+#[test]
 fn a_step_that_blows_up_is_taken_again_after_a_takeover_and_otherwise_by_another_method() {
     let mut job = job();
     let first = job.method();

@@ -1,26 +1,47 @@
+//! The true derivatives of a cell's flows. Unlike the slopes they are not symmetric, and are 0 for what is switched off.
+
 use super::{Beyond, Extent, LEAST_WET, Row, Term, own_extent};
 
 impl Term {
-    /// What the derivatives of its flow have beyond its slopes, by the own head and by the head beyond.
+    /// By the own head and by the head beyond. `None` where they are the slopes.
     pub(super) fn derivatives(self, row: Row, x: &[f64]) -> Option<[f64; 2]> {
-        static FULL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("FULL").is_ok());
-        let (own, head) = (own_extent(row)?, x[row.own]);
-        let other = match self.beyond()? { Beyond::Entry(entry) => x[entry], Beyond::Fixed(head) => head };
-        let rises = |extent: Extent, head| f64::from(extent.holds(head, LEAST_WET..1.0));
-        let wet = |extent: Extent, head| extent.wet(head, LEAST_WET).value();
-        let (conductance, by_own, by_other) = match self {
-            Self::Face { extent, near, far, wall, .. } => {
-                let (t, u) = (wet(own, head), wet(extent, other));
-                let c = 1.0 / (near / t + far / u + 2.0 * wall / (t + u));
-                let w = 2.0 * wall / (t + u).powi(2);
-                (c, c * (c * (near / (t * t) + w)) * rises(own, head), c * (c * (far / (u * u) + w)) * rises(extent, other))
-            }
-            Self::Upstream { conductance, .. } if head > other => (conductance * wet(own, head) / own.thickness, conductance / own.thickness * rises(own, head), 0.0),
-            Self::Upstream { conductance, extent, .. } => (conductance * wet(extent, other) / extent.thickness, 0.0, conductance / extent.thickness * rises(extent, other)),
-            _ => return None,
+        let head = x[row.own];
+        let other = self.beyond().map_or(0.0, |beyond| match beyond {
+            Beyond::Entry(entry) => x[entry],
+            Beyond::Fixed(head) => head,
+        });
+        // A cell's wet thickness, and its derivative.
+        let wet =
+            |extent: Extent, head| (extent.wet(head, LEAST_WET).value(), f64::from(extent.holds(head, LEAST_WET..1.0)));
+        // Those of `conductance · (head − other)`, given the conductance's own by each of the heads.
+        let of_face = |conductance: f64, [by_own, by_other]: [f64; 2]| {
+            [conductance + (head - other) * by_own, -conductance + (head - other) * by_other]
         };
-        let drop = head - other;
-        let d = [conductance + drop * by_own, -conductance + drop * by_other];
-        Some(if *FULL { d } else if { static U: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("UP").is_ok()); *U } { [d[0].max(conductance), d[1].min(-conductance)] } else { [d[0].max(0.0), d[1].min(0.0)] })
+        Some(match self {
+            Self::Face { extent, near, far, wall, .. } => {
+                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own_extent(row)?, head), wet(extent, other)];
+                let conductance = 1.0 / (near / own + far / beyond + 2.0 * wall / (own + beyond));
+                let by_thickness = |half: f64, wet: f64| {
+                    conductance * (conductance * (half / wet.powi(2) + 2.0 * wall / (own + beyond).powi(2)))
+                };
+                of_face(conductance, [own_rise * by_thickness(near, own), rise_beyond * by_thickness(far, beyond)])
+            }
+            Self::Upstream { extent, conductance, .. } => {
+                let (upstream, level) = if head > other { (own_extent(row)?, head) } else { (extent, other) };
+                let ((thickness, rise), by_thickness) = (wet(upstream, level), conductance / upstream.thickness);
+                let by_heads = if head > other { [rise * by_thickness, 0.0] } else { [0.0, rise * by_thickness] };
+                of_face(thickness * by_thickness, by_heads)
+            }
+            Self::Fall { conductance, is_upper, top, lip, dries, .. } => {
+                let follows = |head: f64, is_upper: bool| if is_upper { !dries || head >= lip } else { head >= top };
+                [conductance * f64::from(follows(head, is_upper)), -conductance * f64::from(follows(other, !is_upper))]
+            }
+            Self::Boundary { floor, .. } if head < floor => [0.0; 2],
+            Self::Evapotranspiration { surface, depth, .. } if !(surface - depth..=surface).contains(&head) => [0.0; 2],
+            Self::Store { extent, elastic, .. } if !extent.holds(head, 0.0..1.0) => {
+                [if head < extent.bottom { 0.0 } else { elastic }, 0.0]
+            }
+            _ => return None,
+        })
     }
 }

@@ -61,7 +61,16 @@ impl Term {
                 terms.extend([2.0, pair(beyond).0, pair(beyond).1, bottom, thickness, near, far, wall]);
             }
             Self::Fall { beyond, conductance, is_upper, top, lip, dries } => {
-                terms.extend([3.0, pair(beyond).0, pair(beyond).1, conductance, f64::from(is_upper), top, lip, f64::from(dries)]);
+                terms.extend([
+                    3.0,
+                    pair(beyond).0,
+                    pair(beyond).1,
+                    conductance,
+                    f64::from(is_upper),
+                    top,
+                    lip,
+                    f64::from(dries),
+                ]);
             }
             Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } => {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
