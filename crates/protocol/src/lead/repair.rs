@@ -58,6 +58,9 @@ impl Lead {
                     self.awaits_roll_call |= !is_confirmed;
                     receipts.take_if(|_| !is_confirmed);
                     receipts.iter_mut().for_each(|receipts| receipts.push(name.hash));
+                    if self.rests_on_a_hung_disk(name) {
+                        plan.copy(name, &self.sources(name), &self.takers_of(name, place, &takers), ROUTINE_COPY);
+                    }
                     continue;
                 }
                 receipts = None;
@@ -88,6 +91,11 @@ impl Lead {
         }
         (self.short_since, self.arrivals) = (short_since, arrivals);
         storage
+    }
+
+    fn rests_on_a_hung_disk(&self, name: BlobName) -> bool {
+        let sound = || self.census.holders(name).filter(|holder| !self.hung_disks.contains(holder));
+        !self.hung_disks.is_empty() && self.members.machines(sound()).len() < self.copies
     }
 
     /// A new request for receipts, or a new worker that is leaving, needs new signs of life from the holders.

@@ -42,6 +42,24 @@ fn no_sickness_holds_a_job_up_for_long() {
 }
 
 #[test]
+fn what_a_hung_disk_holds_is_copied_again() {
+    play(0..3, &[4], async |simulation, client, dice| {
+        let basin = problem(simulation, "basin:side=12,seed=1", 8);
+        let model = client.load(&basin).await?;
+        let victim = Sickness::HungDisk.strike(simulation, 1.0, dice);
+        time_a_job(simulation, client, &night(&basin, 1)).await?;
+        simulation.sleep(Duration::from_secs(30)).await;
+
+        let (auditor, world) = (simulation.auditor(), simulation.world());
+        for name in auditor.names(auditor.catalog.models[&model].rows.id) {
+            let sound = world.nodes().filter(|&node| node != victim && world[node].disk.synced.contains_key(&name));
+            assert!(sound.count() >= 2, "{name:?} has one copy that can be read");
+        }
+        Ok(())
+    });
+}
+
+#[test]
 fn a_worker_that_is_set_aside_says_why_and_is_taken_back_once_it_is_well() {
     play(0..3, &[4], async |simulation, client, dice| {
         let basin = problem(simulation, "basin:side=12,seed=1", 8);
