@@ -14,7 +14,7 @@ const SHADES = {
 };
 
 /** Each block's [left, top, width, height], as shares of the map. */
-function rectangles({ grid, blocks }) {
+function rectangles(grid, blocks) {
   if (grid) {
     return blocks.map(({ tile: { rows, columns } }) =>
       [columns.start / grid.columns, rows.start / grid.rows, (columns.end - columns.start) / grid.columns, (rows.end - rows.start) / grid.rows]);
@@ -28,8 +28,9 @@ export class BlockMap {
   live = [];
 
   constructor(layout) {
-    [this.layout, this.rectangles] = [layout, rectangles(layout)];
-    this.frame = new MapFrame(byId("blocks"), layout.grid ? layout.grid.columns / layout.grid.rows : 1, (x, y) => this.describe(x, y));
+    const grid = layout.grid ?? layout.underlying;
+    [this.layout, this.rectangles] = [layout, rectangles(grid, layout.blocks)];
+    this.frame = new MapFrame(byId("blocks"), grid ? grid.columns / grid.rows : 1, (x, y) => this.describe(x, y));
     byId("shade").onchange = () => this.paint();
   }
 

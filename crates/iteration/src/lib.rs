@@ -18,7 +18,6 @@ mod rounds;
 mod spread;
 mod tailored;
 mod tiers;
-mod turned;
 mod turns;
 mod unit;
 

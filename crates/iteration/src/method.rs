@@ -14,7 +14,6 @@ use crate::{
     plain::{PlainBlock, Sweep},
     remedied::Remedied,
     tiers::{TieredBlock, Tree, UpperUnit},
-    turned::Turned,
 };
 
 /// Along a flow the algebraic hierarchy leaves a fifteenth of the rows to the top, and beyond this size it holds everybody
@@ -78,8 +77,7 @@ impl Method {
 
     /// The methods to try on a system, in order.
     pub fn ladder(layout: &Layout) -> Vec<Method> {
-        let is_grid = layered::suits(layout.upright().as_ref().unwrap_or(layout));
-        let grid = (is_grid && !layout.has_lenses).then_some(Method::GridTiers);
+        let grid = (layered::suits(layout) && !layout.has_lenses).then_some(Method::GridTiers);
         // Blocks get no overlap where every row is a few steps from every other. Coarse levels would only fill in,
         // unless those steps all lead through a few dense rows.
         let algebraic = (layout.overlap > 0 || layout.has_dense_rows).then_some(Method::Tiers);
@@ -136,13 +134,6 @@ impl Method {
     }
 
     fn bare_unit(self, layout: Arc<Layout>, id: UnitId, patch: Option<Arc<Patch>>) -> Box<dyn Unit> {
-        if self == Method::GridTiers
-            && let (Some(grid), Some(upright)) = (layout.by_layers, layout.upright())
-        {
-            let make = |patch| self.bare_unit(Arc::new(upright), id, patch);
-            let Some(patch) = patch else { return make(None) };
-            return Box::new(Turned::new(&patch, grid, |upright| make(Some(upright))));
-        }
         let tree = || Tree::new(&layout);
         let parent = || tree().parent(id).expect("a block has a parent");
         match (self, patch) {

@@ -60,8 +60,9 @@ pub struct Layout {
     pub grid: Option<Grid>,
     /// Present if the grid was read from Zarr, which has its coordinates and its kinds of boundary.
     pub origin: Option<Origin>,
-    /// The same, if instead the cells are numbered one layer after another: see [`Layout::upright`].
-    pub by_layers: Option<Grid>,
+    /// Present instead of `grid` if the rows are cells of a grid, and the blocks are tiles of it, but the rows have numbers
+    /// of their own. Then each patch lists its [`cells`](crate::Patch::cells).
+    pub underlying: Option<Grid>,
     /// How many layers of its neighbours' rows are stored with each block.
     pub overlap: u32,
     /// The site that holds each share of the blocks. A site is named twice if it has taken over the share of a lost one.
@@ -135,6 +136,15 @@ impl Layout {
         self.grid.zip(self.block(id).tile.as_ref())
     }
 
+    /// The grid that the blocks are tiles of, whether or not the rows are numbered as its cells are.
+    pub fn any_grid(&self) -> Option<Grid> {
+        self.grid.or(self.underlying)
+    }
+
+    pub fn any_tile(&self, id: BlockId) -> Option<(Grid, &Tile)> {
+        self.any_grid().zip(self.block(id).tile.as_ref())
+    }
+
     /// How many unknowns have a row: all but a grid's inactive cells.
     pub fn active(&self) -> u64 {
         self.blocks.iter().map(|block| u64::from(block.rows)).sum()
@@ -187,23 +197,6 @@ impl Layout {
         self.sites == other.sites && self.blocks == other.blocks
     }
 
-    /// For a grid that is numbered layer by layer, the same cut of it as if the cells under each place were consecutive.
-    pub fn upright(&self) -> Option<Self> {
-        let grid = self.by_layers?;
-        let block = |block: &BlockInfo| Some(BlockInfo { span: grid.span(block.tile.as_ref()?), ..block.clone() });
-        let blocks = self.blocks.iter().map(block).collect::<Option<_>>()?;
-        Some(Self { grid: Some(grid), by_layers: None, blocks, ..self.clone() })
-    }
-
-    /// The reverse of [`upright`](Self::upright).
-    pub(crate) fn turned(mut self) -> Self {
-        let grid = self.grid.take().expect("only a grid is turned");
-        for BlockInfo { span, .. } in &mut self.blocks {
-            *span = grid.by_layers(span.start)..grid.by_layers(span.end - 1) + 1;
-        }
-        Self { by_layers: Some(grid), ..self }
-    }
-
     /// Checks a layout that came from elsewhere. One that passes cannot make its users panic.
     pub fn validate(&self) -> Result<()> {
         let Self { unknowns, overlap, .. } = *self;
@@ -211,8 +204,8 @@ impl Layout {
         ensure!(overlap <= Self::MAX_OVERLAP, "an overlap of {overlap} is too wide; use {} or less", Self::MAX_OVERLAP);
         ensure!(self.blocks.len() <= Self::MAX_BLOCKS as usize, "use at most {} blocks", Self::MAX_BLOCKS);
         ensure!(self.damping.is_none_or(|damping| (0.0..1.0).contains(&damping)), "a damping is from 0 to under 1");
-        ensure!(self.grid.is_none() || self.by_layers.is_none(), "a grid cannot be numbered in two ways");
-        let grid = self.grid.or(self.by_layers);
+        ensure!(self.grid.is_none() || self.underlying.is_none(), "a grid cannot be numbered in two ways");
+        let grid = self.any_grid();
         ensure!(self.blocks.is_sorted_by_key(|block| block.site), "a site's blocks must be consecutive");
         for (id, block) in self.blocks.iter().enumerate() {
             let (rows, span) = (u64::from(block.rows), &block.span);
@@ -235,14 +228,15 @@ impl Layout {
     }
 
     fn validate_tiles(&self, grid: Grid) -> Result<()> {
-        ensure!(grid.cells() == self.unknowns, "{grid:?} does not have {} cells", self.unknowns);
+        let most = if self.underlying.is_some() { Self::MAX_UNKNOWNS } else { self.unknowns };
+        ensure!((self.unknowns..=most).contains(&grid.cells()), "{grid:?} cannot hold {} unknowns", self.unknowns);
         for (id, block) in self.blocks.iter().enumerate() {
             let tile = block.tile.as_ref().ok_or_else(|| invalid!("block {id} of a grid has no tile"))?;
             let layers = u64::from(grid.layers);
             ensure!(
                 tile.intersection(&grid.whole()) == *tile
                     && tile.area() * layers >= u64::from(block.rows)
-                    && (self.by_layers.is_some() || grid.span(tile) == block.span),
+                    && (self.underlying.is_some() || grid.span(tile) == block.span),
                 "block {id}'s tile does not match its rows"
             );
             ensure!(

@@ -17,6 +17,7 @@
 //! ```
 
 mod edit;
+mod embedding;
 mod error;
 mod fixed_point;
 mod formats;

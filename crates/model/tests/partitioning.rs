@@ -2,6 +2,8 @@
 
 mod common;
 
+use std::collections::BTreeSet;
+
 use common::{Triplets, box_edges, graph_system, three_sites};
 use freewheel_model::{Cutting, Grid, Hash, Layout, Parts, Patch, SiteShare, System, Tile, default_blocks};
 use proptest::prelude::*;
@@ -83,16 +85,14 @@ fn a_grid_is_recognised_only_if_it_keeps_the_contract() {
 fn a_grid_numbered_layer_by_layer_is_cut_through_its_layers() {
     let parts = cut(&graph_system(14_400, box_edges([4, 60, 60], [1.0; 3])), 9);
     let grid = Grid { rows: 60, columns: 60, layers: 4 };
-    assert_eq!((parts.layout.grid, parts.layout.by_layers), (None, Some(grid)));
+    assert_eq!((parts.layout.grid, parts.layout.underlying), (None, Some(grid)));
     assert_eq!(border(&parts), (2 * 4 * 60 + 16) * 4, "both sides of four lines and the corners, through four layers");
 
     let twin = cut(&graph_system(14_400, box_edges([60, 60, 4], [1.0; 3])), 9);
-    assert_eq!(parts.layout.upright(), Some(twin.layout));
     for (patch, twin) in parts.patches.iter().zip(&twin.patches) {
         Patch::decode(patch.encode()).unwrap().fits(&parts.layout).unwrap();
-        let (upright, _) = patch.upright(grid);
-        assert!((upright.ids, upright.columns) == (twin.ids.clone(), twin.columns.clone()));
-        assert_eq!(upright.neighbours, twin.neighbours);
+        assert!(patch.ids.iter().map(|id| id % 3600 * 4 + id / 3600).eq(patch.cells().iter().copied()));
+        assert_eq!(BTreeSet::from_iter(patch.cells().iter()), BTreeSet::from_iter(twin.ids.iter()));
     }
 }
 
@@ -177,7 +177,7 @@ fn a_power_law_graph_is_cut_into_even_runs_of_rows_that_import_only_what_they_us
     for patch in &patches {
         Patch::decode(patch.encode()).unwrap().fits(&layout).unwrap();
         assert!(patch.columns.len() as u64 * 7 < layout.nonzeros * 5 / 4);
-        let used: std::collections::BTreeSet<_> = patch.columns.iter().collect();
+        let used: BTreeSet<_> = patch.columns.iter().collect();
         assert_eq!(used.len(), patch.ids.len());
         for (point, &id) in patch.ids[..patch.own_rows()].iter().enumerate() {
             let (columns, values) = patch.row(point);

@@ -87,7 +87,7 @@ impl Inspection {
             unknowns: layout.active(),
             nonzeros: findings.signs.nonzeros,
             blocks: layout.blocks.len() as u32,
-            grid: layout.grid.map(|grid| [grid.rows, grid.columns, grid.layers]),
+            grid: layout.any_grid().map(|grid| [grid.rows, grid.columns, grid.layers]),
             nonlinear: layout.nonlinear.as_ref().map(|nonlinear| nonlinear.kind.clone()),
             symmetric: layout.symmetric,
             rescaled: findings.is_rescaled,

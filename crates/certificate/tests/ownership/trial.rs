@@ -92,6 +92,7 @@ pub fn diagonal(block: BlockId, ids: Vec<u64>) -> Patch {
         columns: (0..rows).collect(),
         values: vec![2.0; rows as usize].into(),
         neighbours: Vec::new(),
+        cells: None,
         remedy: None,
         terms: None,
     }

@@ -61,6 +61,7 @@ pub(super) fn reordered(patch: &Patch) -> (Patch, Vec<u32>) {
         columns: rows.columns.into(),
         values: rows.values.into(),
         neighbours: patch.neighbours.iter().map(neighbour).collect(),
+        cells: None,
         remedy: None,
         terms: None,
     };

@@ -43,6 +43,18 @@ pub(crate) fn read_matrix(bytes: Bytes, threads: usize) -> Result<(Matrix, Optio
     }
 }
 
+/// What gives each row's three indices. One that is negative or out of range comes out too large for any grid.
+pub(crate) fn read_cells(bytes: Bytes, rows: usize) -> Result<impl Fn(usize) -> [u32; 3] + Sync> {
+    let array = npy::Npy::parse(unpacked(bytes)?)?;
+    ensure!(
+        array.shape == [rows as u64, 3],
+        "give a layer, a row and a column for each of the matrix's {rows} rows; this array has the shape {:?}",
+        array.shape
+    );
+    let (indices, [down, along]) = (array.numbers()?.integers()?, if array.fortran_order { [1, rows] } else { [3, 1] });
+    Ok(move |row| [0, 1, 2].map(|axis| indices.integer(row * down + axis * along).try_into().unwrap_or(u32::MAX)))
+}
+
 fn read_vector(bytes: Bytes, longest: usize, threads: usize) -> Result<numbers::Numbers> {
     let bytes = unpacked(bytes)?;
     if bytes.starts_with(npy::MAGIC) {

@@ -210,7 +210,7 @@ impl Source for Mesh {
             nonlinear: None,
             grid: None,
             origin: None,
-            by_layers: None,
+            underlying: None,
             overlap: overlap::for_tiles(&like_the_basin).min(overlap::DEFAULT_OVERLAP),
             sites: names,
             blocks: tiles.into_iter().map(block).collect(),

@@ -1,26 +1,32 @@
 //! Cutting a system: choosing the kind of block that suits it, and drawing up the layout.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use super::{Blocks, Input, Irregular};
 use crate::{
     BlockInfo, Cutting, Grid, Layout, Result, SiteShare, System, Tile,
+    embedding::{Embedding, VACANT},
     error::ensure,
     has_lenses,
     matrix::Matrix,
     parallel,
-    partition::{GridCut, Groups, Owners, is_small_world, overlap, sited, small_world_blocks},
+    partition::{GridCut, Groups, Owners, are_needles, is_small_world, overlap, sited, small_world_blocks},
     patch::{Partitioned, Ranges},
     remedy::{Prescription, is_advective, is_diffusive},
 };
 
 impl System {
-    /// Cuts the system into tiles if it is a grid, into runs of rows if it is a small world, and else by its graph.
+    /// Cuts the system into tiles if it is a grid, with or without its inactive cells, into runs of rows if it is a small world, and else by its graph.
     pub fn cut(&self, cutting: &Cutting) -> Result<Input> {
         let &Cutting { ref sites, overlap, workers, threads, .. } = cutting;
         let blocks = cutting.blocks_for(self.unknowns()).min(self.unknowns() as u32);
-        match self.survey.grid.map(|grid| GridCut::choose(grid, blocks)) {
-            Some(Some(cut)) => self.cut_into_tiles(cut, sites, blocks, overlap),
+        let grid_cut = self.survey.grid.map(|grid| GridCut::choose(grid, blocks));
+        if let Some(embedding) = self.embedding(grid_cut, blocks, threads)? {
+            return self
+                .cut_embedded(embedding, &Cutting { blocks: cutting.blocks.map(|_| blocks), ..cutting.clone() });
+        }
+        match grid_cut {
+            Some(Some(GridCut::Upright(grid))) => self.cut_into_tiles(grid, sites, blocks, overlap),
             None if overlap.unwrap_or(0) == 0 && is_small_world(&self.matrix, threads) => {
                 // Between sites the link is the limit, and each block that uses a value gets its own copy.
                 let suits_the_cache = cutting.blocks.is_none() && sites.len() == 1;
@@ -71,25 +77,51 @@ impl System {
         (layout, prescription)
     }
 
-    fn cut_into_tiles(&self, cut: GridCut, sites: &[SiteShare], blocks: u32, overlap: Option<u32>) -> Result<Input> {
-        let (GridCut::Upright(grid) | GridCut::ByLayers(grid)) = cut;
+    fn cut_into_tiles(&self, grid: Grid, sites: &[SiteShare], blocks: u32, overlap: Option<u32>) -> Result<Input> {
         let (tiled, prescription) =
             self.describe(Layout::tiled(grid, sites, blocks, overlap.unwrap_or(crate::DEFAULT_OVERLAP))?);
-        let row_of = |cell| if matches!(cut, GridCut::ByLayers(_)) { grid.by_layers(cell) } else { cell };
-        let has_lenses = has_lenses(grid, |window| Ok(self.diagonals_in(grid, window, row_of)))?;
-        let upright = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), has_lenses, ..tiled };
-        let (layout, blocks) = match cut {
-            GridCut::Upright(_) => (upright, Blocks::Tiles),
-            GridCut::ByLayers(_) => (upright.clone().turned(), Blocks::TurnedTiles(Box::new(upright))),
-        };
-        Ok(Input { system: self.clone(), layout, prescription, blocks })
+        let cells =
+            |window: &Tile| window.places().flat_map(|(row, column)| grid.top(row, column)..grid.top(row, column + 1));
+        let has_lenses = has_lenses(grid, |window| Ok(self.diagonals(cells(window).map(|cell| cell as u32))))?;
+        let layout = Layout { overlap: overlap.unwrap_or_else(|| overlap::for_tiles(&tiled)), has_lenses, ..tiled };
+        Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Tiles })
     }
 
-    /// The size of each cell's diagonal entry, or 0 if it has no other.
-    fn diagonals_in(&self, grid: Grid, window: &Tile, row_of: impl Fn(u64) -> u64) -> Vec<f64> {
-        let cells = window.places().flat_map(|(row, column)| grid.top(row, column)..grid.top(row, column + 1));
-        let diagonal = |row: u32| self.matrix.get(row, row).abs() * f64::from(self.matrix.row(row).count() > 1);
-        cells.map(|cell| diagonal(row_of(cell) as u32)).collect()
+    /// Each row's cell, if the user gave it or it can be found, and the rows are not simply numbered as a grid's cells are.
+    fn embedding(&self, cut: Option<Option<GridCut>>, blocks: u32, threads: usize) -> Result<Option<Arc<Embedding>>> {
+        let found = match cut {
+            _ if self.embedding.is_some() => return Ok(self.embedding.clone()),
+            Some(Some(GridCut::ByLayers(grid))) => Some(Embedding::by_layers(&self.matrix, grid, threads)?),
+            Some(_) => None,
+            None => Embedding::recognise(&self.matrix, &self.survey, threads).filter(|embedding| {
+                let layers = embedding.grid.layers;
+                !are_needles(self.unknowns() / u64::from(layers), layers, blocks)
+            }),
+        };
+        Ok(found.map(Arc::new))
+    }
+
+    fn cut_embedded(&self, embedding: Arc<Embedding>, cutting: &Cutting) -> Result<Input> {
+        let tiled = Layout::of_census(&embedding.census(cutting.threads)?, cutting)?;
+        let renumbered = |block: &BlockInfo| {
+            let span = embedding.span(block.tile.as_ref().expect("each block is a tile"));
+            BlockInfo { span, ..block.clone() }
+        };
+        let blocks = parallel::map(cutting.threads, &tiled.blocks, renumbered);
+        let (layout, prescription) =
+            self.describe(Layout { unknowns: self.unknowns(), grid: None, underlying: tiled.grid, blocks, ..tiled });
+        // A matrix that has turned out not to be symmetric needs less overlap.
+        let overlap = cutting.overlap.unwrap_or_else(|| layout.overlap.min(overlap::for_tiles(&layout)));
+        let has_lenses = has_lenses(embedding.grid, |window| Ok(self.diagonals(embedding.rows_in(window))))?;
+        let layout = Layout { overlap, has_lenses, ..layout };
+        layout.validate()?;
+        Ok(Input { system: self.clone(), layout, prescription, blocks: Blocks::Embedded(embedding) })
+    }
+
+    /// The size of the diagonal entry of each of some cells' rows, or 0 if it has no other or the cell is vacant.
+    fn diagonals(&self, rows: impl IntoIterator<Item = u32>) -> Vec<f64> {
+        let is_coupled = |row| row != VACANT && self.matrix.row(row).count() > 1;
+        rows.into_iter().map(|row| if is_coupled(row) { self.matrix.get(row, row).abs() } else { 0.0 }).collect()
     }
 
     fn cut_into_ranges(&self, sites: &[SiteShare], blocks: u32, threads: usize) -> Result<Input> {

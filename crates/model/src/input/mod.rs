@@ -2,15 +2,16 @@
 
 mod cutting;
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use crate::{
-    BlockId, Grid, Layout, Patch, Result, Slab, System, Vector,
+    BlockId, Layout, Patch, Result, Slab, System, Vector,
+    embedding::Embedding,
     grid::Stencil,
     matrix::Matrix,
     parallel,
     partition::Groups,
-    patch::{GrownPoints, Partitioned, Ranges, TilePoints, layer_by_layer},
+    patch::{GrownPoints, Partitioned, Ranges, TilePoints},
     remedy::Prescription,
 };
 
@@ -25,8 +26,8 @@ pub struct Input {
 enum Blocks {
     /// Their points follow from the layout.
     Tiles,
-    /// With the layout that they would have if they were upright.
-    TurnedTiles(Box<Layout>),
+    /// Tiles of an underlying grid.
+    Embedded(Arc<Embedding>),
     Ranges(Ranges),
     Irregular(Irregular),
 }
@@ -65,7 +66,7 @@ impl Input {
         let matrix = &self.system.matrix;
         match &self.blocks {
             Blocks::Tiles => Ok(self.tile(block)),
-            Blocks::TurnedTiles(upright) => Ok(self.turned_tile(upright, block)),
+            Blocks::Embedded(embedding) => Ok(embedding.patch(matrix, &self.layout, block)),
             Blocks::Ranges(ranges) => ranges.patch(matrix, block),
             Blocks::Irregular(irregular) => {
                 irregular.partitioned().patch(matrix, irregular.points(block, self.layout.overlap))
@@ -76,17 +77,6 @@ impl Input {
     fn tile(&self, block: BlockId) -> Patch {
         let (matrix, points) = (&self.system.matrix, TilePoints::new(&self.layout, block));
         points.patch(|row, column, layer| stencil(matrix, points.grid.faces(row, column, layer)))
-    }
-
-    fn turned_tile(&self, upright: &Layout, block: BlockId) -> Patch {
-        let (matrix, points) = (&self.system.matrix, TilePoints::new(upright, block));
-        let Grid { rows, columns, layers } = points.grid;
-        let as_given = Grid { rows: layers, columns: rows, layers: columns };
-        let patch = points.patch(|row, column, layer| {
-            let [above, north, west, own, east, south, below] = stencil(matrix, as_given.faces(layer, row, column));
-            [north, west, above, own, below, east, south]
-        });
-        patch.by_layers(points.grid)
     }
 
     /// A value for each stored row.
@@ -120,11 +110,10 @@ impl Input {
     fn stored_ids(&self, block: BlockId) -> Vec<u64> {
         match &self.blocks {
             Blocks::Tiles => TilePoints::new(&self.layout, block).stored_ids().to_vec(),
-            Blocks::TurnedTiles(upright) => {
-                let points = TilePoints::new(upright, block);
-                let (ids, within) = (&points.ids, &points.within);
-                let stored = layer_by_layer(&within[..within.len() - 1], points.grid);
-                stored.into_iter().map(|point| points.grid.by_layers(ids[point as usize])).collect()
+            Blocks::Embedded(embedding) => {
+                let (mut ids, points) = embedding.points(&self.layout, block);
+                ids.truncate(points.stored_ids().len());
+                ids
             }
             Blocks::Ranges(ranges) => ranges.rows(block.index()).map(u64::from).collect(),
             Blocks::Irregular(irregular) => {
@@ -134,7 +123,7 @@ impl Input {
     }
 }
 
-/// The entries of a cell's row at its [faces](Grid::faces).
+/// The entries of a cell's row at its [faces](crate::Grid::faces).
 #[inline]
 fn stencil(matrix: &Matrix, faces: [u64; 7]) -> Stencil {
     let mut stencil = [0.0; 7];

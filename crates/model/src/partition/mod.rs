@@ -103,6 +103,7 @@ fn site_of_block(blocks_by_site: &[u32]) -> Vec<u16> {
 }
 
 /// How a matrix that is a grid is cut into tiles.
+#[derive(Clone, Copy)]
 pub(crate) enum GridCut {
     Upright(Grid),
     /// Its short axis is the slowest, as when MODFLOW numbers one layer after another.
@@ -110,12 +111,16 @@ pub(crate) enum GridCut {
 }
 
 impl GridCut {
-    /// `None` if tiles would be needles, with far more surface than the graph partitioner's blocks.
+    /// `None` if tiles would be [needles](are_needles).
     pub fn choose(seen: Grid, blocks: u32) -> Option<Self> {
         let is_upright = seen.layers <= seen.rows.min(seen.columns).saturating_mul(2).max(16);
         let grid = if is_upright { seen } else { Grid { rows: seen.columns, columns: seen.layers, layers: seen.rows } };
-        let tile_side = (grid.whole().area() / u64::from(blocks.max(1))).isqrt();
         let cut = if is_upright { Self::Upright(grid) } else { Self::ByLayers(grid) };
-        (u64::from(grid.layers) <= 16 * tile_side).then_some(cut)
+        (!are_needles(grid.whole().area(), grid.layers, blocks)).then_some(cut)
     }
+}
+
+/// Whether tiles of this area of a grid would have far more surface than the graph partitioner's blocks.
+pub(crate) fn are_needles(area: u64, layers: u32, blocks: u32) -> bool {
+    u64::from(layers) > 16 * (area / u64::from(blocks.max(1))).isqrt()
 }

@@ -16,7 +16,7 @@ fn budget(entries: u64, blocks: usize) -> u64 {
 /// The overlap for a layout whose blocks are tiles. Multigrid on the grid needs one whole cell of its coarse grid,
 /// with the lines on both sides of it.
 pub(crate) fn for_tiles(layout: &Layout) -> u32 {
-    let tiles = || layout.block_ids().filter_map(|block| layout.tile(block));
+    let tiles = || layout.block_ids().filter_map(|block| layout.any_tile(block));
     let entries = |overlap| -> u64 {
         tiles().map(|(grid, tile)| 7 * grid.around(tile, overlap).area() * u64::from(grid.layers)).sum()
     };

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::TilePoints;
-use crate::{Grid, Layout, Neighbour, Patch, Remedy, Result, error::ensure};
+use crate::{Grid, Layout, Patch, Remedy, Result, Tile, error::ensure};
 
 impl Patch {
     /// Checks that a decoded patch is one of this valid layout's.
@@ -20,32 +20,18 @@ impl Patch {
                 && info.span.contains(&own[own.len() - 1])
                 && self.neighbours.iter().all(|neighbour| known(neighbour.block))
                 && self.ids.iter().all(|&id| id < layout.unknowns)
-                && (layout.grid.is_none() || self.is_tile_of(layout))
-                && layout.upright().is_none_or(|upright| self.is_turned_tile_of(&upright)),
+                && self.cells.is_some() == layout.underlying.is_some()
+                && layout.any_tile(block).is_none_or(|(grid, tile)| self.is_tile_of(layout, grid, tile)),
             "block {block} was cut for another layout; load the model again"
         );
         Ok(())
     }
 
-    /// Only its outline is checked. Rows that are no grid's would make a method diverge, but not fail.
-    fn is_turned_tile_of(&self, upright: &Layout) -> bool {
-        let is_same_block = |(ours, theirs): (&Neighbour, Neighbour)| ours.block == theirs.block;
-        // Compared first, so that a layout cannot make us build more than the patch itself holds.
-        let points = self.fills_its_box(upright).then(|| TilePoints::new(upright, self.block));
-        points.filter(|points| self.within == points.within).is_some_and(|points| {
-            let neighbours = points.neighbours();
-            self.neighbours.len() == neighbours.len() && self.neighbours.iter().zip(neighbours).all(is_same_block)
-        })
-    }
-
-    fn fills_its_box(&self, layout: &Layout) -> bool {
-        let cells = |(grid, tile): (Grid, _)| grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers);
-        layout.tile(self.block).map(cells) == Some(self.ids.len() as u64)
-    }
-
-    fn is_tile_of(&self, layout: &Layout) -> bool {
+    fn is_tile_of(&self, layout: &Layout, grid: Grid, tile: &Tile) -> bool {
+        let is_full = grid.around(tile, layout.overlap + 1).area() * u64::from(grid.layers) == self.ids.len() as u64;
         let is_sound = |points: TilePoints| self.neighbours == points.neighbours() && points.has_only_faces(self);
-        (self.fills_its_box(layout) || layout.has_holes()) && TilePoints::of_patch(layout, self).is_some_and(is_sound)
+        (is_full || layout.active() < grid.cells())
+            && TilePoints::of_cells(layout, self.block, self.cells().clone(), self.within.clone()).is_some_and(is_sound)
     }
 
     pub(super) fn check(&self) -> Result<()> {
@@ -78,7 +64,10 @@ impl Patch {
     fn check_points(&self) -> Result<()> {
         let (within, points) = (&self.within, self.ids.len());
         ensure!(
-            within[0] > 0 && within.is_sorted() && within[within.len() - 1] as usize == points,
+            within[0] > 0
+                && self.cells().len() == points
+                && within.is_sorted()
+                && within[within.len() - 1] as usize == points,
             "its points are miscounted"
         );
         for distance in 0..within.len() {

@@ -1,7 +1,7 @@
 //! A patch's stored form: its arrays one after another, so that decoding copies nothing.
 //!
 //! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
-//! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `starts`, `columns`, `values`,
+//! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `cells` (empty if there are none), `starts`, `columns`, `values`,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear) and any terms' two arrays, and any
 //! remedy's three arrays. Equal patches have equal bytes.
 //!
@@ -33,8 +33,9 @@ impl Patch {
         let others = self.neighbours.iter().map(|neighbour| neighbour.block);
         let blocks: Vec<u32> = [self.block].into_iter().chain(others).map(|block| block.0).collect();
         let mut arrays = Vec::from_iter((!annex.is_empty()).then(|| array(annex)));
-        arrays.extend([array(&blocks), array(&self.within), array(&self.ids), array(&self.starts)]);
-        arrays.extend([array(&self.columns), array(&self.values)]);
+        arrays.extend([array(&blocks), array(&self.within), array(&self.ids)]);
+        arrays.push(array(self.cells.as_deref().unwrap_or_default()));
+        arrays.extend([array(&self.starts), array(&self.columns), array(&self.values)]);
         for neighbour in &self.neighbours {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
         }
@@ -90,7 +91,8 @@ impl Arrays {
         let (blocks, within) = (self.next::<u32>()?, self.next::<u32>()?);
         let (&block, others) = blocks.split_first()?;
         let overlap = within.len().checked_sub(2).filter(|&overlap| overlap <= Layout::MAX_OVERLAP as usize)?;
-        let (ids, starts, columns, values) = (self.next()?, self.next()?, self.next()?, self.next()?);
+        let (ids, cells) = (self.next()?, Some(self.next()?).filter(|cells| !cells.is_empty()));
+        let (starts, columns, values) = (self.next()?, self.next()?, self.next()?);
         let mut shells = || (0..=overlap).map(|_| self.next()).collect::<Option<Vec<_>>>();
         let neighbour = |&block| Some(Neighbour { block: BlockId(block), imports: shells()?, exports: shells()? });
         let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
@@ -108,6 +110,7 @@ impl Arrays {
             block: BlockId(block),
             within: within.to_vec(),
             ids,
+            cells,
             starts,
             columns,
             values,

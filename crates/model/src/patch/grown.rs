@@ -85,6 +85,7 @@ impl Partitioned<'_> {
             columns: columns.into(),
             values: values.into(),
             neighbours: Vec::new(),
+            cells: None,
             remedy: None,
             terms: None,
         })

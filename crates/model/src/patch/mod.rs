@@ -1,18 +1,17 @@
 //! The stored rows of one block: its own, and those that overlap from its neighbours.
 
 mod check;
+mod embedded;
 mod format;
 mod grown;
 mod outline;
 mod ranged;
 mod tiled;
-mod turned;
 
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
 pub use tiled::TilePoints;
-pub(crate) use turned::layer_by_layer;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};
 
@@ -33,6 +32,8 @@ pub struct Patch {
     pub within: Vec<u32>,
     /// Each point's row number in the whole system.
     pub ids: Slab<u64>,
+    /// Each point's number in the layout's [`underlying`](crate::Layout::underlying) grid, if it has one.
+    pub cells: Option<Slab<u64>>,
     /// Compressed sparse rows. A row's entries come in order of row number, with no repeats and a nonzero diagonal.
     pub starts: Slab<u32>,
     pub columns: Slab<u32>,
@@ -59,6 +60,11 @@ pub struct Neighbour {
 impl Patch {
     pub fn overlap(&self) -> usize {
         self.within.len() - 2
+    }
+
+    /// Each point's cell, if the system is a grid in any order. A column's cells need not be consecutive points.
+    pub fn cells(&self) -> &Slab<u64> {
+        self.cells.as_ref().unwrap_or(&self.ids)
     }
 
     pub fn own_rows(&self) -> usize {

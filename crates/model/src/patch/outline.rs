@@ -24,7 +24,7 @@ impl Outline {
     }
 
     pub fn of_points(points: &TilePoints) -> Self {
-        Self::new(&points.ids, &points.within, &points.neighbours())
+        Self::new(&points.cells, &points.within, &points.neighbours())
     }
 
     fn new(ids: &[u64], within: &[u32], neighbours: &[Neighbour]) -> Self {

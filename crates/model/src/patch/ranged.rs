@@ -49,6 +49,7 @@ impl Ranges {
             columns: columns.into(),
             values,
             neighbours: (0..self.rings.len()).filter_map(|other| self.neighbour(block.index(), other)).collect(),
+            cells: None,
             remedy: None,
             terms: None,
         })

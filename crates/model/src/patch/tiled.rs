@@ -4,17 +4,17 @@ use std::ops::Range;
 
 use crate::{BlockId, Grid, Layout, Neighbour, Patch, Slab, Tile, grid::Stencil};
 
-/// The numbering of one tile's points. The active cells under one place are consecutive points, from the top down.
+/// The numbering of one tile's points.
 pub struct TilePoints<'a> {
     layout: &'a Layout,
     block: BlockId,
     pub(crate) grid: Grid,
     own: &'a Tile,
-    /// Every place that has a point, in order of points.
+    /// In order of points. A place comes once, with its active cells from the top down, unless the cells are given.
     places: Vec<Place>,
     /// As in a [`Patch`].
-    pub(crate) within: Vec<u32>,
-    pub(crate) ids: Slab<u64>,
+    pub(super) within: Vec<u32>,
+    pub(super) cells: Slab<u64>,
 }
 
 struct Place {
@@ -57,24 +57,23 @@ impl<'a> TilePoints<'a> {
             }
             within.push(ids.len() as u32);
         }
-        Self { layout, block, grid, own, places, within, ids: ids.into() }
+        Self { layout, block, grid, own, places, within, cells: ids.into() }
     }
 
-    /// The points of a checked patch, or `None` if one of them is not at its distance from the patch's tile.
-    pub(super) fn of_patch(layout: &'a Layout, patch: &Patch) -> Option<Self> {
-        let (block, (grid, own)) = (patch.block, layout.tile(patch.block)?);
-        let (ids, mut places) = (&*patch.ids, Vec::new());
-        for distance in 0..patch.within.len() {
-            let mut shell = patch.shell(distance);
-            while !shell.is_empty() {
-                let (row, column, _) = grid.cell(ids[shell.start as usize]);
-                (own.distance(row, column) as usize == distance).then_some(())?;
-                let next_place = grid.top(row, column + 1);
-                let end = shell.clone().find(|&point| ids[point as usize] >= next_place).unwrap_or(shell.end);
-                places.push(Place { row, column, points: std::mem::replace(&mut shell.start, end)..end });
+    /// Points that have these cells, in any order within each distance. `None` if one is not at its distance from the tile.
+    pub(super) fn of_cells(layout: &'a Layout, block: BlockId, cells: Slab<u64>, within: Vec<u32>) -> Option<Self> {
+        let ((grid, own), cell_of) = (layout.any_tile(block)?, &*cells);
+        let (mut places, mut first) = (Vec::new(), 0);
+        for (distance, &end) in (0..).zip(&within) {
+            while first < end {
+                let (row, column, _) = grid.cell(cell_of[first as usize]);
+                let under = grid.top(row, column)..grid.top(row, column + 1);
+                let next = (first..end).find(|&point| !under.contains(&cell_of[point as usize])).unwrap_or(end);
+                (first < next && row < grid.rows && own.distance(row, column) == distance).then_some(())?;
+                places.push(Place { row, column, points: std::mem::replace(&mut first, next)..next });
             }
         }
-        Some(Self { layout, block, grid, own, places, within: patch.within.clone(), ids: patch.ids.clone() })
+        Some(Self { layout, block, grid, own, places, within, cells })
     }
 
     /// The tile whose rows are stored.
@@ -90,9 +89,9 @@ impl<'a> TilePoints<'a> {
         self.stored_ids().len()
     }
 
-    /// The row number of each stored row.
+    /// The number of each stored row's cell.
     pub(crate) fn stored_ids(&self) -> &[u64] {
-        &self.ids[..self.within[self.layout.overlap as usize] as usize]
+        &self.cells[..self.within[self.layout.overlap as usize] as usize]
     }
 
     /// The row, column and layer of each stored row, the block's own first.
@@ -117,7 +116,7 @@ impl<'a> TilePoints<'a> {
         let all = self.grid.around(self.own, reach);
         let (own, others) = self.places.split_at(self.places.partition_point(|it| it.points.start < self.within[0]));
         let neighbour = |block| {
-            let (_, theirs) = self.layout.tile(block)?;
+            let (_, theirs) = self.layout.any_tile(block)?;
             (block != self.block && theirs.intersection(&all).area() > 0).then(|| Neighbour {
                 block,
                 imports: self.by_distance(others, theirs, self.own),
@@ -160,10 +159,15 @@ impl<'a> TilePoints<'a> {
                 starts.push(columns.len() as u32);
             }
         }
+        self.with_rows(starts, columns, values)
+    }
+
+    pub(super) fn with_rows(&self, starts: Vec<u32>, columns: Vec<u32>, values: Vec<f64>) -> Patch {
         Patch {
             block: self.block,
             within: self.within.clone(),
-            ids: self.ids.clone(),
+            ids: self.cells.clone(),
+            cells: None,
             starts: starts.into(),
             columns: columns.into(),
             values: values.into(),
@@ -173,16 +177,17 @@ impl<'a> TilePoints<'a> {
         }
     }
 
-    /// Whether each entry of a patch with these points is one that a [`Stencil`] has.
+    /// Whether each entry of a patch with these points leads across a face.
     pub(super) fn has_only_faces(&self, patch: &Patch) -> bool {
-        let (ids, mut rows) = (&*self.ids, patch.rows());
-        self.stored_places().all(|place| {
+        let (cells, mut rows) = (&*self.cells, patch.rows());
+        self.stored_places().all(|place @ &Place { row, column, .. }| {
+            let under = self.grid.top(row, column)..self.grid.top(row, column + 1);
             place.points.clone().zip(self.layers(place)).zip(&mut rows).all(|((point, layer), (columns, _))| {
-                let [north, west, .., east, south] = self.grid.faces(place.row, place.column, layer);
-                let is_in_line = |other: u32| other.abs_diff(point) <= 1 && place.points.contains(&other);
-                columns
-                    .iter()
-                    .all(|&other| is_in_line(other) || [north, west, east, south].contains(&ids[other as usize]))
+                let [north, west, .., east, south] = self.grid.faces(row, column, layer);
+                columns.iter().all(|&other| match cells[other as usize] {
+                    cell if under.contains(&cell) => other.abs_diff(point) <= 1 || patch.cells.is_some(),
+                    cell => [north, west, east, south].contains(&cell),
+                })
             })
         })
     }
@@ -195,11 +200,11 @@ impl<'a> TilePoints<'a> {
     /// The layer of each of a place's points.
     fn layers(&self, Place { row, column, points }: &Place) -> impl Iterator<Item = u32> {
         let top = self.grid.top(*row, *column);
-        self.ids[points.start as usize..points.end as usize].iter().map(move |id| (id - top) as u32)
+        self.cells[points.start as usize..points.end as usize].iter().map(move |id| (id - top) as u32)
     }
 
     /// The tile of all the points, and the point of each of its cells in order of row number.
-    fn point_of_each_cell(&self) -> (Tile, Vec<u32>) {
+    pub(super) fn point_of_each_cell(&self) -> (Tile, Vec<u32>) {
         let (all, layers) = (self.grid.around(self.own, self.layout.overlap + 1), self.grid.layers as usize);
         let mut points = vec![ABSENT; all.area() as usize * layers];
         for place in &self.places {

@@ -67,6 +67,12 @@ impl System {
         Self::new(matrix, zeros, threads).map_err(|error| error.within(path.display()))
     }
 
+    /// As [`with_cells`](Self::with_cells), from a NumPy array with a layer, a row and a column for each of the system's rows.
+    pub fn with_cells_in(self, path: &Path, threads: usize) -> Result<Self> {
+        let cell_of = formats::read_cells(map_file(path)?, self.matrix.rows());
+        cell_of.and_then(|cell_of| self.with_cells(threads, cell_of)).map_err(|error| error.within(path.display()))
+    }
+
     /// Reads the contents of the files that [`open`](Self::open) takes.
     pub fn from_bytes(matrix: Bytes, rhs: Option<Bytes>, threads: usize) -> Result<Self> {
         Self::read(Form::Equations, (matrix, &"A"), (rhs, &"b"), threads)
@@ -133,6 +139,7 @@ impl System {
             terms: None,
             damping: None,
             is_aquifer: false,
+            embedding: None,
         })
     }
 }

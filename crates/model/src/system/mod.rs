@@ -2,10 +2,11 @@
 
 mod files;
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use crate::{
     Result, Vector,
+    embedding::Embedding,
     error::ensure,
     kind::{Nonlinear, Row, Terms},
     matrix::{Matrix, Survey},
@@ -26,6 +27,8 @@ pub struct System {
     /// See [`Layout::damping`](crate::Layout::damping).
     pub(crate) damping: Option<f64>,
     pub(crate) is_aquifer: bool,
+    /// Present if the user gave each row's cell.
+    pub(crate) embedding: Option<Arc<Embedding>>,
 }
 
 impl System {
@@ -83,9 +86,21 @@ impl System {
         Ok(Self { terms: Some(Box::new((terms, nonlinear))), ..self })
     }
 
+    /// Says that the rows are cells of a layered grid, in any order. `cell_of` gives a row's [layer, row, column].
+    ///
+    /// A cell may be coupled to the four beside it, and to the nearest ones above and below it that have a row.
+    pub fn with_cells(self, threads: usize, cell_of: impl Fn(usize) -> [u32; 3] + Sync) -> Result<Self> {
+        let embedding = Embedding::new(&self.matrix, threads, |row| {
+            let [layer, line, column] = cell_of(row);
+            [line, column, layer]
+        });
+        Ok(Self { embedding: Some(Arc::new(embedding?)), ..self })
+    }
+
     pub(crate) fn new(matrix: Matrix, rhs: Vector, threads: usize) -> Result<Self> {
         rhs.check_len(matrix.rows() as u64).map_err(|error| error.within("b"))?;
-        Ok(Self { survey: Survey::of(&matrix, threads)?, matrix, rhs, terms: None, damping: None, is_aquifer: false })
+        let survey = Survey::of(&matrix, threads)?;
+        Ok(Self { survey, matrix, rhs, terms: None, damping: None, is_aquifer: false, embedding: None })
     }
 
     pub fn unknowns(&self) -> u64 {

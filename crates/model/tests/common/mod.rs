@@ -41,7 +41,11 @@ pub fn assert_faithful(parts: &Parts, system: &System) {
         assert!(layout.has_holes() && is_inactive, "row {row} has an owner");
     }
 
-    let distances: Vec<_> = patches.iter().map(|patch| distances(layout, patch, system)).collect();
+    let mut cells = Vec::from_iter(0..system.unknowns());
+    for patch in patches {
+        patch.ids.iter().zip(patch.cells().iter()).for_each(|(&id, &cell)| cells[id as usize] = cell);
+    }
+    let distances: Vec<_> = patches.iter().map(|patch| distances(layout, patch, system, &cells)).collect();
     for (patch, rhs) in patches.iter().zip(rhs) {
         assert_eq!(&Patch::decode(patch.encode()).unwrap(), patch);
         patch.fits(layout).unwrap();
@@ -73,12 +77,12 @@ pub fn assert_faithful(parts: &Parts, system: &System) {
 }
 
 /// Every row's distance from a block, as far as its patch reaches.
-fn distances(layout: &Layout, patch: &Patch, system: &System) -> Vec<usize> {
+fn distances(layout: &Layout, patch: &Patch, system: &System, cells: &[u64]) -> Vec<usize> {
     let rows = 0..system.unknowns();
-    if let Some(grid) = layout.grid.or(layout.by_layers) {
+    if let Some(grid) = layout.any_grid() {
         let tile = layout.block(patch.block).tile.clone().unwrap();
         let gap = |range: std::ops::Range<u32>, at: u64| range.map(|inside| at.abs_diff(inside.into())).min().unwrap();
-        let place = |row| if layout.grid.is_some() { row / u64::from(grid.layers) } else { row % grid.whole().area() };
+        let place = |row| cells[row as usize] / u64::from(grid.layers);
         let (places, width) = (rows.map(place), u64::from(grid.columns));
         return places
             .map(|at| gap(tile.rows.clone(), at / width).max(gap(tile.columns.clone(), at % width)) as usize)

@@ -24,6 +24,9 @@ pub struct InputOptions {
     /// The right-hand side (.npy or .mtx), if it does not come with the matrix
     #[arg(long, value_name = "FILE")]
     pub rhs: Option<PathBuf>,
+    /// For a matrix of a layered grid: each row's layer, row and column (.npy) [default: found, if the rows are in order]
+    #[arg(long, value_name = "FILE", conflicts_with = "pagerank")]
+    cells: Option<PathBuf>,
     /// The matrix and the right-hand side are M and c of x = Mx + c
     #[arg(long, conflicts_with = "pagerank")]
     fixed_point: bool,
@@ -43,6 +46,10 @@ pub struct InputOptions {
 
 impl InputOptions {
     pub async fn open(&self, cluster: Option<&Client>) -> Result<Source> {
+        self.with_cells(self.open_form(cluster).await?).await
+    }
+
+    async fn open_form(&self, cluster: Option<&Client>) -> Result<Source> {
         let (input, rhs, web) = (self.input.clone(), self.rhs.clone(), web_named(&self.input)?);
         if self.pagerank || web.is_some() {
             let damping = self.damping.unwrap_or(USUAL_DAMPING);
@@ -69,7 +76,17 @@ impl InputOptions {
             return self.open(None).await;
         }
         let input = self.input.clone();
-        blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await
+        self.with_cells(blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await?).await
+    }
+
+    async fn with_cells(&self, source: Source) -> Result<Source> {
+        match (self.cells.clone(), source) {
+            (None, source) => Ok(source),
+            (Some(cells), Source::System(system)) => {
+                blocking(move || Ok(Source::System(system.with_cells_in(&cells, cores())?))).await
+            }
+            (Some(_), _) => Err(Failure::bad_input("--cells is for a matrix; this model knows its own cells")),
+        }
     }
 
     pub fn cut(&self) -> Cut {
