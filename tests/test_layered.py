@@ -79,6 +79,19 @@ def test_a_dataset_gives_the_heads_and_budget_of_the_same_model_in_modflows_term
     assert result["head"].sel(layer=2, x=slice(200, 500), y=slice(150, 0)).shape == (3, 3)
 
 
+def test_water_passes_through_cells_whose_active_is_minus_one_but_not_through_inactive_ones():
+    """Where the middle layer is passed through, half of each outer one gives a conductance of 10."""
+    columns = xr.Dataset(
+        {"top": 20.0, "bottom": ("layer", [10.0, 2.0, 0.0]), "k": 2.0, "barrier_x": 0.0, "recharge": 0.1},
+        {"layer": [1, 2, 3], "y": [0.0], "dy": ("y", [3.0]), "x": [0.0, 10.0]},
+    )
+    columns["general_head"], columns["general_head_conductance"] = xr.where(columns.layer == 3, 30.0, np.nan), 3.0
+    found = layered.solve(columns.assign(active=(("x", "layer"), [[1, -1, 1], [1, 1, 1]])))["head"].isel(y=0)
+    assert found.values.T == pytest.approx(np.array([[31.3, np.nan, 31], [31.7, 31.25, 31]]), nan_ok=True)
+    with pytest.raises(BadInput, match="joined to nothing"):
+        layered.solve(columns.assign(active=(("x", "layer"), [[1, 0, 1], [1, 1, 1]])))
+
+
 @pytest.mark.filterwarnings("ignore:Consolidated metadata", "ignore:numpy.ndarray size changed")
 @pytest.mark.parametrize(("name", "write"), [("m.zarr", xr.Dataset.to_zarr), ("m.nc", xr.Dataset.to_netcdf)])
 def test_a_file_on_a_cluster_gives_the_same_heads_and_they_can_be_saved(valley, connected, tmp_path, name, write):

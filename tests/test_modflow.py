@@ -217,6 +217,23 @@ def test_recharge_arrays_are_read_with_their_factor_and_layer(build):
     assert found == pytest.approx([np.nan, np.nan, 12, 13], nan_ok=True)
 
 
+def test_water_passes_through_a_cell_that_idomain_marks_with_minus_one(build):
+    """The two halves of the outer cells, 5 and 1 thick, give a conductance of 10. The 8 between them count for nothing."""
+    dis = strip(1, nlay=3, botm=[10.0, 2.0, 0.0], idomain=[[[1]], [[-1]], [[1]]])
+    found = heads(build(dis=dis, rcha={"recharge": 0.1}, ghb=[((2, 0, 0), 30.0, 3.0)]))
+    assert found == pytest.approx([31.3, np.nan, 31], nan_ok=True)
+    import subprocess, glob
+
+    sim = build(
+        dis=dis,
+        rcha={"recharge": 0.1},
+        ghb=[((2, 0, 0), 30.0, 3.0)],
+        oc={"head_filerecord": "h.hds", "saverecord": [("HEAD", "ALL")]},
+    )
+    subprocess.run("/tmp/mf/modflow6/build/src/mf6", cwd=sim.sim_path)
+    print("MF6", flopy.utils.HeadFile(sim.sim_path / "h.hds").get_data().ravel())
+
+
 def test_a_sudden_rise_spreads_as_the_error_function(build):
     sto = {"ss": 1e-3, "transient": {0: True}}
     found = heads(build([(20.0, 25, 1.0)], dis=strip(120), sto=sto, chd=[at(0, 11.0)]))
@@ -317,7 +334,6 @@ def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_
             {"ghb": {"stress_period_data": [at(1, 1.0, 1.0)], "observations": {"o.csv": [("o", "ghb", (0, 0, 1))]}}},
             "OBS",
         ),
-        ({"dis": strip(3, idomain=[[[1, 1, -1]]])}, "IDOMAIN -1.*column 3"),
         ({"npf": {"k": [[[1.0, 0.0, 1.0]]]}}, "column 2 must have a positive conductivity"),
         ({"chd": [at(3, 1.0)]}, r"flow.chd names the cell \[1, 1, 4\]"),
         ({"hfb": [((0, 0, 0), (0, 0, 2), 1.0)]}, "do not lie side by side"),

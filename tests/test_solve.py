@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from scipy import io, sparse
 
+import freewheel as package
 from basin import Basin
 from support import NOT_CERTIFIED, aquifer, freewheel, relative_residual, save_system
 
@@ -75,3 +76,41 @@ def test_a_basin_numbered_layer_by_layer_is_still_solved_as_a_grid(tmp_path):
     assert freewheel(*solve, "--rtol", 1e-4, "--out", first).json()["method"] == "grid-tiers"
     assert freewheel(*solve, "--x0", first, "--out", second).json()["method"] == "grid-tiers"
     assert relative_residual(a, b, np.load(second)) <= 1e-8
+
+
+def aquifer_with_a_coast(order):
+    """Four layers under a round island, with lenses that water passes through. Also each row's (layer, row, column)."""
+    layer, row, column = np.ogrid[:4, :70, :70]
+    is_active = (np.hypot(row - 35, column - 35) < 36 - 4 * layer) & ((layer != 1) | (np.sin(row / 3) < 0.5))
+    cells = np.argwhere(is_active)
+    cells = cells[order(cells)]
+    number = np.full(is_active.shape, -1)
+    number[tuple(cells.T)] = np.arange(len(cells))
+    above = np.where(is_active[1], number[1], number[0])
+    sides = [(number[:, 1:], number[:, :-1]), (number[..., 1:], number[..., :-1])]
+    pairs = [*sides, (number[0], number[1]), (above, number[2]), (number[2], number[3])]
+    ends = np.concatenate([np.column_stack([one.ravel(), other.ravel()]) for one, other in pairs])
+    ends = ends[(ends >= 0).all(axis=1)]
+    gradient = sparse.csr_matrix((np.tile([1.0, -1.0], len(ends)), ends.ravel(), 2 * np.arange(len(ends) + 1)))
+    return gradient.T @ gradient + sparse.diags(0.01 * (cells[:, 0] == 0)), np.sin(np.arange(len(cells))), cells
+
+
+@pytest.mark.parametrize("axes", [[2, 1, 0], [0, 2, 1]], ids=["by layers", "by columns"])
+def test_a_grid_without_its_inactive_cells_is_solved_by_multigrid_on_grids(tmp_path, axes):
+    a, b, _ = aquifer_with_a_coast(lambda cells: np.lexsort(cells.T[axes]))
+    job = freewheel(
+        "solve", save_system(tmp_path / "a", a, b), "--blocks=4", "--out", tmp_path / "x.npy", "--json"
+    ).json()
+    assert job["method"] == "grid-tiers" and relative_residual(a, b, np.load(tmp_path / "x.npy")) <= 1e-8
+
+
+def test_a_shuffled_grid_is_solved_so_if_its_cells_are_given():
+    a, b, cells = aquifer_with_a_coast(lambda cells: np.random.default_rng(1).permutation(len(cells)))
+    result = package.solve(a, b, blocks=4, cells=cells)
+    assert result.job.method == "grid-tiers" and relative_residual(a, b, result.x) <= 1e-8
+    with pytest.raises(
+        package.BadInput, match=r"^cells: row \d+ has an entry in column \d+, but their cells .* share no face"
+    ):
+        package.solve(a, b, cells=np.roll(cells, 1, axis=0))
+    with pytest.raises(package.BadInput, match="a layer, a row and a column for each"):
+        package.solve(a, b, cells=cells[1:])

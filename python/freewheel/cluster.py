@@ -45,11 +45,14 @@ class Cluster:
     credentials: str | None
     patience_s: float
 
-    def load(self, name: str, A: Matrix, b: Values | None = None, *, blocks: int | None = None) -> Model:
+    def load(
+        self, name: str, A: Matrix, b: Values | None = None, *, blocks: int | None = None, cells: Values | None = None
+    ) -> Model:
         """Stores a system, given as to `freewheel.solve`. Loading the same data under the same name does no harm."""
         with temporary_files() as files:
             source, rhs = files.matrix(A), files.vector("b", b)
-            return read(Model, self._run("load", source, rhs=rhs, name=name, blocks=blocks, **forms.flags(A)))
+            cut = {"blocks": blocks, "cells": files.cells(cells)}
+            return read(Model, self._run("load", source, rhs=rhs, name=name, **cut, **forms.flags(A)))
 
     def inspect(self, model: Model | str) -> Inspection:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
@@ -163,12 +166,13 @@ class Cluster:
         x0: Values | None = None,
         time_limit_s: float | None = None,
         blocks: int | None = None,
+        cells: Values | None = None,
         method: str | None = None,
         progress: bool | None = None,
     ) -> Result:
         """As `freewheel.solve`, but on the cluster, where it leaves nothing behind."""
         with contextlib.ExitStack() as afterwards:
-            model = self.load(f"solve-{uuid.uuid4().hex[:12]}", A, b, blocks=blocks)
+            model = self.load(f"solve-{uuid.uuid4().hex[:12]}", A, b, blocks=blocks, cells=cells)
             afterwards.callback(self._discard, lambda stored: stored.id == model.id)
             job = self.submit(
                 model,

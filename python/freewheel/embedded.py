@@ -22,6 +22,7 @@ def solve(
     time_limit_s: float | None = None,
     workers: int | None = None,
     blocks: int | None = None,
+    cells: Values | None = None,
     method: str | None = None,
     keep_best: bool = False,
     progress: bool | None = None,
@@ -41,6 +42,8 @@ def solve(
         time_limit_s: Give up after solving for this long.
         workers: How many threads solve. The default is one a core, or fewer for a small system.
         blocks: How many blocks to cut the system into. The default suits its size.
+        cells: If `A` is of a layered grid, each row's (layer, row, column), such as `np.argwhere(idomain > 0)`. It is
+            needed only where the rows are out of order, or `inspect` shows that the grid was not found.
         method: Use this method and no other. `freewheel solve --help` lists them.
         keep_best: If the job is not certified, put its best vector in the exception, as `best_x`.
         progress: Whether to show a bar. The default is to do so in a terminal or a notebook.
@@ -64,6 +67,7 @@ def solve(
             time_limit=time_limit_s,
             workers=workers,
             blocks=blocks,
+            cells=files.cells(cells),
             method=method,
             out=out,
             uncertified=keep_best,

@@ -51,6 +51,12 @@ class Files:
         np.save(self.folder / "links.npy", array)
         return str(self.folder / "links.npy")
 
+    def cells(self, cells: Values | None) -> str | None:
+        if cells is None or isinstance(cells, str | os.PathLike):
+            return None if cells is None else os.fspath(cells)
+        np.save(self.folder / "cells.npy", np.asarray(cells))
+        return str(self.folder / "cells.npy")
+
     def vector(self, name: str, values: Values | None) -> str | None:
         if values is None:
             return None
@@ -77,7 +83,7 @@ def temporary_files() -> Iterator[Files]:
         except BadInput as error:
             # The user gave `A` and `b`, and has never heard of their files.
             message = str(error).replace(folder + os.sep + "A.npz", "A")
-            for name in ("b", "x0", "links"):
+            for name in ("b", "x0", "links", "cells"):
                 message = message.replace(f"{folder}{os.sep}{name}.npy", name)
             raise BadInput(message.replace(folder + os.sep, "").removeprefix(folder + ": ")) from None
 

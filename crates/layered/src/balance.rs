@@ -27,7 +27,11 @@ impl Window<'_> {
         step: i32,
     ) -> Option<(Face, groundwater::Cell)> {
         let (lengths, mut place) = ([self.grid.rows, self.grid.columns, self.grid.layers], cell);
-        place[axis] = cell[axis].checked_add_signed(step).filter(|&index| index < lengths[axis])?;
+        let next = |index: u32| index.checked_add_signed(step).filter(|&index| index < lengths[axis]);
+        place[axis] = next(cell[axis])?;
+        while axis == 2 && !self.is_active(place) && self.is_passed_through(place) {
+            place[axis] = next(place[axis])?;
+        }
         let other = self.ground.at(place)?;
         let face = match [&self.fields.barrier_y, &self.fields.barrier_x].get(axis) {
             Some(barriers) => {

@@ -54,14 +54,17 @@ class Plan:
         area = abs(np.bincount(column, twice_triangle)) / 2
         return cls(area, column[one], column[other], width[one], near, far, np.zeros(one.size, bool))
 
-    def faces(self, thickness: Vector) -> Faces:
+    def faces(self, thickness: Vector, passed_through: Mask) -> Faces:
+        """The cells above and below those that are `passed_through` touch each other."""
         number = np.arange(thickness.size).reshape(self.area.size, -1)
-        layers, upper, lower = number.shape[1], number[:, :-1].ravel(), number[:, 1:].ravel()
+        layers, kept = number.shape[1], np.flatnonzero(~passed_through)
+        in_one_column = kept[:-1] // layers == kept[1:] // layers
+        upper, lower = kept[:-1][in_one_column], kept[1:][in_one_column]
         return Faces(
             first=np.concatenate([number[self.first].ravel(), upper]),
             second=np.concatenate([number[self.second].ravel(), lower]),
             axis=np.concatenate([np.where(self.along_y, ALONG_Y, ALONG_X).repeat(layers), np.full(upper.size, DOWN)]),
-            size=np.concatenate([self.width.repeat(layers), self.area.repeat(layers - 1)]),
+            size=np.concatenate([self.width.repeat(layers), self.area[upper // layers]]),
             first_distance=np.concatenate([self.first_distance.repeat(layers), thickness[upper] / 2]),
             second_distance=np.concatenate([self.second_distance.repeat(layers), thickness[lower] / 2]),
         )

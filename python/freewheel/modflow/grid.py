@@ -54,8 +54,10 @@ class Grid:
     def _read_aquifer(self) -> Aquifer:
         dis, npf = self._dis, self._model.get_package("npf")
         idomain = self._read(dis.idomain, 1.0)
-        if (idomain < 0).any():
-            raise BadInput(f"not supported: IDOMAIN -1 (vertical pass-through), at {self.name(int(idomain.argmin()))}")
+        if self.kind == "disu" and (idomain < 0).any():
+            raise BadInput(
+                f"DISU has no layers to pass through, but IDOMAIN is -1 at {self.name(int(idomain.argmin()))}"
+            )
         k = self._read(npf.k)
         k22, k33 = (
             k * self._read(data, 1.0) if is_ratio.get_data() else self._read(data, k)
@@ -70,7 +72,7 @@ class Grid:
         else:
             plan, bottom = self._plan(), self._read(dis.botm)
             top = np.column_stack([dis.top.array.ravel(), bottom.reshape(-1, self.shape[0])[:, :-1]]).ravel()
-            area, faces = plan.area.repeat(self.shape[0]), plan.faces(top - bottom)
+            area, faces = plan.area.repeat(self.shape[0]), plan.faces(top - bottom, idomain < 0)
         convertible, storage = self._read(npf.icelltype) != 0, self._storage(top - bottom)
         ground = idomain > 0, top, bottom, area, (k, k22, k33), convertible
         return Aquifer(*ground, faces, self.name, storage, self._formulation())
