@@ -39,7 +39,7 @@ impl Cells {
         let (mut slots, mut has_cells, mut layers) =
             (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
         let (mut column, mut index, mut sign) = (0..0, None, 0.0);
-        for (point, (&id, (columns, _))) in patch.ids.iter().zip(patch.rows()).enumerate() {
+        for (point, (&id, (columns, _))) in patch.cells().iter().zip(patch.rows()).enumerate() {
             if !column.contains(&id) {
                 let (row, across, layer) = grid.cell(id);
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
@@ -120,7 +120,7 @@ impl Reader<'_> {
     /// Sets the cells of one of the plan's columns.
     pub fn read(&mut self, column: usize, cells: &mut [Cell]) {
         let Cells { patch, grid, sign, .. } = self.cells;
-        let (ids, layers) = (&*patch.ids, i64::from(grid.layers));
+        let (ids, layers) = (&**patch.cells(), i64::from(grid.layers));
         for (layer, &point) in self.rows[column * self.width..][..self.width].iter().enumerate() {
             if point == NONE {
                 continue;

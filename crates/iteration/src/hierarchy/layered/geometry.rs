@@ -24,7 +24,7 @@ pub(super) struct Geometry<'a> {
 impl<'a> Geometry<'a> {
     pub fn of(layout: &'a Layout) -> Option<Self> {
         let fits = |grid: &Grid| grid.columns >= FEWEST_COLUMNS && grid.layers as usize <= Frame::MOST_LAYERS;
-        let grid = layout.grid.filter(|grid| layout.symmetric && fits(grid))?;
+        let grid = layout.any_grid().filter(|grid| layout.symmetric && fits(grid))?;
         // A tile ends one place short of a line, so the ring beyond that line is one more than a spacing away.
         let mut bits = WIDEST_SPACING | 1 << layout.overlap.checked_sub(1)?.checked_ilog2()?;
         for block in &layout.blocks {

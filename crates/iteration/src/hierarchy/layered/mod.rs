@@ -59,8 +59,8 @@ impl Layered {
         (reader.is_network && frame.coarse_points().len() <= most_points).then_some(())?;
 
         let point = |&slot: &u32| {
-            let id = patch.ids[reader.row_of(slot)];
-            let (row, column, _) = geometry.grid.cell(id);
+            let (id, cell) = (patch.ids[reader.row_of(slot)], patch.cells()[reader.row_of(slot)]);
+            let (row, column, _) = geometry.grid.cell(cell);
             let neighbour = neighbours.iter().position(|shape| shape.owns([row, column]));
             CoarsePoint { id, owner: neighbour.map_or(patch.block, |k| patch.neighbours[k].block) }
         };
