@@ -218,20 +218,13 @@ def test_recharge_arrays_are_read_with_their_factor_and_layer(build):
 
 
 def test_water_passes_through_a_cell_that_idomain_marks_with_minus_one(build):
-    """The two halves of the outer cells, 5 and 1 thick, give a conductance of 10. The 8 between them count for nothing."""
+    """The two halves of the outer cells, 5 and 1 thick, give a conductance of 10. The 8 between them count for nothing.
+
+    MODFLOW 6 gives these heads too.
+    """
     dis = strip(1, nlay=3, botm=[10.0, 2.0, 0.0], idomain=[[[1]], [[-1]], [[1]]])
     found = heads(build(dis=dis, rcha={"recharge": 0.1}, ghb=[((2, 0, 0), 30.0, 3.0)]))
     assert found == pytest.approx([31.3, np.nan, 31], nan_ok=True)
-    import subprocess, glob
-
-    sim = build(
-        dis=dis,
-        rcha={"recharge": 0.1},
-        ghb=[((2, 0, 0), 30.0, 3.0)],
-        oc={"head_filerecord": "h.hds", "saverecord": [("HEAD", "ALL")]},
-    )
-    subprocess.run("/tmp/mf/modflow6/build/src/mf6", cwd=sim.sim_path)
-    print("MF6", flopy.utils.HeadFile(sim.sim_path / "h.hds").get_data().ravel())
 
 
 def test_a_sudden_rise_spreads_as_the_error_function(build):
