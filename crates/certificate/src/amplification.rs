@@ -21,7 +21,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Hash, Patch};
+use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{Demand, Dominance, Equations, Quantity, Residual, Size};
@@ -114,10 +114,7 @@ impl Equations {
         // An M-matrix is its own, and a copy of it would be as large as all else that a block holds.
         let patch = match compared.clone().all(|(entry, compared)| entry == compared) {
             true => self.patch.clone(),
-            false => Arc::new(Patch {
-                values: compared.map(|(_, compared)| compared).collect(),
-                ..Patch::clone(&self.patch)
-            }),
+            false => Arc::new(self.patch.with_values(compared.map(|(_, compared)| compared).collect())),
         };
         let rhs = self.patch.diagonals().map(f64::abs).collect();
         Self {

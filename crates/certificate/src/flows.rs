@@ -31,8 +31,9 @@ pub(crate) struct FlowSums {
 impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
-        let (mut sums, mut level) = (Self::default(), Vec::new());
-        for (point, ((_, entries), (&rhs, &head))) in patch.rows().zip(rhs.iter().zip(heads)).enumerate() {
+        let (mut sums, mut level, mut rows) = (Self::default(), Vec::new(), patch.cursor());
+        for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
+            let (_, entries) = rows.row(point);
             let flow = match patch.nonlinear_row(point) {
                 None => linear_flow(entries, rhs, head),
                 Some((kind, row)) => {

@@ -7,9 +7,6 @@ use crate::sums::{Row, Sums};
 pub(crate) struct Rows<'a> {
     patch: &'a Patch,
     ids: &'a [u64],
-    starts: &'a [u32],
-    columns: &'a [u32],
-    entries: &'a [f64],
     rhs: &'a [f64],
     /// `x` at the block's own points, and at those next to them.
     own: &'a [f64],
@@ -22,16 +19,16 @@ impl<'a> Rows<'a> {
     pub fn new(patch: &'a Patch, rhs: &'a [f64], own: &'a [f64], outside: &'a [f64]) -> Self {
         // Products of zeros are exact, which lets x = 0 be certified for b = 0.
         let underflow = if own.iter().chain(outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
-        let (ids, starts, columns, entries) = (&*patch.ids, &*patch.starts, &*patch.columns, &*patch.values);
-        Self { patch, ids, starts, columns, entries, rhs, own, outside, underflow }
+        Self { patch, ids: &patch.ids, rhs, own, outside, underflow }
     }
 
     pub fn sums(&self) -> Sums {
         let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         // Apart, so that the loop which a linear job's end waits for calls nothing.
         if self.patch.terms.is_none() {
+            let mut cursor = self.patch.cursor();
             for row in rows {
-                sums.include(self.linear(row));
+                sums.include(self.linear(row, cursor.row(row)));
             }
         } else {
             for row in rows {
@@ -43,7 +40,7 @@ impl<'a> Rows<'a> {
 
     /// `near` is room to work in.
     pub fn any(&self, row: usize, near: &mut Vec<f64>) -> Row {
-        self.nonlinear(row, near).unwrap_or_else(|| self.linear(row))
+        self.nonlinear(row, near).unwrap_or_else(|| self.linear(row, self.patch.row(row)))
     }
 
     /// See [`Kind::reach`](freewheel_model::kind::Kind::reach).
@@ -64,10 +61,8 @@ impl<'a> Rows<'a> {
     }
 
     #[inline(always)]
-    pub fn linear(&self, row: usize) -> Row {
-        let span = self.starts[row] as usize..self.starts[row + 1] as usize;
-        let (id, rhs, columns, entries) =
-            (self.ids[row], self.rhs[row], &self.columns[span.clone()], &self.entries[span]);
+    pub fn linear(&self, row: usize, (columns, entries): (&[u32], &[f64])) -> Row {
+        let (id, rhs) = (self.ids[row], self.rhs[row]);
         let (mut residual, mut magnitude, mut diagonal_at) = (rhs, rhs.abs(), 0);
         for (at, (&column, &entry)) in columns.iter().zip(entries).enumerate() {
             let term = entry * self.x(column);

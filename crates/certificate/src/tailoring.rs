@@ -63,7 +63,7 @@ impl Tailoring {
     pub fn rhs(&self, diagonal: &[f64], outside: &[f64]) -> Vec<f64> {
         let rows = Rows::new(&self.patch, &self.rhs, &self.centre, outside);
         let of_row = |(row, diagonal): (usize, &f64)| {
-            let row = rows.linear(row);
+            let row = rows.linear(row, self.patch.row(row));
             diagonal + (row.residual.abs() + row.rounding) / self.unit
         };
         diagonal[..self.centre.len()].iter().enumerate().map(of_row).collect()

@@ -1,12 +1,13 @@
 //! What every method asks of a patch: its rows as a matrix, and which of its neighbours a unit is.
 
-use freewheel_model::Patch;
+use freewheel_model::{Patch, Sparse};
 use freewheel_numerics::CsrView;
 
 use crate::UnitId;
 
 pub(crate) fn rows_of(patch: &Patch) -> CsrView<'_> {
-    CsrView { width: patch.ids.len(), starts: &patch.starts, columns: &patch.columns, values: &patch.values }
+    let Sparse { starts, columns, values } = patch.sparse();
+    CsrView { width: patch.ids.len(), starts, columns, values }
 }
 
 pub(crate) fn neighbour_index(patch: &Patch, unit: UnitId) -> Option<usize> {

@@ -20,7 +20,7 @@ impl Remedied {
     /// Wraps the block that `make` builds, if the patch has a remedy. Only a method with a coarse level wants pins.
     pub fn wrap(patch: Arc<Patch>, pins: bool, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
         let Some(remedy) = patch.remedy.clone() else { return make(patch) };
-        let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.values.len()), 0.0, 0.0);
+        let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.sparse().values.len()), 0.0, 0.0);
         for (i, &row_scale) in remedy.row_scales.iter().enumerate() {
             let (columns, given) = patch.row(i);
             for (&j, value) in columns.iter().zip(given) {
@@ -33,7 +33,7 @@ impl Remedied {
                 values.push(value);
             }
         }
-        let block = make(Arc::new(Patch { values: values.into(), remedy: None, ..Patch::clone(&patch) }));
+        let block = make(Arc::new(Patch { remedy: None, ..patch.with_values(values) }));
         Box::new(Self { block, remedy, residual_factor: given_size / scaled_size })
     }
 }

@@ -129,6 +129,6 @@ fn a_vertical_coupling_passes_through_inactive_cells() {
     let layout = cut(grid, &Cutting::default(), is_active);
     let stencil = |_, _, layer| if layer == 0 { [0., 0., 0., 2., -1., 0., 0.] } else { [0., 0., -1., 2., 0., 0., 0.] };
     let patch = TilePoints::of_active(&layout, BlockId(0), is_active).patch(stencil);
-    assert_eq!((&*patch.ids, &*patch.columns), (&[0, 3][..], &[0, 1, 0, 1][..]));
+    assert_eq!((&*patch.ids, &*patch.sparse().columns), (&[0, 3][..], &[0, 1, 0, 1][..]));
     patch.fits(&layout).unwrap();
 }

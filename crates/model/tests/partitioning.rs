@@ -137,7 +137,7 @@ fn hubs_and_isolated_rows_leave_the_work_even() {
     let star = graph_system(30_000, (1..30_000).map(|row| (0, row, 1.0)));
     let dust = graph_system(30_000, (0..3_000).map(|row| (row, row * 7 + 3001, 1.0)));
     for system in [star, dust] {
-        let work = |patch: &Patch| 4 * patch.within[0] + patch.starts[patch.own_rows()];
+        let work = |patch: &Patch| 4 * patch.within[0] + patch.sparse().starts[patch.own_rows()];
         let works: Vec<_> = cut(&system, 4).patches.iter().map(work).collect();
         assert!(works.iter().all(|&work| work < works.iter().sum::<u32>() * 3 / 10), "{works:?}");
     }
@@ -176,8 +176,8 @@ fn a_power_law_graph_is_cut_into_even_runs_of_rows_that_import_only_what_they_us
     assert!(layout.overlap == 0 && layout.blocks.is_sorted_by(|a, b| a.span.end == b.span.start));
     for patch in &patches {
         Patch::decode(patch.encode()).unwrap().fits(&layout).unwrap();
-        assert!(patch.columns.len() as u64 * 7 < layout.nonzeros * 5 / 4);
-        let used: BTreeSet<_> = patch.columns.iter().collect();
+        assert!(patch.sparse().columns.len() as u64 * 7 < layout.nonzeros * 5 / 4);
+        let used: BTreeSet<_> = patch.sparse().columns.iter().collect();
         assert_eq!(used.len(), patch.ids.len());
         for (point, &id) in patch.ids[..patch.own_rows()].iter().enumerate() {
             let (columns, values) = patch.row(point);

@@ -3,7 +3,7 @@
 mod common;
 
 use common::{assert_faithful, box_edges, graph_system, three_sites};
-use freewheel_model::{BlockId, Cutting, Gallery, Layout, Patch, Slab, System};
+use freewheel_model::{BlockId, Cutting, Entries, Gallery, Layout, Patch, Slab, Sparse, System};
 use proptest::{collection::vec, prelude::*};
 
 /// Nonsymmetric, often disconnected, with repeated entries.
@@ -50,11 +50,64 @@ fn with<T: bytemuck::Pod + Send>(slab: &Slab<T>, at: usize, value: T) -> Slab<T>
     numbers.into()
 }
 
+fn in_sparse_form(patch: &Patch) -> Patch {
+    Patch { entries: Entries::Sparse(patch.sparse().clone()), ..patch.clone() }
+}
+
+fn rows(patch: &mut Patch) -> &mut Sparse {
+    let Entries::Sparse(rows) = &mut patch.entries else { panic!("the patch is in sparse form") };
+    rows
+}
+
 #[test]
 fn decoding_copies_nothing() {
-    let bytes = a_tile().1.encode();
+    let bytes = in_sparse_form(&a_tile().1).encode();
     let patch = Patch::decode(bytes.clone()).unwrap();
-    assert!(bytes.as_ptr_range().contains(&patch.values.bytes().as_ptr()));
+    assert!(bytes.as_ptr_range().contains(&patch.sparse().values.bytes().as_ptr()));
+}
+
+#[test]
+fn a_symmetric_tile_is_stored_in_under_half_the_bytes_and_read_back_without_being_expanded() {
+    for name in ["basin:side=60", "ragged:side=60"] {
+        let model: Gallery = name.parse().unwrap();
+        let layout = model.layout(&three_sites(), Some(4)).unwrap();
+        // A layout that is not symmetric has its rows made in sparse form.
+        let sparse = model.patch(&Layout { symmetric: false, ..layout.clone() }, BlockId(1));
+        let bytes = model.patch(&layout, BlockId(1)).encode();
+        assert!(2 * bytes.len() < sparse.encode().len(), "{name}");
+
+        let patch = Patch::decode(bytes).unwrap();
+        patch.fits(&layout).unwrap();
+        let (mut cursor, rows) = (patch.cursor(), 0..patch.stored_rows());
+        assert!(rows.clone().chain(rows.rev().step_by(5)).all(|point| cursor.row(point) == sparse.row(point)));
+        assert!(!patch.entries.is_expanded() && patch == sparse);
+    }
+}
+
+#[test]
+fn new_values_keep_a_tiles_form_only_if_they_are_symmetric() {
+    let patch = a_tile().1;
+    let doubled = Vec::from_iter(patch.sparse().values.iter().map(|value| 2.0 * value));
+    let lopsided = with(&doubled.clone().into(), doubled.len() / 9 + 1, -7.0).to_vec();
+    for (values, is_folded) in [(doubled, true), (lopsided, false)] {
+        let changed = patch.with_values(values.clone());
+        assert!(changed.entries.is_expanded() != is_folded && *changed.sparse().values == values);
+    }
+}
+
+#[test]
+fn whichever_byte_of_a_tiles_stencils_is_changed_it_is_refused_or_its_rows_are_sound() {
+    let model: Gallery = "ragged:side=5".parse().unwrap();
+    let layout = Layout { overlap: 1, ..model.layout(&three_sites(), Some(3)).unwrap() };
+    let bytes = model.patch(&layout, BlockId(1)).encode();
+    for (at, change) in (0..bytes.len()).flat_map(|at| [(at, 1), (at, 0x80)]) {
+        let mut damaged = bytes.to_vec();
+        damaged[at] ^= change;
+        if let Ok(patch) = Patch::decode(damaged.into()) {
+            let sparse = Patch::decode(in_sparse_form(&patch).encode()).unwrap();
+            assert!(patch.fits(&layout).is_err() || sparse.fits(&layout).is_ok(), "byte {at}");
+        }
+    }
 }
 
 #[test]
@@ -72,16 +125,19 @@ fn each_broken_promise_of_a_patch_is_named() {
     let damages: [(Damage, &str); 9] = [
         (|patch| patch.within[2] += 1, "points are miscounted"),
         (|patch| patch.ids = with(&patch.ids, 0, 999), "points are out of order"),
-        (|patch| patch.starts = with(&patch.starts, 1, u32::MAX), "entries are miscounted"),
-        (|patch| patch.values = with(&patch.values, 5, f64::NAN), "not finite"),
-        (|patch| patch.values = patch.values.iter().map(|value| value.min(0.0)).collect(), "no diagonal"),
-        (|patch| patch.columns = with(&patch.columns, 0, patch.within[1]), "out of reach"),
+        (|patch| rows(patch).starts = with(&patch.sparse().starts, 1, u32::MAX), "entries are miscounted"),
+        (|patch| rows(patch).values = with(&patch.sparse().values, 5, f64::NAN), "not finite"),
+        (
+            |patch| rows(patch).values = patch.sparse().values.iter().map(|value| value.min(0.0)).collect(),
+            "no diagonal",
+        ),
+        (|patch| rows(patch).columns = with(&patch.sparse().columns, 0, patch.within[1]), "out of reach"),
         (|patch| drop(patch.neighbours.pop()), "no owner"),
         (|patch| patch.neighbours[1].imports = patch.neighbours[0].imports.clone(), "two owners"),
         (|patch| patch.neighbours[0].exports[0] = vec![patch.within[0]].into(), "not its own"),
     ];
     for (damage, complaint) in damages {
-        let mut patch = a_tile().1;
+        let mut patch = in_sparse_form(&a_tile().1);
         damage(&mut patch);
         let error = Patch::decode(patch.encode()).unwrap_err().to_string();
         assert!(error.contains(complaint), "{error}");
@@ -101,6 +157,7 @@ fn a_patch_does_not_fit_another_layout_or_place() {
 
     // The cell two layers down is no face of the top one.
     let below = patch.row(0).0.iter().position(|&column| column == 1).unwrap();
-    let skewed = Patch::decode(Patch { columns: with(&patch.columns, below, 2), ..patch }.encode()).unwrap();
-    assert!(skewed.fits(&layout).is_err());
+    let mut skewed = in_sparse_form(&patch);
+    rows(&mut skewed).columns = with(&patch.sparse().columns, below, 2);
+    assert!(Patch::decode(skewed.encode()).unwrap().fits(&layout).is_err());
 }

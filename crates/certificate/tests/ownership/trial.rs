@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use freewheel_certificate::{Equations, Frozen, Miscut, Residual, Tally, Territory, Void};
-use freewheel_model::{BlockId, BlockInfo, Grid, Hash, Layout, Patch, System, Tile};
+use freewheel_model::{BlockId, BlockInfo, Entries, Grid, Hash, Layout, Patch, System, Tile};
 
 /// Choices, made by the bytes in turn.
 struct Choices<'a>(std::slice::Iter<'a, u8>);
@@ -88,9 +88,7 @@ pub fn diagonal(block: BlockId, ids: Vec<u64>) -> Patch {
         block,
         within: vec![rows, rows],
         ids: ids.into(),
-        starts: (0..=rows).collect(),
-        columns: (0..rows).collect(),
-        values: vec![2.0; rows as usize].into(),
+        entries: Entries::sparse(Vec::from_iter(0..=rows), Vec::from_iter(0..rows), vec![2.0; rows as usize]),
         neighbours: Vec::new(),
         cells: None,
         remedy: None,

@@ -3,7 +3,7 @@
 //! Set-up visits each row's neighbours, and theirs, many times over. If they lie anywhere in memory, waiting for them is
 //! most of its time.
 
-use freewheel_model::{Neighbour, Patch, Slab};
+use freewheel_model::{Entries, Neighbour, Patch, Slab};
 use freewheel_numerics::Csr;
 
 use crate::patches::rows_of;
@@ -57,9 +57,7 @@ pub(super) fn reordered(patch: &Patch) -> (Patch, Vec<u32>) {
         block: patch.block,
         within: patch.within.clone(),
         ids: origins.iter().map(|&point| patch.ids[point as usize]).collect(),
-        starts: rows.starts.into(),
-        columns: rows.columns.into(),
-        values: rows.values.into(),
+        entries: Entries::sparse(rows.starts, rows.columns, rows.values),
         neighbours: patch.neighbours.iter().map(neighbour).collect(),
         cells: None,
         remedy: None,

@@ -30,7 +30,7 @@ impl Rows {
         let flipped_rows: Vec<u32> = (0..a.height() as u32).filter(|&i| is_negative(i as usize)).collect();
         let mut flipped_values = None;
         for &i in &flipped_rows {
-            let values = flipped_values.get_or_insert_with(|| patch.values.to_vec());
+            let values = flipped_values.get_or_insert_with(|| patch.sparse().values.to_vec());
             let entries = a.starts[i as usize] as usize..a.starts[i as usize + 1] as usize;
             values[entries].iter_mut().for_each(|value| *value = -*value);
         }
@@ -38,7 +38,10 @@ impl Rows {
     }
 
     pub fn view(&self) -> CsrView<'_> {
-        CsrView { values: self.flipped_values.as_deref().unwrap_or(&self.patch.values), ..rows_of(&self.patch) }
+        CsrView {
+            values: self.flipped_values.as_deref().unwrap_or(&self.patch.sparse().values),
+            ..rows_of(&self.patch)
+        }
     }
 
     /// The right-hand side that goes with these rows.

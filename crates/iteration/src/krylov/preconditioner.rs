@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::Patch;
+use freewheel_model::{Entries, Patch};
 use freewheel_numerics::{Csr, algebraic::Multigrid};
 
 use crate::{
@@ -101,11 +101,5 @@ fn diffusive_part(patch: &Patch) -> Patch {
         part.push(i as u32, pull.max(diagonal.abs()).copysign(diagonal));
         part.end_row();
     }
-    Patch {
-        starts: part.starts.into(),
-        columns: part.columns.into(),
-        values: part.values.into(),
-        terms: None,
-        ..patch.clone()
-    }
+    Patch { entries: Entries::sparse(part.starts, part.columns, part.values), terms: None, ..patch.clone() }
 }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::Patch;
+use freewheel_model::{Entries, Patch};
 
 use super::{first_values, linearise, relax};
 use crate::{Readiness, Start, Step, Unit, Update, channels::SPREAD, spread::Spread};
@@ -57,8 +57,8 @@ impl Linearised {
         let Self { patch, make_linear, run } = self;
         run.origin = run.spread.on_every_point(patch);
         let (slopes, residual) = linearise(patch, run.start.rhs.as_ref().expect("it has begun"), &run.origin);
-        let (starts, columns, values) = (slopes.starts.into(), slopes.columns.into(), slopes.values.into());
-        let mut linear = make_linear(Arc::new(Patch { starts, columns, values, terms: None, ..Patch::clone(patch) }));
+        let entries = Entries::sparse(slopes.starts, slopes.columns, slopes.values);
+        let mut linear = make_linear(Arc::new(Patch { entries, terms: None, ..Patch::clone(patch) }));
         linear.begin(Start { rhs: Some(residual.into()), guess: None, ..run.start.clone() });
         run.spread.others().for_each(|update| linear.receive(update));
         (run.linear, run.interim) = (Some(linear), Vec::new());

@@ -159,9 +159,10 @@ impl PlainBlock {
         } else if !self.lacks_a_guess() {
             return self.relax_small_world(&b);
         }
-        let (a, own) = (rows_of(&self.patch), self.patch.own_rows());
+        let (own, stored) = (self.patch.own_rows(), self.patch.stored_rows());
         if self.lacks_a_guess() {
-            let interior = (0..own).filter(|&i| a.row(i).0.iter().all(|&j| (j as usize) < own));
+            let mut rows = self.patch.cursor();
+            let interior = (0..own).filter(|&i| rows.row(i).0.iter().all(|&j| (j as usize) < own));
             return gauss_seidel(&self.patch, &b, &mut self.run.x, interior);
         }
         let x = &mut self.run.x;
@@ -171,11 +172,12 @@ impl PlainBlock {
             frozen_slopes::improve(&self.patch, &b, x);
         }
         if self.sweep != Sweep::Multigrid {
-            gauss_seidel(&self.patch, &b, x, (0..a.height()).rev());
+            gauss_seidel(&self.patch, &b, x, (0..stored).rev());
             let residual_squared = gauss_seidel(&self.patch, &b, x, 0..own);
-            gauss_seidel(&self.patch, &b, x, own..a.height());
+            gauss_seidel(&self.patch, &b, x, own..stored);
             return residual_squared;
         }
+        let a = rows_of(&self.patch);
         self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
     }
 
@@ -304,12 +306,12 @@ fn gauss_seidel(patch: &Patch, b: &[f64], x: &mut [f64], rows: impl Iterator<Ite
     if patch.terms.is_some() {
         return nonlinear::relax(patch, b, x, rows);
     }
-    let (a, mut residual_squared) = (rows_of(patch), 0.0);
+    let (mut a, mut residual_squared) = (patch.cursor(), 0.0);
     for i in rows {
-        let (mut residual, mut diagonal) = (b[i], 0.0);
-        for (j, value) in a.entries(i) {
-            residual -= value * x[j];
-            diagonal = if j == i { value } else { diagonal };
+        let ((columns, values), mut residual, mut diagonal) = (a.row(i), b[i], 0.0);
+        for (&j, &value) in columns.iter().zip(values) {
+            residual -= value * x[j as usize];
+            diagonal = if j as usize == i { value } else { diagonal };
         }
         x[i] += residual / diagonal;
         residual_squared += residual * residual;

@@ -106,10 +106,10 @@ impl<'a> Editor<'a> {
     /// A block's edited rows, or `None` if they stay as they are.
     pub fn rows(&self, patch: &Patch) -> Result<Option<Patch>> {
         let (ids, edits) = (&*patch.ids, self.near(patch.block));
-        let mut values = patch.values.to_vec();
-        for (point, ends) in patch.starts.windows(2).enumerate() {
+        let (given, mut values) = (patch.sparse(), patch.sparse().values.to_vec());
+        for (point, ends) in given.starts.windows(2).enumerate() {
             let entries = ends[0] as usize..ends[1] as usize;
-            let (columns, row) = (&patch.columns[entries.clone()], &mut values[entries]);
+            let (columns, row) = (&given.columns[entries.clone()], &mut values[entries]);
             let diagonal = columns.iter().position(|&column| column as usize == point).expect("a row has a diagonal");
             for (bounds, change) in edits.iter().filter(|(bounds, _)| bounds.contains(ids[point])) {
                 match *change {
@@ -131,8 +131,7 @@ impl<'a> Editor<'a> {
         // A pin chooses among the solutions of a singular system, and would change that of any other.
         let unpinned = |remedy: &Remedy| Remedy { pins: Vec::new().into(), ..remedy.clone() };
         let remedy = if self.adds_to_diagonal() { patch.remedy.as_ref().map(unpinned) } else { patch.remedy.clone() };
-        let edited = Patch { values: values.into(), remedy, ..patch.clone() };
-        Ok((edited != *patch).then_some(edited))
+        Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
     }
 
     /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values before a time step.

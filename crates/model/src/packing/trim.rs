@@ -22,8 +22,7 @@ impl Trimmer {
     pub fn new(patch: &Patch) -> Self {
         let of_group = |first: usize| {
             let end = patch.own_rows().min(first + GROUP);
-            let entries = &patch.values[patch.starts[first] as usize..patch.starts[end] as usize];
-            (sum_of_squares(entries) / (end - first) as f64).sqrt()
+            (patch.squares(first..end) / (end - first) as f64).sqrt()
         };
         Self { stiffness: (0..patch.own_rows()).step_by(GROUP).map(of_group).collect() }
     }
@@ -41,12 +40,6 @@ impl Trimmer {
             }
         }
     }
-}
-
-fn sum_of_squares(entries: &[f64]) -> f64 {
-    let (eights, rest) = entries.as_chunks::<8>();
-    let sums = eights.iter().fold([0.0; 8], |sums, eight| std::array::from_fn(|i| sums[i] + eight[i] * eight[i]));
-    rest.iter().map(|entry| entry * entry).chain(sums).sum()
 }
 
 fn power_of_two_below(number: f64) -> f64 {

@@ -3,7 +3,7 @@
 use std::hint::select_unpredictable;
 
 use super::TilePoints;
-use crate::{Grid, Layout, Patch, Remedy, Result, Tile, error::ensure};
+use crate::{Entries, Grid, Layout, Patch, Remedy, Result, Sparse, Tile, error::ensure};
 
 impl Patch {
     /// Checks that a decoded patch is one of this valid layout's.
@@ -36,7 +36,10 @@ impl Patch {
 
     pub(super) fn check(&self) -> Result<()> {
         self.check_points()?;
-        self.check_rows()?;
+        // Stencils were checked as they were opened.
+        if let Entries::Sparse(rows) = &self.entries {
+            self.check_rows(rows)?;
+        }
         self.check_terms()?;
         self.check_remedy()?;
         self.check_neighbours()
@@ -77,8 +80,8 @@ impl Patch {
         Ok(())
     }
 
-    fn check_rows(&self) -> Result<()> {
-        let (ids, starts, columns, values) = (&*self.ids, &*self.starts, &*self.columns, &*self.values);
+    fn check_rows(&self, rows: &Sparse) -> Result<()> {
+        let (ids, starts, columns, values) = (&*self.ids, &*rows.starts, &*rows.columns, &*rows.values);
         ensure!(
             starts.len() == self.within[self.overlap()] as usize + 1
                 && starts[0] == 0
@@ -90,8 +93,8 @@ impl Patch {
         ensure!(values.iter().fold(true, |all, value| all & value.is_finite()), "an entry is not finite");
         match self.ring_before_a_run() {
             // Such a ring may be too large for the cache, and the order of its ids is known without them.
-            Some(before) => self.check_columns(|point| rank_about_a_run(point, self.within[0], before).into()),
-            None => self.check_columns(|point| ids[point as usize]),
+            Some(before) => self.check_columns(rows, |point| rank_about_a_run(point, self.within[0], before).into()),
+            None => self.check_columns(rows, |point| ids[point as usize]),
         }
     }
 
@@ -105,8 +108,8 @@ impl Patch {
     }
 
     /// `rank` orders the points as their row numbers do.
-    fn check_columns(&self, rank: impl Fn(u32) -> u64) -> Result<()> {
-        let (ids, starts, columns, values) = (&*self.ids, &*self.starts, &*self.columns, &*self.values);
+    fn check_columns(&self, rows: &Sparse, rank: impl Fn(u32) -> u64) -> Result<()> {
+        let (ids, starts, columns, values) = (&*self.ids, &*rows.starts, &*rows.columns, &*rows.values);
         for distance in 0..=self.overlap() {
             let reach = self.within[distance + 1];
             for point in self.shell(distance) {

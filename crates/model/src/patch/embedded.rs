@@ -2,7 +2,7 @@
 
 use super::TilePoints;
 use crate::{
-    BlockId, Layout, Patch,
+    BlockId, Entries, Layout, Patch,
     embedding::{Embedding, VACANT},
     matrix::Matrix,
 };
@@ -43,6 +43,10 @@ impl Embedding {
             }
             starts.push(columns.len() as u32);
         }
-        Patch { ids: ids.into(), cells: Some(points.cells.clone()), ..points.with_rows(starts, columns, values) }
+        Patch {
+            ids: ids.into(),
+            cells: Some(points.cells.clone()),
+            ..points.with_entries(Entries::sparse(starts, columns, values))
+        }
     }
 }

@@ -1,7 +1,8 @@
-//! A patch's stored form: its arrays one after another, so that decoding copies nothing.
+//! A patch's stored form: its arrays one after another, so that decoding copies no entry.
 //!
 //! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
-//! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `ids`, `cells` (empty if there are none), `starts`, `columns`, `values`,
+//! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `cells` (empty if there are none), then
+//! the two arrays of [`Stencils`], from which the `ids` follow, or else an empty one, `ids` and the three of [`Sparse`] rows,
 //! then each neighbour's imports and exports, the name of the kind (empty if linear) and any terms' two arrays, and any
 //! remedy's three arrays. Equal patches have equal bytes.
 //!
@@ -11,8 +12,9 @@
 use bytemuck::Pod;
 use bytes::Bytes;
 
+use super::stencils::{Stack, Stencils};
 use crate::{
-    BlockId, Layout, Neighbour, Patch, Remedy, Result, Slab,
+    BlockId, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
     error::{ensure, invalid},
     kind::{self, Terms},
 };
@@ -33,9 +35,13 @@ impl Patch {
         let others = self.neighbours.iter().map(|neighbour| neighbour.block);
         let blocks: Vec<u32> = [self.block].into_iter().chain(others).map(|block| block.0).collect();
         let mut arrays = Vec::from_iter((!annex.is_empty()).then(|| array(annex)));
-        arrays.extend([array(&blocks), array(&self.within), array(&self.ids)]);
-        arrays.push(array(self.cells.as_deref().unwrap_or_default()));
-        arrays.extend([array(&self.starts), array(&self.columns), array(&self.values)]);
+        arrays.extend([array(&blocks), array(&self.within), array(self.cells.as_deref().unwrap_or_default())]);
+        match &self.entries {
+            Entries::Stencils(stencils) => arrays.extend([array(&stencils.stacks), array(&stencils.halves)]),
+            Entries::Sparse(Sparse { starts, columns, values }) => {
+                arrays.extend([array::<Stack>(&[]), array(&self.ids), array(starts), array(columns), array(values)]);
+            }
+        }
         for neighbour in &self.neighbours {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
         }
@@ -73,7 +79,7 @@ impl Patch {
         let is_past_annex = version == VERSION || arrays.next::<u8>().is_some_and(|annex| !annex.is_empty());
         let patch = is_past_annex.then(|| arrays.patch()).flatten();
         let patch = patch.ok_or_else(|| invalid!("a stored patch is cut short or damaged; load the model again"))??;
-        patch.check().map_err(|flaw| invalid!("block {} is damaged ({flaw}); load the model again", patch.block))?;
+        patch.check().map_err(|flaw| damaged(patch.block, flaw))?;
         Ok(patch)
     }
 
@@ -81,6 +87,10 @@ impl Patch {
     pub fn annex(bytes: &Bytes) -> Option<Slab<u8>> {
         bytes.strip_prefix(MAGIC)?.starts_with(&[VERSION_WITH_ANNEX]).then(|| Arrays(bytes.slice(8..)).next())?
     }
+}
+
+fn damaged(block: BlockId, flaw: Error) -> Error {
+    invalid!("block {block} is damaged ({flaw}); load the model again")
 }
 
 /// The bytes still to be read.
@@ -91,8 +101,14 @@ impl Arrays {
         let (blocks, within) = (self.next::<u32>()?, self.next::<u32>()?);
         let (&block, others) = blocks.split_first()?;
         let overlap = within.len().checked_sub(2).filter(|&overlap| overlap <= Layout::MAX_OVERLAP as usize)?;
-        let (ids, cells) = (self.next()?, Some(self.next()?).filter(|cells| !cells.is_empty()));
-        let (starts, columns, values) = (self.next()?, self.next()?, self.next()?);
+        let (cells, stacks) = (Some(self.next()?).filter(|cells| !cells.is_empty()), self.next::<Stack>()?);
+        let (ids, entries) = match stacks.is_empty() {
+            true => (self.next()?, Entries::sparse(self.next()?, self.next()?, self.next()?)),
+            false => match Stencils::open(stacks, self.next()?, &within) {
+                Ok((stencils, ids)) => (ids.into(), Entries::Stencils(stencils.into())),
+                Err(flaw) => return Some(Err(damaged(BlockId(block), flaw))),
+            },
+        };
         let mut shells = || (0..=overlap).map(|_| self.next()).collect::<Option<Vec<_>>>();
         let neighbour = |&block| Some(Neighbour { block: BlockId(block), imports: shells()?, exports: shells()? });
         let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
@@ -106,18 +122,8 @@ impl Arrays {
             true => None,
             false => Some(Remedy { row_scales: self.next()?, column_scales: self.next()?, pins: self.next()? }),
         };
-        let patch = Patch {
-            block: BlockId(block),
-            within: within.to_vec(),
-            ids,
-            cells,
-            starts,
-            columns,
-            values,
-            neighbours,
-            remedy,
-            terms,
-        };
+        let patch =
+            Patch { block: BlockId(block), within: within.to_vec(), ids, cells, entries, neighbours, remedy, terms };
         self.0.is_empty().then_some(Ok(patch))
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, convert::identity, mem::replace};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{BlockId, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, partition::Groups};
+use crate::{BlockId, Entries, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, partition::Groups};
 
 /// The row numbers of one block's points, out to some distance.
 pub(crate) struct GrownPoints {
@@ -81,9 +81,7 @@ impl Partitioned<'_> {
             block,
             within: points.within.clone(),
             ids: points.rows.iter().map(|&row| u64::from(row)).collect(),
-            starts: starts.into(),
-            columns: columns.into(),
-            values: values.into(),
+            entries: Entries::sparse(starts, columns, values),
             neighbours: Vec::new(),
             cells: None,
             remedy: None,

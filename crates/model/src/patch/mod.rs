@@ -2,12 +2,16 @@
 
 mod check;
 mod embedded;
+mod entries;
 mod format;
 mod grown;
 mod outline;
 mod ranged;
+mod stencil_cursor;
+mod stencils;
 mod tiled;
 
+pub use entries::{Cursor, Entries, Sparse};
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
@@ -34,10 +38,7 @@ pub struct Patch {
     pub ids: Slab<u64>,
     /// Each point's number in the layout's [`underlying`](crate::Layout::underlying) grid, if it has one.
     pub cells: Option<Slab<u64>>,
-    /// Compressed sparse rows. A row's entries come in order of row number, with no repeats and a nonzero diagonal.
-    pub starts: Slab<u32>,
-    pub columns: Slab<u32>,
-    pub values: Slab<f64>,
+    pub entries: Entries,
     /// Every block that owns one of the points, and on a grid every other tile as near, in order of id. The relation is
     /// mutual.
     pub neighbours: Vec<Neighbour>,
@@ -72,7 +73,7 @@ impl Patch {
     }
 
     pub fn stored_rows(&self) -> usize {
-        self.starts.len() - 1
+        self.within[self.overlap()] as usize
     }
 
     /// The points at exactly this distance from the block.
@@ -80,27 +81,65 @@ impl Patch {
         distance.checked_sub(1).map_or(0, |nearer| self.within[nearer])..self.within[distance]
     }
 
-    /// The columns and values of one stored row.
-    pub fn row(&self, point: usize) -> (&[u32], &[f64]) {
-        let entries = self.starts[point] as usize..self.starts[point + 1] as usize;
-        (&self.columns[entries.clone()], &self.values[entries])
+    /// Reads rows in whatever form they have. All that the main job does should go by this, and not by [`sparse`](Self::sparse).
+    pub fn cursor(&self) -> Cursor<'_> {
+        self.entries.cursor()
     }
 
-    /// Each stored row in turn, at much less cost than asking for each.
+    /// The rows in sparse form. Stencils are expanded once, which more than trebles the memory that they take.
+    #[inline]
+    pub fn sparse(&self) -> &Sparse {
+        self.entries.expanded()
+    }
+
+    /// The columns and values of one of the [`sparse`](Self::sparse) rows.
+    pub fn row(&self, point: usize) -> (&[u32], &[f64]) {
+        let Sparse { starts, columns, values } = self.sparse();
+        let entries = starts[point] as usize..starts[point + 1] as usize;
+        (&columns[entries.clone()], &values[entries])
+    }
+
+    /// Each of those in turn, at much less cost than asking for each.
     pub fn rows(&self) -> impl Iterator<Item = (&[u32], &[f64])> + Clone {
-        let (columns, values) = (&*self.columns, &*self.values);
-        let spans = self.starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
+        let Sparse { starts, columns, values } = self.sparse();
+        let (columns, values) = (&**columns, &**values);
+        let spans = starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
         spans.map(move |span| (&columns[span.clone()], &values[span]))
+    }
+
+    /// The same patch, with other values for the entries of its sparse rows. It keeps its form if it can.
+    pub fn with_values(&self, values: Vec<f64>) -> Self {
+        let (Sparse { starts, columns, .. }, entries) = (self.sparse(), &self.entries);
+        let folded = if let Entries::Stencils(stencils) = entries { stencils.with_values(&values) } else { None };
+        let sparse = || Entries::sparse(starts.clone(), columns.clone(), values);
+        Self { entries: folded.map_or_else(sparse, |stencils| Entries::Stencils(stencils.into())), ..self.clone() }
+    }
+
+    /// About the sum of the squares of some rows' entries.
+    pub(crate) fn squares(&self, rows: std::ops::Range<usize>) -> f64 {
+        let entries = match &self.entries {
+            Entries::Stencils(stencils) => return stencils.squares(rows),
+            Entries::Sparse(Sparse { starts, values, .. }) => {
+                &values[starts[rows.start] as usize..starts[rows.end] as usize]
+            }
+        };
+        let (eights, rest) = entries.as_chunks::<8>();
+        let sums = eights.iter().fold([0.0; 8], |sums, eight| std::array::from_fn(|i| sums[i] + eight[i] * eight[i]));
+        rest.iter().map(|entry| entry * entry).chain(sums).sum()
     }
 
     /// The diagonal entry of each stored row in turn.
     pub fn diagonals(&self) -> impl Iterator<Item = f64> {
-        self.rows().enumerate().map(|(point, row)| diagonal_of(point, row))
+        let mut rows = self.cursor();
+        (0..self.stored_rows()).map(move |point| diagonal_of(point, rows.row(point)))
     }
 
     /// The diagonal entry of one stored row.
     pub fn diagonal(&self, point: usize) -> f64 {
-        diagonal_of(point, self.row(point))
+        match &self.entries {
+            Entries::Sparse(_) => diagonal_of(point, self.row(point)),
+            Entries::Stencils(stencils) => stencils.halves[point][stencils::DIAGONAL],
+        }
     }
 }
 

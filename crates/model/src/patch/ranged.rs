@@ -6,7 +6,9 @@
 
 use std::ops::Range;
 
-use crate::{BlockId, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, parallel, partition::seams};
+use crate::{
+    BlockId, Entries, Neighbour, Patch, Result, Slab, error::ensure, matrix::Matrix, parallel, partition::seams,
+};
 
 pub(crate) struct Ranges {
     /// Each block's first row, and then the number of rows.
@@ -45,9 +47,7 @@ impl Ranges {
             block,
             within: vec![size, ids.len() as u32],
             ids: ids.into_iter().map(u64::from).collect(),
-            starts: starts.into(),
-            columns: columns.into(),
-            values,
+            entries: Entries::sparse(starts, columns, values),
             neighbours: (0..self.rings.len()).filter_map(|other| self.neighbour(block.index(), other)).collect(),
             cells: None,
             remedy: None,

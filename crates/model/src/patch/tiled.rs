@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use crate::{BlockId, Grid, Layout, Neighbour, Patch, Slab, Tile, grid::Stencil};
+use super::stencils::{NO_STACK, Stack, Stencils};
+use crate::{BlockId, Entries, Grid, Layout, Neighbour, Patch, Slab, Tile, grid::Stencil};
 
 /// The numbering of one tile's points.
 pub struct TilePoints<'a> {
@@ -131,6 +132,42 @@ impl<'a> TilePoints<'a> {
     /// # Panics
     /// If a stencil leads to a cell that is inactive or outside the grid.
     pub fn patch(&self, mut stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Patch {
+        // The terms of a nonlinear row refer to the entries of its sparse form.
+        if !self.layout.symmetric || self.layout.nonlinear.is_some() || self.grid.layers > Stack::MOST_LAYERS {
+            return self.with_entries(self.sparse(stencil));
+        }
+        let mut stencils = Vec::with_capacity(self.stored_ids().len());
+        self.stored_cells().for_each(|(row, column, layer)| stencils.push(stencil(row, column, layer)));
+        self.with_entries(match Stencils::fold(self.stacks(), &stencils) {
+            Some(folded) => Entries::Stencils(folded.into()),
+            None => {
+                let mut stencils = stencils.into_iter();
+                self.sparse(|_, _, _| stencils.next().expect("there is one for each stored cell"))
+            }
+        })
+    }
+
+    fn stacks(&self) -> Slab<Stack> {
+        let all = self.grid.around(self.own, self.layout.overlap + 1);
+        let mut indices = vec![NO_STACK; all.area() as usize];
+        (0..).zip(&self.places).for_each(|(index, place)| indices[all.index(place.row, place.column)] = index);
+        let at = |(row, column)| if all.contains(row, column) { indices[all.index(row, column)] } else { NO_STACK };
+        let stack = |place @ &Place { row, column, ref points }| Stack {
+            top: self.grid.top(row, column),
+            layers: self.layers(place).fold(0, |bits, layer| bits | 1 << layer),
+            points: [points.start, points.end],
+            beside: [
+                (row.wrapping_sub(1), column),
+                (row, column.wrapping_sub(1)),
+                (row, column + 1),
+                (row + 1, column),
+            ]
+            .map(at),
+        };
+        self.places.iter().map(stack).collect()
+    }
+
+    fn sparse(&self, mut stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Entries {
         let rows = self.stored_ids().len();
         let mut starts = Vec::with_capacity(rows + 1);
         let (mut columns, mut values) = (Vec::with_capacity(7 * rows), Vec::with_capacity(7 * rows));
@@ -159,18 +196,16 @@ impl<'a> TilePoints<'a> {
                 starts.push(columns.len() as u32);
             }
         }
-        self.with_rows(starts, columns, values)
+        Entries::sparse(starts, columns, values)
     }
 
-    pub(super) fn with_rows(&self, starts: Vec<u32>, columns: Vec<u32>, values: Vec<f64>) -> Patch {
+    pub(super) fn with_entries(&self, entries: Entries) -> Patch {
         Patch {
             block: self.block,
             within: self.within.clone(),
             ids: self.cells.clone(),
             cells: None,
-            starts: starts.into(),
-            columns: columns.into(),
-            values: values.into(),
+            entries,
             neighbours: self.neighbours(),
             remedy: None,
             terms: None,
@@ -179,6 +214,11 @@ impl<'a> TilePoints<'a> {
 
     /// Whether each entry of a patch with these points leads across a face.
     pub(super) fn has_only_faces(&self, patch: &Patch) -> bool {
+        if let Entries::Stencils(stencils) = &patch.entries {
+            return patch.cells.is_none()
+                && self.grid.layers <= Stack::MOST_LAYERS
+                && self.has_stacks(&stencils.stacks);
+        }
         let (cells, mut rows) = (&*self.cells, patch.rows());
         self.stored_places().all(|place @ &Place { row, column, .. }| {
             let under = self.grid.top(row, column)..self.grid.top(row, column + 1);
@@ -190,6 +230,19 @@ impl<'a> TilePoints<'a> {
                 })
             })
         })
+    }
+
+    /// Whether these stacks, which have the same points, each hold one place and name only the places next to it.
+    fn has_stacks(&self, stacks: &[Stack]) -> bool {
+        let is_of = |stack: &Stack, place: &Place| {
+            stack.top == self.grid.top(place.row, place.column) && stack.points() == place.points
+        };
+        let lie_beside = |(stack, &Place { row, column, .. }): (&Stack, _)| {
+            let [north, west, .., east, south] = self.grid.faces(row, column, 0);
+            let mut sides = stack.beside.into_iter().zip([north, west, east, south]);
+            sides.all(|(index, top)| stacks.get(index as usize).is_none_or(|other| other.top == top))
+        };
+        stacks.iter().zip(&self.places).all(|(stack, place)| is_of(stack, place) && lie_beside((stack, place)))
     }
 
     fn stored_places(&self) -> impl Iterator<Item = &Place> {

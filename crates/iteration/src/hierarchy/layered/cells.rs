@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Grid, Patch};
+use freewheel_model::{Cursor, Grid, Patch};
 use freewheel_numerics::grid::{Cell, Frame, Plan, Shape};
 
 const NONE: u32 = u32::MAX;
@@ -26,6 +26,7 @@ pub(super) struct Cells {
 /// What only set-up needs: the row in each of the frame's slots.
 pub(super) struct Reader<'a> {
     cells: &'a Cells,
+    cursor: Cursor<'a>,
     rows: Vec<u32>,
     width: usize,
     /// Whether all that was read had positive conductances.
@@ -39,13 +40,14 @@ impl Cells {
         let (mut slots, mut has_cells, mut layers) =
             (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
         let (mut column, mut index, mut sign) = (0..0, None, 0.0);
-        for (point, (&id, (columns, _))) in patch.cells().iter().zip(patch.rows()).enumerate() {
+        let mut rows = patch.cursor();
+        for (point, &id) in patch.cells()[..patch.stored_rows()].iter().enumerate() {
             if !column.contains(&id) {
                 let (row, across, layer) = grid.cell(id);
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
                 index = shape.index([row, across]);
             }
-            let (Some(index), 2..) = (index, columns.len()) else {
+            let (Some(index), 2..) = (index, rows.row(point).0.len()) else {
                 slots.push(NONE);
                 continue;
             };
@@ -71,7 +73,7 @@ impl Cells {
         let width = Frame::width(layers);
         let mut rows = vec![NONE; plan.places.len() * width];
         self.placed().for_each(|(point, slot)| rows[slot] = point as u32);
-        Reader { cells: self, rows, width, is_network: true }
+        Reader { cells: self, cursor: self.patch.cursor(), rows, width, is_network: true }
     }
 
     /// The rows that are in the frame, and their slots.
@@ -97,8 +99,10 @@ impl Cells {
     /// `r = b − A x` in double precision, for vectors in the frame's slots. A ring's rows reach beyond those.
     pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
         let value = |j: u32| self.slots.get(j as usize).and_then(|&slot| x.get(slot as usize)).copied().unwrap_or(0.0);
-        for (((columns, entries), &b), &slot) in self.patch.rows().zip(b).zip(&self.slots) {
+        let mut rows = self.patch.cursor();
+        for (point, (&b, &slot)) in b.iter().zip(&self.slots).enumerate() {
             if let Some(r) = r.get_mut(slot as usize) {
+                let (columns, entries) = rows.row(point);
                 *r = (self.sign * columns.iter().zip(entries).fold(b, |r, (&j, entry)| r - entry * value(j))) as f32;
             }
         }
@@ -125,7 +129,7 @@ impl Reader<'_> {
             if point == NONE {
                 continue;
             }
-            let (columns, entries) = patch.row(point as usize);
+            let (columns, entries) = self.cursor.row(point as usize);
             let (id, mut sum, mut sideways, mut least) = (ids[point as usize], 0.0, 0.0, 0.0_f64);
             let (mut diagonal, mut below, mut east, mut south, mut passage) = (0.0, 0.0, 0.0, 0.0, 1);
             for (&j, &entry) in columns.iter().zip(entries) {
