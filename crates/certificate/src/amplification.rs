@@ -107,14 +107,21 @@ impl Equations {
 
     /// `M v = d`. Only signs change, so nothing is rounded.
     pub fn comparison(&self) -> Self {
-        let compared = self.patch.rows().enumerate().flat_map(|(row, (columns, entries))| {
-            let signs = columns.iter().map(move |&column| if column as usize == row { 1.0 } else { -1.0 });
-            entries.iter().zip(signs).map(|(&entry, sign)| (entry, entry.copysign(sign)))
-        });
+        let compared =
+            |row: usize, column: u32, entry: f64| entry.copysign(if column as usize == row { 1.0 } else { -1.0 });
+        let mut rows = self.patch.cursor();
+        let is_unchanged = |row| {
+            let (columns, entries) = rows.row(row);
+            columns.iter().zip(entries).all(|(&column, &entry)| entry == compared(row, column, entry))
+        };
         // An M-matrix is its own, and a copy of it would be as large as all else that a block holds.
-        let patch = match compared.clone().all(|(entry, compared)| entry == compared) {
-            true => self.patch.clone(),
-            false => Arc::new(self.patch.with_values(compared.map(|(_, compared)| compared).collect())),
+        let patch = if (0..self.patch.stored_rows()).all(is_unchanged) {
+            self.patch.clone()
+        } else {
+            let values = self.patch.rows().enumerate().flat_map(|(row, (columns, entries))| {
+                columns.iter().zip(entries).map(move |(&column, &entry)| compared(row, column, entry))
+            });
+            Arc::new(self.patch.with_values(values.collect()))
         };
         let rhs = self.patch.diagonals().map(f64::abs).collect();
         Self {

@@ -75,10 +75,9 @@ impl Weighed {
     pub fn new(equations: Equations) -> Self {
         let patch = &equations.patch;
         let (mut of_rows, mut column_sums) = (Dominance::default(), vec![0.0; patch.within[1] as usize]);
-        for (row, ((columns, entries), diagonal)) in
-            patch.rows().zip(patch.diagonals()).take(patch.own_rows()).enumerate()
-        {
-            let mut sum = 0.0;
+        let mut rows = patch.cursor();
+        for (row, diagonal) in patch.diagonals().take(patch.own_rows()).enumerate() {
+            let ((columns, entries), mut sum) = (rows.row(row), 0.0);
             of_rows.diagonal_sum += diagonal.abs();
             if let Some((kind, equation)) = patch.nonlinear_row(row) {
                 let margin = (kind.margin(equation).max(0.0) / diagonal.abs()).min(1.0);

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_certificate::{
     BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Territory, Tolerance, Void,
 };
-use freewheel_model::{BlockId, Hash, Layout, System};
+use freewheel_model::{BlockId, Gallery, Hash, Layout, SiteShare, System};
 
 const ROWS: usize = 12;
 
@@ -149,4 +149,21 @@ fn a_computed_residual_of_zero_does_not_meet_a_tolerance_below_rounding() {
 #[test]
 fn zero_is_certified_for_a_right_hand_side_of_zero() {
     assert!(certify(Chain::new(1.0, vec![0.0; ROWS]).residual(&[0.0; ROWS]), Tolerance::relative(1e-8)).is_some());
+}
+
+#[test]
+fn a_tile_of_stencils_tallies_to_the_bit_as_its_sparse_rows_do_and_is_not_expanded() {
+    let model: Gallery = "ragged:side=30".parse().unwrap();
+    let layout = model.layout(&SiteShare::equal(["a"]), Some(1)).unwrap();
+    let (block, hash) = (BlockId(0), Hash::of(b""));
+    let [folded, sparse] = [true, false].map(|symmetric| {
+        let patch = Arc::new(model.patch(&Layout { symmetric, ..layout.clone() }, block));
+        let equations =
+            Equations::new(&Territory::of(&layout, block), patch.clone(), hash, model.rhs(&layout, block), hash);
+        let heads = (0..patch.own_rows()).map(|row| (row as f64).sin()).collect();
+        let tally = Frozen::new(equations.balancing_water(true), heads).tally(&BTreeMap::new()).unwrap();
+        assert_eq!(patch.entries.is_expanded(), !symmetric);
+        tally.residual(&layout, &[hash], &[hash]).unwrap()
+    });
+    assert_eq!(folded, sparse);
 }

@@ -63,6 +63,15 @@ fn negative_diagonals_and_inactive_cells_are_solved() {
 }
 
 #[test]
+fn neither_multigrid_on_grids_nor_the_relaxation_that_fills_a_wait_expands_a_patch() {
+    let gallery: Gallery = "ragged:side=64".parse().unwrap();
+    let parts = gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap());
+    assert!(Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-10, 60.0).residual <= 1e-10);
+    Rehearsal::new(&parts, Method::GaussSeidel, FLEET).run_for(0.2);
+    assert!(!parts.patches.iter().any(|patch| patch.entries.is_expanded()));
+}
+
+#[test]
 fn a_ragged_coast_is_solved_in_about_as_many_sweeps_as_the_basin() {
     let [ragged, basin] = ["ragged", "basin"].map(|model| {
         let gallery: Gallery = format!("{model}:side=256").parse().unwrap();

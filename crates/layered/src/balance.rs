@@ -29,7 +29,7 @@ impl Window<'_> {
         let (lengths, mut place) = ([self.grid.rows, self.grid.columns, self.grid.layers], cell);
         let next = |index: u32| index.checked_add_signed(step).filter(|&index| index < lengths[axis]);
         place[axis] = next(cell[axis])?;
-        while axis == 2 && !self.is_active(place) && self.is_passed_through(place) {
+        while axis == 2 && self.ground.is_passed_through(place) {
             place[axis] = next(place[axis])?;
         }
         let other = self.ground.at(place)?;

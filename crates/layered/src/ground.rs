@@ -21,6 +21,7 @@ struct Packed {
     /// NaN if the head is free.
     fixed_head: f64,
     is_active: bool,
+    is_passed_through: bool,
     is_convertible: bool,
 }
 
@@ -41,12 +42,21 @@ impl<'a> Ground<'a> {
                 let (top, bottom) = (above, at(&bottom));
                 above = bottom;
                 if !(at(active) > 0.0) {
-                    ground.cells.push(Packed::default());
+                    ground.cells.push(Packed { is_passed_through: at(active) == -1.0, ..Packed::default() });
                     continue;
                 }
                 let (k, k_vertical, fixed_head) = (at(&k), at(k_vertical), at(&fixed_head));
                 let is_convertible = at(&convertible) > 0.0;
-                let packed = Packed { top, bottom, k, k_vertical, fixed_head, is_active: true, is_convertible };
+                let packed = Packed {
+                    top,
+                    bottom,
+                    k,
+                    k_vertical,
+                    fixed_head,
+                    is_active: true,
+                    is_passed_through: false,
+                    is_convertible,
+                };
                 let cell = [row, column, layer as u32];
                 packed.unpack(ground.widths(cell)).check().map_err(|flaw| aquifer.refuse(cell, flaw))?;
                 ground.cells.push(packed);
@@ -60,6 +70,12 @@ impl<'a> Ground<'a> {
     pub fn at(&self, cell @ [row, column, layer]: Cell) -> Option<groundwater::Cell> {
         let packed = &self.cells[self.tile.index(row, column) * self.aquifer.layers.len() + layer as usize];
         packed.is_active.then(|| packed.unpack(self.widths(cell)))
+    }
+
+    /// Whether the cell is left out, and those above and below it touch instead, as by MODFLOW's IDOMAIN of -1.
+    #[inline(always)]
+    pub fn is_passed_through(&self, [row, column, layer]: Cell) -> bool {
+        self.cells[self.tile.index(row, column) * self.aquifer.layers.len() + layer as usize].is_passed_through
     }
 
     /// Along y and along x.

@@ -134,11 +134,6 @@ impl<'a> Window<'a> {
         self.ground.at(cell).is_some()
     }
 
-    /// Whether the cell is left out, and those above and below it touch instead, as by MODFLOW's IDOMAIN of -1.
-    pub(crate) fn is_passed_through(&self, cell: Cell) -> bool {
-        self.at(&self.fields.active, cell) == -1.0
-    }
-
     /// Whether its right-hand side starts from other heads than the initial ones.
     pub(crate) fn follows_a_step(&self) -> bool {
         self.layout.origin.as_ref().is_some_and(|origin| origin.step > Some(0))

@@ -13,7 +13,7 @@ use freewheel_model::{BlockId, Grid, Hash, Layout, Slab, Tile};
 use super::{Call, Client, escaped};
 use crate::{
     Error, ErrorKind, Result, blocking, hedge,
-    json::{Extent, GetBlock, GetIds, Hashed, Pinned, Place},
+    json::{Extent, GetBlock, GetIds, Hashed, Pinned, Place, Runs},
 };
 
 pub(super) struct Holders {
@@ -72,9 +72,14 @@ impl Holders {
             let line = move |row| grid.top(row, tile.columns.start)..grid.top(row, tile.columns.end);
             return blocking(move || Ok(tile.rows.flat_map(line).collect())).await;
         }
-        let call = Call::get(self.path(block) + "/ids").query(GetIds { hash: self.pinned.blob(block).hash, extent });
-        let fit = move |ids: &Slab<u64>| ids.len() >= info.rows as usize && ids.iter().all(|&id| id < layout.unknowns);
-        self.ask(block, &call.bulk(Bytes::new()), move |bytes| Slab::from_bytes(bytes).filter(&fit)).await
+        let call = Call::get(self.path(block) + "/runs").query(GetIds { hash: self.pinned.blob(block).hash, extent });
+        let accept = move |bytes: Bytes| {
+            postcard::from_bytes::<Runs>(&bytes)
+                .ok()?
+                .ids(layout.unknowns)
+                .filter(|ids| ids.len() >= info.rows as usize)
+        };
+        self.ask(block, &call.bulk(Bytes::new()), accept).await
     }
 
     /// Where these unknowns come among a block's own rows, if this dataset is a model's rows.

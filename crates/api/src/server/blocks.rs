@@ -17,7 +17,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Error, Result, blocking,
-    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place},
+    json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, Runs},
 };
 
 /// A client that stalls in mid-block must give up its turn.
@@ -31,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(block))
         .routes(routes!(pick))
         .routes(routes!(ids))
+        .routes(routes!(runs))
         .routes(routes!(positions))
         .routes(routes!(check))
         .routes(routes!(findings))
@@ -89,6 +90,16 @@ async fn pick(State(gateway): Worker, Path(at): BlockPath, Query(of): Query<Hash
 async fn ids(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetIds>) -> Result<Bytes> {
     let _turn = gateway.turns.acquire().await;
     Ok(row_ids(&gateway, name(at, get.hash), get.extent).await?.bytes().clone())
+}
+
+/// The same as runs of consecutive numbers, in far fewer bytes. The body is binary, and private to a release of Freewheel.
+#[utoipa::path(get, path = "/v1/datasets/{dataset}/blocks/{block}/runs", tag = "transfer",
+    params(("dataset" = u64, Path), ("block" = u32, Path), GetIds),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn runs(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetIds>) -> Result<Vec<u8>> {
+    let _turn = gateway.turns.acquire().await;
+    let ids = row_ids(&gateway, name(at, get.hash), get.extent).await?;
+    blocking(move || postcard::to_stdvec(&Runs::of(&ids)).map_err(Error::invalid)).await
 }
 
 pub(super) async fn row_ids(gateway: &Gateway, rows: BlobName, extent: Extent) -> Result<Slab<u64>> {

@@ -79,7 +79,8 @@ impl Rehearsal {
             let product = |(columns, entries): (&[u32], &[f64])| {
                 columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()
             };
-            (0..own.len()).map(|i| (b[i] - product(patch.row(i))).powi(2)).sum()
+            let mut rows = patch.cursor();
+            (0..own.len()).map(|i| (b[i] - product(rows.row(i))).powi(2)).sum()
         };
         let squares: Vec<f64> = patches.par_iter().zip(&values).zip(&self.rhs).map(squared).collect();
         squares.iter().sum::<f64>().sqrt() / self.load()

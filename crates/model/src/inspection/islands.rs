@@ -57,7 +57,9 @@ impl Pieces {
         let points = patch.within[1] as usize;
         let (mut forest, mut column_sums) = (Forest::new(points), vec![0.0; points]);
         let (mut sums_to_zero, mut diagonals) = (Vec::new(), Vec::new());
-        for (row, (columns, entries)) in patch.rows().take(patch.own_rows()).enumerate() {
+        let mut rows = patch.cursor();
+        for row in 0..patch.own_rows() {
+            let (columns, entries) = rows.row(row);
             let (mut root, mut diagonal) = (forest.root(row), 0.0);
             for (&column, &entry) in columns.iter().zip(entries).filter(|&(_, &entry)| entry != 0.0) {
                 root = forest.join_root(root, column as usize);

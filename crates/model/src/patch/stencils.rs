@@ -78,17 +78,34 @@ pub(super) fn bits(mut mask: u64) -> impl Iterator<Item = u64> {
 }
 
 impl Stencils {
-    /// Folds the stencil of each stored row. `None` unless that loses nothing, as it does if they are not symmetric.
-    pub(super) fn fold(stacks: Slab<Stack>, stencils: &[Stencil]) -> Option<Self> {
-        let (rows, points) = (stencils.len() as u32, stacks.last()?.points[1] as usize);
-        let mut halves = Vec::with_capacity(points);
-        halves.extend(stencils.iter().map(|&[.., diagonal, below, east, south]| [diagonal, below, east, south]));
+    /// Folds the stencil of each stored row. It gives them back if that would lose anything, as when they are not symmetric.
+    pub(super) fn fold(stacks: Slab<Stack>, stencils: impl Iterator<Item = Stencil>) -> Result<Self, Vec<Stencil>> {
+        let points = stacks.last().map_or(0, |stack| stack.points[1] as usize);
+        let (mut earlier, mut halves) = (Vec::with_capacity(points), Vec::with_capacity(points));
+        stencils.for_each(|[north, west, above, half @ ..]| {
+            earlier.push([north, west, above]);
+            halves.push(half);
+        });
         halves.resize(points, [0.0; 4]);
+        match Self::match_up(&stacks, &earlier, &mut halves) {
+            Some(()) => {
+                Ok(Self { stacks, halves: halves.into(), rows: earlier.len() as u32, expansion: OnceLock::new() })
+            }
+            None => Err(Vec::from_iter(
+                earlier.into_iter().zip(halves).map(|([a, b, c], [d, e, f, g])| [a, b, c, d, e, f, g]),
+            )),
+        }
+    }
+
+    /// Finds each row's `earlier` entries among the halves, or puts them there if the other cell's row is not stored.
+    fn match_up(stacks: &[Stack], earlier: &[[f64; 3]], halves: &mut [Half]) -> Option<()> {
+        let rows = earlier.len() as u32;
         for stack in stacks.iter().take_while(|stack| stack.points[0] < rows) {
             let beside = stack.beside.map(|index| stacks.get(index as usize));
             for (point, bit) in stack.points().zip(bits(stack.layers)) {
                 let [north, west, east, south] = beside.map(|stack| stack?.point_in(bit));
-                let [to_north, to_west, to_above, _, to_below, to_east, to_south] = stencils[point as usize];
+                let ([to_north, to_west, to_above], [_, to_below, to_east, to_south]) =
+                    (earlier[point as usize], halves[point as usize]);
                 let above = (point > stack.points[0]).then(|| point - 1);
                 for (other, slot, value) in [(north, SOUTH, to_north), (west, EAST, to_west), (above, BELOW, to_above)]
                 {
@@ -102,7 +119,7 @@ impl Stencils {
                 onward.iter().all(|&(leads_to_a_cell, value)| leads_to_a_cell || value == 0.0).then_some(())?;
             }
         }
-        Some(Self { stacks, halves: halves.into(), rows, expansion: OnceLock::new() })
+        (rows > 0).then_some(())
     }
 
     /// Takes stored arrays, and checks that they give sound rows for a patch with so many points `within` each distance.
@@ -146,8 +163,7 @@ impl Stencils {
     pub(super) fn with_values(&self, values: &[f64]) -> Option<Self> {
         let (mut cursor, mut values) = (self.cursor(), values.iter().copied());
         let mut replace = |old: f64| if old == 0.0 { 0.0 } else { values.next().expect("there is one for each entry") };
-        let stencils = Vec::from_iter((0..self.rows).map(|point| cursor.stencil(point).1.map(&mut replace)));
-        Self::fold(self.stacks.clone(), &stencils)
+        Self::fold(self.stacks.clone(), (0..self.rows).map(|point| cursor.stencil(point).1.map(&mut replace))).ok()
     }
 
     /// About the sum of the squares of some rows' entries.

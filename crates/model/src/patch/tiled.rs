@@ -136,11 +136,10 @@ impl<'a> TilePoints<'a> {
         if !self.layout.symmetric || self.layout.nonlinear.is_some() || self.grid.layers > Stack::MOST_LAYERS {
             return self.with_entries(self.sparse(stencil));
         }
-        let mut stencils = Vec::with_capacity(self.stored_ids().len());
-        self.stored_cells().for_each(|(row, column, layer)| stencils.push(stencil(row, column, layer)));
-        self.with_entries(match Stencils::fold(self.stacks(), &stencils) {
-            Some(folded) => Entries::Stencils(folded.into()),
-            None => {
+        let stencils = self.stored_cells().map(|(row, column, layer)| stencil(row, column, layer));
+        self.with_entries(match Stencils::fold(self.stacks(), stencils) {
+            Ok(folded) => Entries::Stencils(folded.into()),
+            Err(stencils) => {
                 let mut stencils = stencils.into_iter();
                 self.sparse(|_, _, _| stencils.next().expect("there is one for each stored cell"))
             }
