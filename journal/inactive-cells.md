@@ -48,3 +48,42 @@ sea between. More weight on that tile's squares only moves the cut, and the sliv
 an oblong tile now counts as a little dearer. **And it cheated the sites** when it could move their border to any strait: one got 58% of its share. The border may now move by less than a block's weight.
 
 Three sites meet in a T, and no longer lie in bands, so each link carries a third to a half of the width and not all of it. A full box is still cut into bands and strips, as before.
+
+## Finding the grid when the inactive cells were removed
+
+MODFLOW numbers only its active cells, so the matrix that it exports has no fixed distances from the diagonal, and went to the graph partitioner and the algebraic hierarchy.
+
+The rows keep the user's numbers, and each patch lists the cell of each point. A full grid that is numbered layer by layer is now just one more such matrix. It used to have a transposed
+copy of each patch, and that code is gone, since the multigrid reads cells in any order. No certificate reads the cells, and they are checked against every entry, so a wrong guess costs only time.
+
+Only the order of the rows is used, never the values. Draw each coupling as an arc between its row numbers. Arcs along one axis never nest, and enclose only those along faster axes, whatever cells are
+missing. So the depth of the nest under an arc names its axis. Union-find with offsets then gives each row a place on the map, by the sure arcs first. Layers come last, from which sheets lie on which, so
+a coupling that skips a layer needs no rule of its own. Islands and fixed heads are set side by side, wherever there is room.
+
+Of 30 coasts from the gallery's `ragged` at side 200, these many were recognised with 95% of the rows in their true layers:
+
+| Order | As it is | One layer | Wide margins of one layer | Layers that pinch out | Barriers | Fixed heads |
+| --- | --- | --- | --- | --- | --- | --- |
+| Layer by layer, as in MODFLOW | 30 | 30 | 30 | 30 | 30 | 30 |
+| Column by column, as ours | 30 | 30 | 30 | 21 | 29 | 30 |
+
+Column by column, a run of rows that ends at the coast may go down a cliff or out along a cape of one layer, and the pattern alone cannot say which. At side 48, always guessing *down* recognised 9 of the 30 with wide margins, and
+always guessing *east* 21 of those that pinch out. We try one and then the other, so only a coast that needs both is missed. It is then cut by its graph, unless the user gives `--cells`.
+
+## Four numbers a cell
+
+Leaving out the inactive cells brought the province from 680 bytes a cell to about 500, and the mark was 350. The largest item was the stored patch itself: 91 bytes for each of its rows, and 1.3 to 1.4 rows for each that it owns.
+
+A symmetric tile now keeps four numbers for each cell, and for each column its active layers and the columns beside it. That is also the form in memory, since storing it compactly and expanding it on arrival would have
+saved no memory at all. Whatever the main job does reads rows through a cursor, which gives back the very bits of the sparse rows, so the certificate's arithmetic is unchanged. Other methods ask for sparse rows, and the patch is then
+expanded once. Tests hold that the main job never does.
+
+One block of the basin, of 253,000 cells. Best of 15, on a loaded machine:
+
+| | Bytes for each own cell | Hash, decode and check | A product with the own rows |
+| --- | --- | --- | --- |
+| Sparse rows | 124 | 13.5 ms | 1.5 ms |
+| Stencils, each neighbour found by counting bits | 52 | | 6.3 ms, against 2.3 in the same run |
+| **Stencils, with a short cut where five columns have the same layers** | 52 | 5.4 ms | 2.2 ms |
+
+The first cursor would have cost a block some 40 ms in a job, for the nine or so times that its rows are read. A nonlinear tile stays sparse, because its terms refer to its entries, and so does a tile of a plain matrix with cells of its own.

@@ -1,6 +1,6 @@
 //! Finding the grid in a matrix whose inactive cells were removed, and whose other cells kept their order.
 //!
-//! The couplings' [directions](super::directions) fix each row's place on the map, relative to the rows that it is
+//! The couplings' [directions] fix each row's place on the map, relative to the rows that it is
 //! connected with. Rows that are connected sideways form a *sheet*, and each sheet goes one layer below the deepest that lies on
 //! it, which also finds the cells that water passes through. Islands are set side by side. This need not be the user's very grid.
 
