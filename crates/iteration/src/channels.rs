@@ -14,6 +14,8 @@ pub(crate) const STANDING: Channel = Channel::Start(3);
 pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
 /// An occasion, and then a top's offer or a parent's coarse values for it.
 pub(crate) const ACCORD: Channel = Channel::Start(5);
+/// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
+pub(crate) const REVISION: Channel = Channel::Start(6);
 
 /// A stored vector that is being [spread](crate::spread) before the run proper.
 pub(crate) const SPREAD: Channel = Channel::Start(15);

@@ -23,6 +23,8 @@ const LARGE_FLOW: u64 = 500_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Method {
+    /// The grid's tiers on a nonlinear system as it is: each block takes its own slopes as it goes.
+    NonlinearTiers,
     /// The tiers, on a hierarchy that knows the system to be a layered grid.
     GridTiers,
     /// The tiers, on aggregates that follow a flow.
@@ -53,7 +55,8 @@ pub struct Role {
 }
 
 impl Method {
-    pub const ALL: [Method; 7] = [
+    pub const ALL: [Method; 8] = [
+        Method::NonlinearTiers,
         Method::GridTiers,
         Method::FlowTiers,
         Method::Tiers,
@@ -65,6 +68,7 @@ impl Method {
 
     pub fn name(self) -> &'static str {
         match self {
+            Method::NonlinearTiers => "nonlinear-tiers",
             Method::GridTiers => "grid-tiers",
             Method::FlowTiers => "flow-tiers",
             Method::Tiers => "tiers",
@@ -88,18 +92,24 @@ impl Method {
         if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
-        [grid, flow].into_iter().chain(bolder).flatten().chain([Method::Krylov, Method::GaussSeidel]).collect()
+        let nonlinear = grid.and(layout.nonlinear.as_ref()).map(|_| Method::NonlinearTiers);
+        [nonlinear, grid, flow]
+            .into_iter()
+            .chain(bolder)
+            .flatten()
+            .chain([Method::Krylov, Method::GaussSeidel])
+            .collect()
     }
 
     /// Whether a block may sweep seldom and hold up nobody: no round waits for it, and a coarse level carries news past it.
     pub fn lets_blocks_rest(self) -> bool {
-        matches!(self, Self::GridTiers | Self::FlowTiers | Self::Tiers)
+        matches!(self, Self::NonlinearTiers | Self::GridTiers | Self::FlowTiers | Self::Tiers)
     }
 
     /// Whether a run of the method is only one step of Newton's, and its set-up good for no other.
     pub fn linearises(self, layout: &Layout) -> bool {
         let relaxes = self == Method::GaussSeidel || self == Method::Plain && contracts(layout);
-        layout.nonlinear.is_some() && !relaxes
+        layout.nonlinear.is_some() && !relaxes && self != Method::NonlinearTiers
     }
 
     /// Whether a run must begin again when a unit is lost. Its successor then reports [`Step::Unsuited`](crate::Step).
@@ -151,9 +161,9 @@ impl Method {
                 let preconditioner = Method::best_tiers(&layout).tiered_block(&layout, Arc::clone(&patch), parent());
                 Box::new(LockstepBlock::new(patch, preconditioner, parent()))
             }
-            (Method::Lockstep, None) => Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id), &tree())),
+            (Method::Lockstep, None) => Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id, false), &tree())),
             (_, Some(patch)) => Box::new(self.tiered_block(&layout, patch, parent())),
-            (_, None) => Box::new(UpperUnit::new(&layout, id)),
+            (_, None) => Box::new(UpperUnit::new(&layout, id, layout.nonlinear.is_some() && !self.linearises(&layout))),
         }
     }
 
@@ -163,7 +173,7 @@ impl Method {
 
     fn tiered_block(self, layout: &Arc<Layout>, patch: Arc<Patch>, parent: UnitId) -> TieredBlock {
         let set_up = match self {
-            Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
+            Method::NonlinearTiers | Method::GridTiers => layered::set_up(Arc::clone(layout), Arc::clone(&patch)),
             Method::FlowTiers => aggregated::set_up(layout, Arc::clone(&patch)),
             _ if network::suits(layout) => network::set_up(layout, Arc::clone(&patch)),
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
@@ -172,7 +182,7 @@ impl Method {
     }
 
     fn is_tiered(self) -> bool {
-        matches!(self, Method::GridTiers | Method::FlowTiers | Method::Tiers | Method::Lockstep)
+        !matches!(self, Method::Plain | Method::Krylov | Method::GaussSeidel)
     }
 }
 

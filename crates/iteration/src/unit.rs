@@ -57,12 +57,16 @@ impl Channel {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Payload {
-    /// On a live channel between sites, these may arrive off by a small fraction of their latest change.
+    /// On a live channel between sites, these may arrive off by a small fraction of the latest change in their
+    /// [group](Payload::GROUP).
     Values(Slab<f64>),
     Bytes(Bytes),
 }
 
 impl Payload {
+    /// So many consecutive values are rounded by one scale.
+    pub const GROUP: usize = 64;
+
     pub(crate) fn encode(message: &impl Serialize) -> Self {
         Self::Bytes(postcard::to_stdvec(message).expect("a message can be written to memory").into())
     }

@@ -61,10 +61,13 @@ pub struct CoarsePart {
     /// The block's numbering of coarse points, in any order: all that it owns, that its patch and ring interpolate
     /// from, or that its share or its entries touch. Shares and coarse values have one number for each.
     pub points: Vec<CoarsePoint>,
-    /// `(row, column, value)` in that numbering. Summed over all blocks they are `PᵀA P`, in double precision, for the
+    /// In that numbering. Summed over all blocks they are `PᵀA P`, in double precision, for the
     /// very `P` that the blocks apply. Any split will do, such as whole rows or `P[own]ᵀ A[own] P`.
-    pub entries: Vec<(u32, u32, f64)>,
+    pub entries: Entries,
 }
+
+/// A matrix as `(row, column, value)`, in any order. Repeats are summed.
+pub type Entries = Vec<(u32, u32, f64)>;
 
 /// A block's detail on its patch, and the multigrid cycle that improves it.
 pub trait Hierarchy: Send {
@@ -73,6 +76,10 @@ pub trait Hierarchy: Send {
 
     /// Sets `d = x − P u` on the patch, and to exactly 0 at coarse points. `x` has a value for each stored row.
     fn start_from(&mut self, x: &[f64], u: &[f64]);
+
+    /// Tells a successor, after `begin`, where the coarse values stand. A linear system need not know until it relaxes, but
+    /// a nonlinear one should take its first slopes at `P u`.
+    fn start_from_coarse(&mut self, _u: &[f64]) {}
 
     /// Takes what the patch's `neighbour`-th neighbour [exported](Self::export), unless it has the wrong length. Until
     /// then, that part of the ring has no detail.
@@ -93,7 +100,16 @@ pub trait Hierarchy: Send {
     fn export(&self, neighbour: usize) -> Vec<f64>;
 
     /// `Pᵀ(b_own − A[:, own] d_own)`. Asked for after `begin`, after `start_from`, and after nearly every `relax`.
+    ///
+    /// A nonlinear system's has two halves: the restricted residual `Pᵀ(b − f(x))` of the own rows, and then the coarse
+    /// values that `x` stands for.
     fn share(&mut self) -> Vec<f64>;
+
+    /// The entries of the [`CoarsePart`] for a nonlinear system's present slopes, if they have changed since they were
+    /// last asked for. Asked for after each `share`, and always given after the first of a run.
+    fn revision(&mut self) -> Option<Entries> {
+        None
+    }
 
     /// `d + P u` on the own rows.
     fn values(&mut self, u: &[f64]) -> Vec<f64>;

@@ -13,10 +13,15 @@ use std::collections::BTreeMap;
 
 use freewheel_model::Slab;
 
-use super::brake::Brake;
+use super::{
+    brake::Brake,
+    revision::{Revision, Revisions},
+    sketch::SketchedMatrix,
+};
 use crate::{
     Channel, Payload, UnitId, Update,
-    channels::{ACCORD, GUESS, LAST_CHANGE, STANDING},
+    channels::{ACCORD, GUESS, LAST_CHANGE, REVISION, STANDING},
+    hierarchy::Entries,
 };
 
 /// A successor has settled when its values change less than its predecessor's did, or than its neighbours' rings do. If
@@ -58,6 +63,9 @@ pub(super) struct Heard {
     /// Empty if it has no guess.
     pub guess: Option<Slab<f64>>,
     pub standing: Option<Standing>,
+    /// Its revisions of its part of the matrix, and this unit's to it.
+    pub revisions_in: Revisions,
+    pub revisions_out: Revisions,
     accord: Option<Slab<f64>>,
     /// Whether it has spoken since the last sweep that counted towards settling.
     has_answered: bool,
@@ -91,16 +99,22 @@ impl Contact {
         self.run.unsent = Some(values.into());
     }
 
+    /// Offers its unread revision, if any, to `adopt`. Returns whether that was taken, and with it a share.
+    pub fn read_revision(&mut self, adopt: impl FnOnce(Entries) -> bool) -> bool {
+        let share = self.length.and_then(|length| self.run.revisions_in.read(length, adopt));
+        share.map(|share| self.run.hear(share)).is_some()
+    }
+
     /// How much what is being said to it differs from the last time that this was asked.
     fn change(&mut self) -> f64 {
         let before = std::mem::replace(&mut self.run.said_before, self.run.unsent.clone());
         before.zip(self.run.unsent.as_ref()).map_or(f64::INFINITY, |(old, new)| mean_square_change(&old, new))
     }
 
-    /// What it has said for this occasion, if that is as long as so many of its usual messages.
-    pub fn accord(&self, occasion: u64, parts: usize) -> Option<&[f64]> {
+    /// What it has said for this occasion, if that is `extra` values longer than its usual messages.
+    pub fn accord(&self, occasion: u64, extra: usize) -> Option<&[f64]> {
         let (&said_for, values) = self.run.accord.as_ref()?.split_first()?;
-        (said_for == occasion as f64 && values.len() == parts * self.length?).then_some(values)
+        (said_for == occasion as f64 && values.len() == self.length? + extra).then_some(values)
     }
 
     pub fn has_spoken(&self) -> bool {
@@ -109,6 +123,13 @@ impl Contact {
 
     pub fn is_waiting(&self) -> bool {
         self.run.standing == Some(Standing::Waiting)
+    }
+}
+
+impl Heard {
+    fn hear(&mut self, values: Slab<f64>) {
+        self.former = self.values.replace(values).filter(|_| self.standing == Some(Standing::UnderWay));
+        (self.is_fresh, self.has_answered, self.is_in_round) = (true, true, true);
     }
 }
 
@@ -122,6 +143,8 @@ pub(super) struct Circle {
     is_cold: bool,
     /// Only on a symmetric system. Along a flow, a residual may well grow for many rounds.
     brake: Option<Brake>,
+    /// The shares that it hears are those of a nonlinear system.
+    hears_revisions: bool,
 }
 
 struct Settling {
@@ -134,10 +157,19 @@ struct Settling {
 }
 
 impl Circle {
-    pub fn new(contacts: Vec<Contact>, is_symmetric: bool) -> Self {
+    pub fn new(contacts: Vec<Contact>, is_symmetric: bool, hears_revisions: bool) -> Self {
         let brake = is_symmetric.then(Brake::default);
         let index = contacts.iter().enumerate().map(|(i, contact)| (contact.unit, i)).collect();
-        Self { contacts, index, standing: Standing::Waiting, announced: None, settling: None, is_cold: false, brake }
+        Self {
+            contacts,
+            index,
+            standing: Standing::Waiting,
+            announced: None,
+            settling: None,
+            is_cold: false,
+            brake,
+            hears_revisions,
+        }
     }
 
     pub fn begin(&mut self, late: bool, is_cold: bool) {
@@ -158,8 +190,16 @@ impl Circle {
     }
 
     pub fn receive(&mut self, update: Update) {
-        let (Some(i), Payload::Values(values)) = (self.position(update.peer), update.payload) else { return };
+        let Some(i) = self.position(update.peer) else { return };
         let Contact { inbound, length, run, .. } = &mut self.contacts[i];
+        let is_revised = self.hears_revisions && *inbound == Channel::Share;
+        let values = match (update.channel, update.payload) {
+            (REVISION, Payload::Bytes(message)) if is_revised => return run.revisions_in.receive_revision(message),
+            (Channel::Share, Payload::Values(marked)) if is_revised => run.revisions_in.receive_share(&marked),
+            (_, Payload::Values(values)) => Some(values),
+            (_, Payload::Bytes(_)) => None,
+        };
+        let Some(values) = values else { return };
         match update.channel {
             GUESS => run.guess = Some(values),
             STANDING if *values == [0.0] || *values == [-1.0] => {
@@ -180,11 +220,19 @@ impl Circle {
                 {
                     settling.stir = settling.stir.max(mean_square_change(old, &values));
                 }
-                run.former = run.values.replace(values).filter(|_| run.standing == Some(Standing::UnderWay));
-                (run.is_fresh, run.has_answered, run.is_in_round) = (true, true, true);
+                run.hear(values);
             }
             _ => {}
         }
+    }
+
+    /// Leaves a revised matrix for [`Circle::flush`], which sends it with the next share.
+    pub fn revise(&mut self, matrix: &SketchedMatrix) {
+        let revision = Revision::new(matrix);
+        let readers = self.contacts.iter_mut().filter(|contact| contact.outbound == Channel::Share);
+        readers.for_each(|contact| contact.run.revisions_out.revise(revision.clone()));
+        // While switches turn, a residual that does not fall is no sign of having settled.
+        self.settling.iter_mut().for_each(|settling| settling.least_residual_squared = f64::INFINITY);
     }
 
     pub fn is_under_way(&self) -> bool {
@@ -255,6 +303,8 @@ impl Circle {
                 values = brake.restrain(contact.run.sent.as_ref(), values);
                 contact.run.sent = Some(values.clone());
             }
+            let (revision, values) = contact.run.revisions_out.send(values);
+            publish.extend(revision.map(|payload| Update { peer: contact.unit, channel: REVISION, payload }));
             publish.push(Update::values(contact.unit, contact.outbound, values));
         }
         for Contact { unit, run, .. } in &mut self.contacts {

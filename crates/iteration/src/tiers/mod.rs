@@ -17,6 +17,8 @@
 mod block;
 mod brake;
 mod circle;
+mod revision;
+mod sketch;
 mod tree;
 mod upper;
 

@@ -13,7 +13,7 @@ const LARGE: u64 = 2_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Outcome {
-    /// `‖b − A x‖₂ / ‖b‖₂`, recomputed from the blocks' values.
+    /// `‖b − f(x)‖₂ / ‖b‖₂`, recomputed from the blocks' values.
     pub residual: f64,
     pub seconds: f64,
     /// When the last block made its first sweep.
@@ -65,6 +65,11 @@ impl Rehearsal {
     }
 
     pub fn residual(&mut self) -> f64 {
+        self.residuals_of_blocks().iter().map(|residual| residual * residual).sum::<f64>().sqrt()
+    }
+
+    /// The norm on each block's own rows, over that of the whole right-hand side.
+    pub fn residuals_of_blocks(&mut self) -> Vec<f64> {
         let (values, patches) = (self.values(), &self.patches);
         let squared = |((patch, own), b): ((&Arc<Patch>, &Slab<f64>), &Slab<f64>)| {
             let mut x = own.to_vec();
@@ -76,14 +81,20 @@ impl Rehearsal {
                     x[here as usize] = values[other][there as usize];
                 }
             }
-            let product = |(columns, entries): (&[u32], &[f64])| {
-                columns.iter().zip(entries).map(|(&j, a)| a * x[j as usize]).sum::<f64>()
-            };
             let mut rows = patch.cursor();
-            (0..own.len()).map(|i| (b[i] - product(rows.row(i))).powi(2)).sum()
+            let mut value = |i: usize| {
+                let (columns, entries) = rows.row(i);
+                let near = columns.iter().map(|&j| x[j as usize]);
+                match patch.nonlinear_row(i) {
+                    Some((kind, row)) => kind.value(row, &Vec::from_iter(near)).value(),
+                    None => near.zip(entries).map(|(x, a)| a * x).sum(),
+                }
+            };
+            (0..own.len()).map(|i| (b[i] - value(i)).powi(2)).sum()
         };
         let squares: Vec<f64> = patches.par_iter().zip(&values).zip(&self.rhs).map(squared).collect();
-        squares.iter().sum::<f64>().sqrt() / self.load()
+        let load = self.load();
+        squares.into_iter().map(|square| square.sqrt() / load).collect()
     }
 
     fn blocks(&self) -> impl Iterator<Item = &Member> {

@@ -12,7 +12,7 @@ pub mod groundwater;
 mod rounded;
 mod terms;
 
-use std::sync::RwLock;
+use std::{ops::Range, sync::RwLock};
 
 pub use rounded::Rounded;
 use serde::{Deserialize, Serialize};
@@ -59,6 +59,20 @@ pub trait Kind: Sync {
         self.slopes(row, x, derivatives);
     }
 
+    /// Sets the [slopes](Kind::slopes), whatever they come as, and returns `fᵢ(x)` with no bound on its rounding. Blocks do
+    /// this often, so it may be worth doing both in one pass.
+    fn linearise(&self, row: Row, x: &[f64], slopes: &mut [f64]) -> f64 {
+        slopes.fill(0.0);
+        self.slopes(row, x, slopes);
+        self.value(row, x).value()
+    }
+
+    /// The values around `own` that the own unknown may take with no slope changing by more than about a tenth, and with
+    /// nothing to [restrain](Kind::restrain). A row is not evaluated at every sweep while it stays within them.
+    fn leeway(&self, _row: Row, own: f64) -> Range<f64> {
+        own..own
+    }
+
     /// A number `m` such that `|fᵢ(x) − fᵢ(y)| ≥ m |xᵢ − yᵢ|` whenever no unknown differs by more than the own one.
     /// If every row has a positive one and `f` is continuous, the residual bounds the error. For `x − g(x)`, it is 1 less
     /// `g`'s contraction.
@@ -89,10 +103,11 @@ pub trait Kind: Sync {
 
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.
     fn relax(&self, row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
-        room.fill(0.0);
-        self.slopes(row, x, room);
-        let (from, residual) = (x[row.own], rhs - self.value(row, x).value());
+        let (from, residual) = (x[row.own], rhs - self.linearise(row, x, room));
         let to = self.restrain(row, from, from + residual / room[row.own]);
+        if self.leeway(row, from).contains(&to) {
+            return (to, residual);
+        }
         // A step across a kink may overshoot, and then swing to and fro for ever. The secant stays between the two.
         room.copy_from_slice(x);
         room[row.own] = to;
@@ -129,5 +144,7 @@ pub fn named(name: &str) -> Result<&'static dyn Kind> {
 
 /// A number that stands for one of `0..count`.
 pub(crate) fn index_below(number: f64, count: usize) -> Option<usize> {
-    Some(number as usize).filter(|&index| index < count && index as f64 == number)
+    // Converting by way of 32 bits is several times quicker.
+    let index = number as u32;
+    (f64::from(index) == number && (index as usize) < count).then_some(index as usize)
 }

@@ -17,7 +17,7 @@ mod network;
 #[cfg(test)]
 mod tests;
 
-pub use frame::{CoarseMatrix, Frame, Shape};
+pub use frame::{Amendment, CoarseMatrix, Frame, Shape};
 pub use network::{Cell, Place, Plan, ReadColumn};
 
 /// Compiles functions once for each width of vector, and chooses at run time. Nothing in them fuses a product with a

@@ -15,12 +15,12 @@ const ROUNDING: f64 = 1e-12;
 const TIED: f64 = 16.0;
 
 pub(super) struct Cells {
-    patch: Arc<Patch>,
-    grid: Grid,
+    pub patch: Arc<Patch>,
+    pub grid: Grid,
     /// The frame's slot for each stored row, if it has one.
     slots: Vec<u32>,
     /// That of the diagonals.
-    sign: f64,
+    pub sign: f64,
 }
 
 /// What only set-up needs: the row in each of the frame's slots.
@@ -47,7 +47,7 @@ impl Cells {
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
                 index = shape.index([row, across]);
             }
-            let (Some(index), 2..) = (index, rows.row(point).0.len()) else {
+            let Some(index) = index.filter(|_| rows.row(point).0.len() > 1 || has_terms(&patch, point)) else {
                 slots.push(NONE);
                 continue;
             };
@@ -77,8 +77,12 @@ impl Cells {
     }
 
     /// The rows that are in the frame, and their slots.
-    fn placed(&self) -> impl Iterator<Item = (usize, usize)> {
+    pub fn placed(&self) -> impl Iterator<Item = (usize, usize)> {
         self.slots.iter().enumerate().filter(|&(_, &slot)| slot != NONE).map(|(point, &slot)| (point, slot as usize))
+    }
+
+    pub fn slot_of(&self, point: u32) -> Option<u32> {
+        self.slots.get(point as usize).copied().filter(|&slot| slot != NONE)
     }
 
     /// The own rows' slots. A row that has none gets one that is past the end.
@@ -131,7 +135,7 @@ impl Reader<'_> {
             }
             let (columns, entries) = self.cursor.row(point as usize);
             let (id, mut sum, mut sideways, mut least) = (ids[point as usize], 0.0, 0.0, 0.0_f64);
-            let (mut diagonal, mut below, mut east, mut south, mut passage) = (0.0, 0.0, 0.0, 0.0, 1);
+            let (mut diagonal, mut below, mut east, mut south, mut drop) = (0.0, 0.0, 0.0, 0.0, 1);
             for (&j, &entry) in columns.iter().zip(entries) {
                 let (step, conductance) = (ids[j as usize].wrapping_sub(id) as i64, -sign * entry);
                 sum -= conductance;
@@ -143,21 +147,30 @@ impl Reader<'_> {
                 match step {
                     _ if step > layers => (south, sideways) = (conductance, sideways + conductance),
                     _ if step == layers => (east, sideways) = (conductance, sideways + conductance),
-                    1.. => (below, passage) = (conductance, step as usize),
+                    1.. => (below, drop) = (conductance, step as usize),
                     _ if step <= -layers => sideways += conductance,
                     _ => {}
                 }
             }
+            // The coarse points must not depend on which switches are on.
+            sum = if has_terms(patch, point as usize) { 0.0 } else { sum };
             self.is_network &= least >= 0.0 && sum >= -ROUNDING * diagonal;
             let [ground, below_32, east, south, sideways] =
                 [sum.max(0.0), below, east, south, sideways].map(|it| it as f32);
             cells[layer] = Cell { ground, below: below_32, east, south, sideways, is_unknown: true };
-            if passage > 1 {
-                let ties = (passage - 1) as f64 * TIED;
-                let through = &mut cells[layer..(layer + passage).min(self.width)];
-                through.iter_mut().for_each(|cell| cell.below = (ties * below) as f32);
-                through.last_mut().expect("a passage has a cell").below = (below / (1.0 - 1.0 / TIED)) as f32;
+            if drop > 1 {
+                cells[layer..].iter_mut().zip(passage(below, drop)).for_each(|(cell, below)| cell.below = below);
             }
         }
     }
+}
+
+fn has_terms(patch: &Patch, point: usize) -> bool {
+    patch.terms.as_ref().is_some_and(|terms| !terms.of(point).is_empty())
+}
+
+/// The conductances, one after the other, that make up one to a cell so many layers further down.
+pub(super) fn passage(conductance: f64, layers: usize) -> impl Iterator<Item = f32> {
+    let (tie, last) = ((layers - 1) as f64 * TIED, if layers > 1 { 1.0 / (1.0 - 1.0 / TIED) } else { 1.0 });
+    std::iter::repeat_n(tie, layers - 1).chain([last]).map(move |factor| (factor * conductance) as f32)
 }

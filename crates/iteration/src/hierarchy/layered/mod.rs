@@ -3,6 +3,7 @@
 
 mod cells;
 mod geometry;
+pub mod nonlinear;
 
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::grid::Frame;
 use geometry::Geometry;
 pub(crate) use geometry::suits;
+use nonlinear::{Nonlinear, Sites};
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
@@ -26,13 +28,13 @@ pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
 struct LayeredSetUp {
     layout: Arc<Layout>,
     patch: Arc<Patch>,
-    built: Option<Layered>,
+    built: Option<Box<dyn Hierarchy>>,
 }
 
 impl SetUp for LayeredSetUp {
     fn advance(&mut self, _: &[Bytes]) -> Progress {
         if let Some(built) = self.built.take() {
-            return Progress::Done(Box::new(built));
+            return Progress::Done(built);
         }
         let built = Geometry::of(&self.layout).and_then(|geometry| Layered::new(&geometry, &self.patch));
         let Some((built, part)) = built else { return Progress::Failed };
@@ -49,12 +51,13 @@ struct Layered {
 
 impl Layered {
     /// `None` if the matrix is no network of conductances, or its coarse level would be too large.
-    fn new(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Self, CoarsePart)> {
+    fn new(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
         let mut reader = cells.reader(&plan, layers);
         let most_points = MOST_EXCESS * layers * shape.corners();
+        let sites = Sites::new(&cells, &shape, plan.places.len(), Frame::width(layers));
         let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells));
         (reader.is_network && frame.coarse_points().len() <= most_points).then_some(())?;
 
@@ -66,7 +69,8 @@ impl Layered {
         };
         let points = Vec::from_iter(frame.coarse_points().iter().map(point));
         let part = CoarsePart { entries: frame.matrix().entries(points.len()), points };
-        Some((Self { frame, cells, rhs: Vec::new().into() }, part))
+        let linear = Self { frame, cells, rhs: Vec::new().into() };
+        Some((if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites)) } else { Box::new(linear) }, part))
     }
 }
 

@@ -10,11 +10,13 @@ use std::sync::Arc;
 
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
+use freewheel_numerics::Csr;
 use interim::Interim;
 
 use super::{
     CLAIMS, PART,
     circle::{Circle, Contact},
+    sketch::SketchedMatrix,
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
@@ -75,7 +77,13 @@ impl TieredBlock {
         let mut contacts: Vec<_> = patch.neighbours.iter().map(ring).collect();
         contacts.push(Contact::new(parent, Channel::Coarse, Channel::Share));
         let stage = Stage::SettingUp(Exchanges::new(set_up, &patch));
-        Self { patch, stage, coarse_rows: None, circle: Circle::new(contacts, is_symmetric), run: Run::default() }
+        Self {
+            patch,
+            stage,
+            coarse_rows: None,
+            circle: Circle::new(contacts, is_symmetric, false),
+            run: Run::default(),
+        }
     }
 
     fn parent(&self) -> &Contact {
@@ -162,10 +170,14 @@ impl TieredBlock {
             }
             hierarchy.start_from(&x[..patch.stored_rows()], u);
         }
-        if is_warm {
-            neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
+        if let Some(u) = parent.run.values.as_ref().filter(|_| run.start.late) {
+            hierarchy.start_from_coarse(u);
         }
-        parent.say(hierarchy.share());
+        report(hierarchy.as_mut(), circle);
+        if is_warm {
+            let neighbours = circle.contacts[..patch.neighbours.len()].iter_mut();
+            neighbours.enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
+        }
         run.has_started = true;
     }
 
@@ -177,8 +189,8 @@ impl TieredBlock {
             hierarchy.import(i, &neighbour.take().expect("it is fresh"));
         }
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
-        parent.say(hierarchy.share());
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
+        report(hierarchy.as_mut(), circle);
         run.interim = None;
         run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
@@ -195,6 +207,16 @@ impl TieredBlock {
         let is_useful = self.parent().run.is_fresh || is_news && self.run.sweeps_on_this_u < SWEEPS_ON_ONE_U;
         if is_useful { Readiness::Fresh } else { Readiness::Stale }
     }
+}
+
+/// Leaves the share for the parent, and with it any revision of the block's part of the coarse matrix.
+fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
+    let share = hierarchy.share();
+    if let Some(entries) = hierarchy.revision() {
+        let points = share.len() / 2;
+        circle.revise(&SketchedMatrix::new(&Csr::from_triplets(points, points, entries), true));
+    }
+    circle.contacts.last_mut().expect("a block has a parent").say(share);
 }
 
 impl Unit for TieredBlock {
@@ -259,11 +281,11 @@ impl Unit for TieredBlock {
 
     fn seek_accord(&mut self, occasion: u64) -> bool {
         self.run.occasion = Some(occasion);
-        self.parent().accord(occasion, 1).is_some()
+        self.parent().accord(occasion, 0).is_some()
     }
 
     fn values(&mut self) -> Vec<f64> {
-        let agreed = self.run.occasion.and_then(|occasion| self.parent().accord(occasion, 1));
+        let agreed = self.run.occasion.and_then(|occasion| self.parent().accord(occasion, 0));
         let u = agreed.or(self.parent().run.values.as_deref()).map(<[f64]>::to_vec);
         match (&mut self.run.interim, &mut self.stage, u) {
             (Some(interim), ..) => interim.values(),

@@ -7,7 +7,7 @@
 
 use freewheel_model::Slab;
 
-use super::UpperUnit;
+use super::{UpperUnit, shares};
 use crate::{Update, channels::ACCORD, tiers::circle::Contact};
 
 #[derive(Default)]
@@ -47,23 +47,30 @@ impl UpperUnit {
     /// The occasion of one that has yet to be handed down, once all that it needs is here.
     fn due_accord(&self) -> Option<u64> {
         let (accord, others) = (&self.run.accord, &self.circle.contacts[self.children..]);
-        let (occasion, parts) = if self.is_top { (accord.offer.as_ref()?.0, 2) } else { (accord.sought?, 1) };
-        let is_here = others.iter().all(|other| other.accord(occasion, parts).is_some());
+        let occasion = if self.is_top { accord.offer.as_ref()?.0 } else { accord.sought? };
+        let is_here = others.iter().all(|other| self.heard_of_accord(other, occasion).is_some());
         (is_here && Some(occasion) > accord.passed_on).then_some(occasion)
+    }
+
+    /// The parent's coarse values for an occasion, or another top's offer, which has its values as well as its share.
+    fn heard_of_accord<'a>(&self, other: &'a Contact, occasion: u64) -> Option<&'a [f64]> {
+        let values = self.summit.as_ref().map_or(0, |summit| summit.tops.union.len_of(other.unit.index as usize));
+        other.accord(occasion, values)
     }
 
     fn hand_down_accord(&mut self, publish: &mut Vec<Update>) {
         let occasion = self.due_accord().expect("one is due");
         let (children, others) = self.circle.contacts.split_at(self.children);
+        let heard = Vec::from_iter(others.iter().filter_map(|other| self.heard_of_accord(other, occasion)));
         let at_kept = match (&mut self.summit, &self.run.accord.offer) {
-            (Some(summit), Some((_, own))) => {
-                summit.settle(own, others.iter().filter_map(|top| top.accord(occasion, 2)))
-            }
-            _ => others[0].accord(occasion, 1).expect("it is due").to_vec(),
+            (Some(summit), Some((_, own))) => summit.settle(own, heard.into_iter()),
+            _ => heard[0].to_vec(),
         };
         let solver = self.solver.as_mut().expect("the unit is set up");
-        let u = solver.follow_aside(children.iter().filter_map(|child| child.run.values.clone()), &at_kept);
-        publish.extend((0..).zip(children).map(|(k, child)| letter(child, occasion, &solver.children.select(k, &u))));
+        let u = solver.follow_aside(shares(children), &at_kept);
+        publish.extend(
+            (0..).zip(children).map(|(k, child)| letter(child, occasion, &solver.children.union.select(k, &u))),
+        );
         (self.run.accord.passed_on, self.run.descent) = (Some(occasion), None);
     }
 }

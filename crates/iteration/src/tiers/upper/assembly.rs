@@ -9,22 +9,18 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use freewheel_numerics::algebraic::thinned;
 
-use super::{
-    condensation::Condensation,
-    sketch::Sketch,
-    solver::{Solver, Summit},
-    union::Union,
-};
+use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Summit, union::Union};
 use crate::{
     Channel, Payload, UnitId, Update,
     hierarchy::{CoarsePart, CoarsePoint},
-    tiers::{CLAIMS, PART, Tree},
+    tiers::{CLAIMS, PART, Tree, sketch::Sketch},
 };
 
 pub(super) struct Assembly {
     id: UnitId,
     tree: Tree,
     is_symmetric: bool,
+    is_nonlinear: bool,
     /// The children, and then the parent or the other tops.
     contacts: Vec<Source>,
     children: usize,
@@ -56,10 +52,16 @@ pub(super) enum Built {
 }
 
 impl Assembly {
-    pub fn new(id: UnitId, tree: Tree, contacts: impl Iterator<Item = UnitId>, is_symmetric: bool) -> Self {
+    pub fn new(
+        id: UnitId,
+        tree: Tree,
+        contacts: impl Iterator<Item = UnitId>,
+        is_symmetric: bool,
+        is_nonlinear: bool,
+    ) -> Self {
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
-        Self { id, tree, is_symmetric, contacts, children, post: Vec::new(), stage: Stage::Claiming }
+        Self { id, tree, is_symmetric, is_nonlinear, contacts, children, post: Vec::new(), stage: Stage::Claiming }
     }
 
     pub fn receive(&mut self, contact: usize, channel: Channel, message: Bytes) {
@@ -99,7 +101,7 @@ impl Assembly {
             Stage::Condensing(claimed) => return Built::Solver(self.condense(&claimed, publish).into()),
             Stage::Summing(own) => {
                 let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
-                return Built::Summit(Summit::new(self.id.index as usize, own, others).into());
+                return Built::Summit(Summit::new(self.id.index as usize, own, others, self.is_nonlinear).into());
             }
             Stage::Done => {}
         }
@@ -159,7 +161,7 @@ impl Assembly {
         let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || claimed.contains(&point.id);
         let is_pinned: Vec<bool> = children.points.iter().map(is_pinned).collect();
         // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
-        let a = children.matrix(&parts, |i| self.is_symmetric && is_pinned[i as usize]);
+        let a = children.matrix(parts.iter().map(|part| &part.entries), |i| self.is_symmetric && is_pinned[i as usize]);
         drop(parts);
         let (condensation, coarse) = Condensation::new(a, &is_pinned, self.is_symmetric);
         let coarse = if self.is_symmetric { thinned(coarse.view()) } else { coarse };
@@ -170,7 +172,7 @@ impl Assembly {
         publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
         let sketch = sketch.expand();
         let is_top = self.tree.parent(self.id).is_none();
-        let solver = Solver::new(children, condensation, &sketch, is_top);
+        let solver = Solver::new(Parts::new(children, self.is_nonlinear), condensation, &sketch.entries, is_top);
         if is_top {
             self.stage = Stage::Summing(sketch);
         }

@@ -28,37 +28,52 @@ pub(super) struct Condensation {
     pinned: Vec<Vec<u32>>,
     /// The points that are left after the last level, in order.
     kept: Vec<u32>,
+    /// For each level, which of its points are coarse.
+    splittings: Vec<Vec<bool>>,
+    is_symmetric: bool,
 }
 
 impl Condensation {
     /// Also returns the Galerkin matrix on the kept points.
     pub fn new(a: Csr, is_pinned: &[bool], is_symmetric: bool) -> (Self, Csr) {
         let mut kept: Vec<u32> = (0..a.height() as u32).collect();
-        let (mut levels, mut pinned, mut coarse) = (Vec::new(), Vec::new(), None);
+        let (mut levels, mut pinned, mut splittings, mut coarse) = (Vec::new(), Vec::new(), Vec::new(), None);
         loop {
             let matrix: &Csr = coarse.as_ref().unwrap_or(&a);
-            let is_pinned = |i: usize| is_pinned[kept[i] as usize];
-            let here: Vec<u32> = (0..kept.len() as u32).filter(|&i| is_pinned(i as usize)).collect();
+            let here: Vec<u32> = (0..kept.len() as u32).filter(|&i| is_pinned[kept[i as usize] as usize]).collect();
             let (free, enough) = (kept.len() - here.len(), FREE_FOR_EACH_PINNED * here.len() as f64);
             pinned.push(here);
             if free <= FEWEST_FREE.max(enough as usize) {
                 break;
             }
-            let held = with_identity_rows(matrix, is_pinned);
-            let transposed = (!is_symmetric).then(|| with_identity_rows(&matrix.view().transpose(), is_pinned));
-            let strength = Strength::of(held.view(), transposed);
-            let mut is_coarse = coarsen(&strength, kept.len());
+            let held = Held::new(matrix, &pinned[levels.len()], is_symmetric);
+            let mut is_coarse = coarsen(&held.strength, kept.len());
             if is_coarse.iter().filter(|&&is_coarse| is_coarse).count() * 10 > free * 9 {
                 break;
             }
             pinned[levels.len()].iter().for_each(|&i| is_coarse[i as usize] = true);
-            let transfer = Transfer::new(held.view(), &strength, &is_coarse);
-            coarse = Some(transfer.galerkin(matrix.view()));
-            kept = transfer.interpolation.points().iter().map(|&i| kept[i as usize]).collect();
-            levels.push(Level::new(held.view(), transfer, SWEEPS));
+            let (level, below) = held.level(matrix, &is_coarse);
+            kept = level.transfer.interpolation.points().iter().map(|&i| kept[i as usize]).collect();
+            levels.push(level);
+            splittings.push(is_coarse);
+            coarse = Some(below);
         }
         let coarse = coarse.unwrap_or_else(|| a.clone());
-        (Self { a: Balance::new(a), levels, pinned, kept }, coarse)
+        (Self { a: Balance::new(a), levels, pinned, kept, splittings, is_symmetric }, coarse)
+    }
+
+    /// Takes another matrix on the same points, and returns its Galerkin matrix. The weights follow the matrix, but the
+    /// coarse points stay, since other units know the kept ones by their places.
+    pub fn revise(&mut self, a: Csr) -> Csr {
+        let mut coarse = None;
+        for ((level, pinned), is_coarse) in self.levels.iter_mut().zip(&self.pinned).zip(&self.splittings) {
+            let matrix: &Csr = coarse.as_ref().unwrap_or(&a);
+            let (revised, below) = Held::new(matrix, pinned, self.is_symmetric).level(matrix, is_coarse);
+            (*level, coarse) = (revised, Some(below));
+        }
+        let coarse = coarse.unwrap_or_else(|| a.clone());
+        self.a = Balance::new(a);
+        coarse
     }
 
     /// Whether no point is shared with another unit.
@@ -113,10 +128,34 @@ impl Condensation {
     }
 }
 
-fn with_identity_rows(a: &Csr, is_replaced: impl Fn(usize) -> bool) -> Csr {
-    let mut result = Csr::with_capacity(a.width, a.height(), a.values.len());
+/// A level's matrix with its pinned points held still, as the smoother and the interpolation see it.
+struct Held {
+    a: Csr,
+    strength: Strength,
+}
+
+impl Held {
+    fn new(matrix: &Csr, pinned: &[u32], is_symmetric: bool) -> Self {
+        let a = with_identity_rows(matrix, pinned);
+        let transposed = (!is_symmetric).then(|| with_identity_rows(&matrix.view().transpose(), pinned));
+        Self { strength: Strength::of(a.view(), transposed), a }
+    }
+
+    /// The level with these coarse points, and the Galerkin matrix below it.
+    fn level(&self, matrix: &Csr, is_coarse: &[bool]) -> (Level, Csr) {
+        let transfer = Transfer::new(self.a.view(), &self.strength, is_coarse);
+        let below = transfer.galerkin(matrix.view());
+        (Level::new(self.a.view(), transfer, SWEEPS), below)
+    }
+}
+
+/// The `replaced` rows are in order.
+fn with_identity_rows(a: &Csr, replaced: &[u32]) -> Csr {
+    let (mut result, mut replaced) =
+        (Csr::with_capacity(a.width, a.height(), a.values.len()), replaced.iter().peekable());
     for i in 0..a.height() {
-        let (columns, values) = if is_replaced(i) { (&[i as u32][..], &[1.0][..]) } else { a.row(i) };
+        let is_replaced = replaced.next_if_eq(&&(i as u32)).is_some();
+        let (columns, values) = if is_replaced { (&[i as u32][..], &[1.0][..]) } else { a.row(i) };
         result.columns.extend_from_slice(columns);
         result.values.extend_from_slice(values);
         result.end_row();

@@ -10,22 +10,25 @@ mod balance;
 mod condensation;
 mod dead_band;
 mod interior;
-mod sketch;
+mod parts;
+mod revising;
 mod solver;
+mod summit;
 mod turnover;
 mod union;
 
 use accord::Accord;
 use assembly::{Assembly, Built};
 use freewheel_model::{Layout, Slab};
-use solver::{Solver, Summit};
+use solver::Solver;
+use summit::Summit;
 use turnover::Turnover;
 
 use super::{
     Tree,
     circle::{Circle, Contact, Standing},
 };
-use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS};
+use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS, hierarchy::Entries};
 
 /// A cycle is urgent once this part of the children have news.
 const URGENT_NEWS: f64 = 0.1;
@@ -52,6 +55,8 @@ struct Run {
     has_cycled: bool,
     turnover: Turnover,
     accord: Accord,
+    /// A top's revised sketch, until its summit has taken it in.
+    sketch: Option<Entries>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,20 +66,22 @@ enum Task {
     AnswerGuesses,
     Accord,
     Flush,
+    Revise,
     Cycle,
     Wait,
 }
 
 impl UpperUnit {
-    pub(crate) fn new(layout: &Layout, id: UnitId) -> Self {
+    pub(crate) fn new(layout: &Layout, id: UnitId, is_nonlinear: bool) -> Self {
         let tree = Tree::new(layout);
         let (children, parent) = (tree.children(id).len(), tree.parent(id));
         let mut contacts: Vec<_> =
             tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
         let inbound = if parent.is_some() { Channel::Coarse } else { Channel::Share };
         contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
-        let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric));
-        let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric));
+        let assembly =
+            Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric, is_nonlinear));
+        let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric, is_nonlinear));
         Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
     }
 
@@ -92,7 +99,9 @@ impl UpperUnit {
             Task::Accord
         } else if self.circle.has_news() {
             Task::Flush
-        } else if self.solver.is_some() && children.iter().all(Contact::has_spoken) {
+        } else if self.can_revise() {
+            Task::Revise
+        } else if self.can_descend() {
             Task::Cycle
         } else {
             Task::Wait
@@ -104,14 +113,14 @@ impl UpperUnit {
         match self.assembly.as_mut().map_or(Built::Nothing, |assembly| assembly.advance(publish)) {
             Built::Nothing => {}
             Built::Solver(solver) => {
-                children.iter_mut().enumerate().for_each(|(k, child)| child.expect(solver.children.len_of(k)));
+                children.iter_mut().enumerate().for_each(|(k, child)| child.expect(solver.children.share_length(k)));
                 if !self.is_top {
                     others[0].expect(solver.condensation.kept().len());
                 }
                 self.solver = Some(solver);
             }
             Built::Summit(summit) => {
-                others.iter_mut().for_each(|other| other.expect(summit.tops.len_of(other.unit.index as usize)));
+                others.iter_mut().for_each(|other| other.expect(summit.tops.share_length(other.unit.index as usize)));
                 self.summit = Some(summit);
             }
         }
@@ -124,7 +133,7 @@ impl UpperUnit {
         let solver = self.solver.as_mut().expect("the unit is set up");
         let mut guess = Slab::from(Vec::new());
         if guesses(children).any(|guess| !guess.is_empty()) {
-            guess = solver.condensation.at_kept(&solver.children.sum(guesses(children))).into();
+            guess = solver.condensation.at_kept(&solver.children.union.sum(guesses(children))).into();
         }
         publish.extend(others.iter().map(|other| Update::values(other.unit, GUESS, guess.clone())));
         self.run.guess = Some(guess);
@@ -142,17 +151,24 @@ impl UpperUnit {
             Some(summit) => summit.start_from(own, guesses(others)).into(),
             None => guesses(others).next().expect("a middle block has a parent"),
         };
-        solver.u = solver.children.sum(guesses(children));
+        solver.u = solver.children.union.sum(guesses(children));
         solver.condensation.kept().iter().zip(&*at_kept).for_each(|(&i, &value)| solver.u[i as usize] = value);
         for (k, child) in children.iter().enumerate() {
-            publish.push(Update::values(child.unit, GUESS, solver.children.select(k, &solver.u)));
+            publish.push(Update::values(child.unit, GUESS, solver.children.union.select(k, &solver.u)));
         }
         self.run.descent = None;
     }
 
-    /// Whether the second half of a cycle has what it needs.
+    /// Whether the first half of a cycle has what it needs.
+    fn can_descend(&self) -> bool {
+        let has_matrix = self.solver.as_ref().is_some_and(|solver| solver.children.are_complete());
+        has_matrix && self.circle.contacts[..self.children].iter().all(Contact::has_spoken)
+    }
+
+    /// Whether the second half has.
     fn can_ascend(&self) -> bool {
-        self.assembly.is_none() && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
+        let has_matrix = self.assembly.is_none() && self.summit.iter().all(|summit| summit.tops.are_complete());
+        has_matrix && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
     }
 
     fn cycle(&mut self) -> Step {
@@ -160,8 +176,14 @@ impl UpperUnit {
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         let solver = self.solver.as_mut().expect("the unit is set up");
         let is_news = children.iter().any(|child| child.run.is_fresh);
+        // The first cycle of a nonlinear system starts from where the children are, since switches would feel its error.
+        let is_first = solver.children.is_nonlinear() && !self.run.has_cycled;
+        if is_first && is_news {
+            solver.u = solver.children.mean_values(&Vec::from_iter(shares(children)));
+        }
         if self.run.descent.is_none() || is_settling || is_news {
-            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh));
+            let is_worth_telling = self.run.turnover.hear(children.iter().map(|child| child.run.is_fresh))
+                || others.iter().any(|other| other.run.revisions_out.has_unsent());
             let (share, residual_squared) = solver.descend(children.iter_mut().filter_map(Contact::take));
             if is_worth_telling || is_settling || !self.run.has_cycled {
                 others.iter_mut().for_each(|other| other.say(share.clone()));
@@ -172,6 +194,9 @@ impl UpperUnit {
         let Some((share, mut residual_squared)) = self.run.descent.take_if(|_| can_ascend) else {
             return Step::Preparing;
         };
+        if let Some(summit) = self.summit.as_mut().filter(|_| is_first) {
+            summit.start_from_shares(share.clone(), shares(others));
+        }
         let mut heard = others.iter_mut().filter_map(Contact::take);
         match &mut self.summit {
             Some(summit) => {
@@ -184,7 +209,7 @@ impl UpperUnit {
         for (k, (child, is_due)) in children.iter_mut().zip(self.run.turnover.answer()).enumerate() {
             // What a successor says to those under way is held until it joins, and must be the latest then.
             if is_due || is_settling && !child.is_waiting() {
-                child.say(solver.children.select(k, &solver.u));
+                child.say(solver.children.union.select(k, &solver.u));
             }
         }
         self.run.has_cycled = true;
@@ -219,12 +244,16 @@ fn guesses(contacts: &[Contact]) -> impl Iterator<Item = Slab<f64>> {
     contacts.iter().filter_map(|contact| contact.run.guess.clone())
 }
 
+fn shares(contacts: &[Contact]) -> impl Iterator<Item = Slab<f64>> {
+    contacts.iter().filter_map(|contact| contact.run.values.clone())
+}
+
 impl Unit for UpperUnit {
     fn begin(&mut self, start: Start) {
         self.circle.begin(start.late, false);
         self.run = Run { has_begun: true, ..Run::default() };
         self.solver.iter_mut().for_each(|solver| solver.begin());
-        self.summit.iter_mut().for_each(|summit| summit.u.fill(0.0));
+        self.summit.iter_mut().for_each(|summit| summit.begin());
     }
 
     fn receive(&mut self, update: Update) {
@@ -241,7 +270,9 @@ impl Unit for UpperUnit {
             _ if !self.run.has_begun => Readiness::Blocked,
             Task::Wait => Readiness::Blocked,
             Task::Cycle => self.cycle_readiness(),
-            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Accord | Task::Flush => Readiness::Urgent,
+            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Accord | Task::Flush | Task::Revise => {
+                Readiness::Urgent
+            }
         }
     }
 
@@ -253,6 +284,7 @@ impl Unit for UpperUnit {
             Task::AnswerGuesses => self.answer_guesses(publish),
             Task::Accord => self.further_accord(publish),
             Task::Cycle => step = self.cycle(),
+            Task::Revise => step = self.revise(),
             Task::Flush | Task::Wait => {}
         }
         self.circle.flush(publish);

@@ -2,7 +2,7 @@
 
 use freewheel_numerics::Csr;
 
-use crate::hierarchy::{CoarsePart, CoarsePoint};
+use crate::hierarchy::{CoarsePart, CoarsePoint, Entries};
 
 pub(super) struct Union {
     /// In order of id.
@@ -29,10 +29,10 @@ impl Union {
 
     /// The sum of the parts' matrices. An entry is shared evenly with its mirror image where both of its points are
     /// `mirrored`.
-    pub fn matrix(&self, parts: &[CoarsePart], mirrored: impl Fn(u32) -> bool) -> Csr {
+    pub fn matrix<'a>(&self, parts: impl Iterator<Item = &'a Entries> + Clone, mirrored: impl Fn(u32) -> bool) -> Csr {
         let each_entry = |visit: &mut dyn FnMut(u32, u32, f64)| {
-            for (part, places) in parts.iter().zip(&self.places) {
-                for &(i, j, value) in &part.entries {
+            for (entries, places) in parts.clone().zip(&self.places) {
+                for &(i, j, value) in entries {
                     let (i, j) = (places[i as usize], places[j as usize]);
                     if mirrored(i) && mirrored(j) {
                         visit(i, j, value / 2.0);
@@ -75,6 +75,10 @@ impl Union {
         a
     }
 
+    pub fn parts(&self) -> usize {
+        self.places.len()
+    }
+
     pub fn len_of(&self, part: usize) -> usize {
         self.places[part].len()
     }
@@ -86,6 +90,12 @@ impl Union {
             places.iter().zip(&*vector).for_each(|(&place, value)| sum[place as usize] += value);
         }
         sum
+    }
+
+    /// At each point, the mean over the parts that have it.
+    pub fn mean<'a>(&self, vectors: impl Iterator<Item = &'a [f64]>) -> Vec<f64> {
+        let votes = self.sum(self.places.iter().map(|places| vec![1.0; places.len()]));
+        self.sum(vectors).into_iter().zip(votes).map(|(sum, votes)| sum / votes).collect()
     }
 
     /// A vector's values at one part's points.

@@ -6,7 +6,10 @@
 //! them symmetric.
 
 mod derivatives;
+mod leeway;
 mod term;
+
+use std::ops::Range;
 
 pub use term::{Beyond, Extent, Term};
 
@@ -71,6 +74,7 @@ impl Term {
     }
 
     /// What the row's cell loses by this term.
+    #[inline(always)]
     pub fn flow(self, row: Row, x: &[f64]) -> Flow {
         let (head, exact) = (x[row.own], Rounded::exact);
         let other = self.beyond().map_or(0.0, |beyond| match beyond {
@@ -144,10 +148,11 @@ pub struct Flow {
 
 impl Extent {
     /// Whether the head is between these parts of the cell's height.
-    fn holds(self, head: f64, parts: std::ops::Range<f64>) -> bool {
-        parts.contains(&((head - self.bottom) / self.thickness))
+    fn holds(self, head: f64, parts: Range<f64>) -> bool {
+        (parts.start * self.thickness..parts.end * self.thickness).contains(&(head - self.bottom))
     }
 
+    #[inline(always)]
     fn wet(self, head: f64, least_part: f64) -> Rounded {
         let full = Rounded::exact(self.thickness);
         if self.bottom == f64::NEG_INFINITY {
@@ -206,12 +211,34 @@ impl Kind for Groundwater {
     }
 
     fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]) {
-        for flow in flows(row, x) {
-            slopes[row.own] += flow.own_slope;
+        self.linearise(row, x, slopes);
+    }
+
+    /// Once `flow` is inlined, the compiler leaves out the bounds on rounding, which nothing here reads.
+    fn linearise(&self, row: Row, x: &[f64], slopes: &mut [f64]) -> f64 {
+        // An entry is NaN until a term names it.
+        slopes.fill(f64::NAN);
+        let (mut value, mut own_slope) = (0.0, 0.0);
+        for term in Term::all(row) {
+            let flow = term.flow(row, x);
+            (value, own_slope) = (value + flow.out.value(), own_slope + flow.own_slope);
             if let Some(Beyond::Entry(entry)) = flow.beyond {
-                slopes[entry] += flow.other_slope;
+                slopes[entry] = flow.other_slope + if slopes[entry].is_nan() { 0.0 } else { slopes[entry] };
             }
         }
+        slopes[row.own] = 0.0;
+        for ((slope, &entry), other) in
+            slopes.iter_mut().zip(row.entries).zip(x).filter(|((slope, _), _)| slope.is_nan())
+        {
+            (*slope, value, own_slope) = (entry, value + entry * (other - x[row.own]), own_slope - entry);
+        }
+        slopes[row.own] = own_slope;
+        value
+    }
+
+    fn leeway(&self, row: Row, head: f64) -> Range<f64> {
+        let leeways = Term::all(row).map(|term| term.leeway(own_extent(row), head));
+        leeways.fold(f64::NEG_INFINITY..f64::INFINITY, |all, one| all.start.max(one.start)..all.end.min(one.end))
     }
 
     fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {

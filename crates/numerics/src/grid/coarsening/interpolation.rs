@@ -50,6 +50,14 @@ impl<const N: usize> Interpolation<N> {
         self.spans[i].len()
     }
 
+    /// Multiplies one fine column's weights.
+    #[inline(always)]
+    pub fn scale(&mut self, i: usize, factors: Column<N>) {
+        for weight in &mut self.weights[self.spans[i].start as usize..self.spans[i].end as usize] {
+            *weight = *weight * factors;
+        }
+    }
+
     /// One column of `P coarse`.
     #[inline(always)]
     pub fn prolong(&self, i: usize, coarse: &[Column<N>]) -> Column<N> {

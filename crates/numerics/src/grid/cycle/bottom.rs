@@ -4,7 +4,10 @@
 //! owner may have kept others. A lens with two of them would defeat a smoother, so they are solved for together.
 
 use super::Level;
-use crate::{Csr, algebraic, grid::network::Column};
+use crate::{
+    Csr, algebraic,
+    grid::network::{Column, Network},
+};
 
 const SWEEPS: usize = 2;
 /// How many algebraic cycles make the private columns follow new coarse values.
@@ -19,7 +22,16 @@ pub(crate) struct Bottom<const N: usize> {
 impl<const N: usize> Bottom<N> {
     /// The `private` columns come in order.
     pub fn new(level: Level<N>, private: Vec<usize>) -> Self {
-        let (a, mut entries) = (level.a(), Vec::new());
+        Self { solver: Self::solver(level.a(), &private), level, private }
+    }
+
+    pub fn set_ground(&mut self, ground: Vec<Column<N>>) {
+        self.level.smoother.set_ground(ground);
+        self.solver = Self::solver(self.level.a(), &self.private);
+    }
+
+    fn solver(a: &Network<N>, private: &[usize]) -> algebraic::Multigrid {
+        let mut entries = Vec::new();
         for (k, &i) in private.iter().enumerate() {
             for layer in 0..N {
                 let row = (k * N + layer) as u32;
@@ -37,7 +49,7 @@ impl<const N: usize> Bottom<N> {
             }
         }
         let matrix = Csr::from_triplets(N * private.len(), N * private.len(), entries);
-        Self { solver: algebraic::Multigrid::knowing(matrix.view(), true), level, private }
+        algebraic::Multigrid::knowing(matrix.view(), true)
     }
 
     pub fn private(&self) -> &[usize] {

@@ -32,8 +32,13 @@ impl<const N: usize> Smoother<N> {
         Self { inverse_pivots: inverse_pivots(&a), a }
     }
 
-    /// Follows a change of the conductances.
-    pub fn factor(&mut self) {
+    /// Follows a change of the conductances of some columns.
+    pub fn factor(&mut self, is_changed: &[bool]) {
+        factor(self, is_changed);
+    }
+
+    pub fn set_ground(&mut self, ground: Vec<Column<N>>) {
+        self.a.ground = ground;
         self.inverse_pivots = inverse_pivots(&self.a);
     }
 
@@ -84,6 +89,14 @@ vectorised! {
             inverse_pivots.push(a.ladder(i).inverse_pivots);
         }
         inverse_pivots
+    }
+
+    fn factor<const N: usize>(smoother: &mut Smoother<N>, is_changed: &[bool]) {
+        for (i, (pivots, &is_changed)) in smoother.inverse_pivots.iter_mut().zip(is_changed).enumerate() {
+            if is_changed {
+                *pivots = smoother.a.ladder(i).inverse_pivots;
+            }
+        }
     }
 
     fn pass<const N: usize>(

@@ -2,11 +2,11 @@
 
 use bytemuck::{cast_slice, cast_slice_mut};
 
-use super::{CoarseMatrix, Shape, border::Border, descent::Choices, points::Points};
+use super::{CoarseMatrix, Shape, border::Border, descent::Choices, grounding::Grounding, points::Points};
 use crate::grid::{
     Cell,
-    cycle::{Finest, Level, Multigrid, Smoother},
-    network::Column,
+    cycle::{Finest, Level, Multigrid},
+    network::{Column, Network},
 };
 
 /// The first coarser level is too stiff for a channel between its lines, so its correction is stretched.
@@ -29,10 +29,17 @@ pub(super) trait AnyLevels: Send {
     /// `Pᵀ(b − A x)` with the tile's parts of `A` and `b`, on the coarsest level.
     fn restricted_on_tile(&mut self, x: &[f64]) -> Vec<f64>;
 
-    fn replace(&mut self, cells: &mut dyn Iterator<Item = (usize, Cell)>);
+    /// Sets the conductances of some slots on the finest level.
+    fn replace(&mut self, cells: &[(usize, Cell)]);
 
-    /// Makes the coarser levels again, and returns the tile's part of the coarsest.
-    fn rebuild(&mut self, points: &Points) -> CoarseMatrix;
+    /// Restricts the changes in some slots' residuals. Returns what they add to its squared norm on the tile.
+    fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64;
+
+    /// Makes the coarser levels again from the finest one's links, with the ground that it had at set-up.
+    fn rebuild(&mut self);
+
+    /// Carries the finest level's ground down, and returns the tile's part of the coarsest.
+    fn follow_ground(&mut self, points: &Points) -> CoarseMatrix;
 }
 
 pub(super) struct Levels<const N: usize> {
@@ -41,6 +48,10 @@ pub(super) struct Levels<const N: usize> {
     pub coarser: Multigrid<N>,
     /// That of the residual on the tile.
     pub own_residual: Vec<Column<N>>,
+    /// The part of the coarsest level that comes from the tile's rim.
+    pub on_rim: Network<N>,
+    /// Absent until conductances are first replaced.
+    pub grounding: Option<Grounding<N>>,
     pub choices: Choices<N>,
     pub border: Border<N>,
     /// The links from the ring inwards: the two columns, and the edge.
@@ -89,17 +100,47 @@ impl<const N: usize> AnyLevels for Levels<N> {
         restricted.into_flattened()
     }
 
-    fn replace(&mut self, cells: &mut dyn Iterator<Item = (usize, Cell)>) {
-        let Smoother { a, .. } = &mut self.finest.smoother;
-        for (slot, cell) in cells {
-            a.replace(slot / N, slot % N, cell);
+    fn replace(&mut self, cells: &[(usize, Cell)]) {
+        let smoother = &mut self.finest.smoother;
+        self.grounding.get_or_insert_with(|| Grounding::new(&smoother.a, &self.coarser, &self.on_rim));
+        let mut is_changed = vec![false; smoother.a.len()];
+        for &(slot, cell) in cells {
+            smoother.a.replace(slot / N, slot % N, cell, |i| is_changed[i] = true);
         }
-        self.finest.smoother.factor();
+        smoother.factor(&is_changed);
     }
 
-    fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
-        let descent = self.choices.descend(&self.finest.smoother.a, &self.shape);
-        (self.finest.p, self.coarser) = (descent.p, descent.coarser);
-        CoarseMatrix::new(self.coarser.bottom.level.a(), &descent.on_rim, &self.shape, points)
+    fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64 {
+        let (Finest { smoother, p, is_own }, on_overlap) = (&self.finest, &mut self.coarser.first().b);
+        let mut added = 0.0;
+        for &(slot, [old, new]) in changes {
+            let (i, layer) = (slot as usize / N, slot as usize % N);
+            let restricted = match is_own[i] {
+                true => &mut self.own_residual,
+                false if self.shape.is_on_ring(smoother.a.plan.places[i]) => continue,
+                false => &mut *on_overlap,
+            };
+            p.row(i).for_each(|(parent, weight)| restricted[parent].0[layer] += weight.0[layer] * (new - old));
+            added += if is_own[i] { f64::from(new).powi(2) - f64::from(old).powi(2) } else { 0.0 };
+        }
+        added
+    }
+
+    fn rebuild(&mut self) {
+        let (Some(grounding), a) = (&mut self.grounding, &mut self.finest.smoother.a) else { return };
+        if std::env::var("FULL").is_ok() {
+            grounding.built[0] = a.ground.clone();
+        }
+        let present = std::mem::replace(&mut a.ground, std::mem::take(&mut grounding.built[0]));
+        let descent = self.choices.descend(a, &self.shape);
+        *grounding = Grounding::new(a, &descent.coarser, &descent.on_rim);
+        (a.ground, self.finest.p, self.coarser, self.on_rim) = (present, descent.p, descent.coarser, descent.on_rim);
+    }
+
+    fn follow_ground(&mut self, points: &Points) -> CoarseMatrix {
+        if let Some(grounding) = &mut self.grounding {
+            grounding.follow(&mut self.finest, &mut self.coarser, &mut self.on_rim, &self.choices.stays);
+        }
+        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
     }
 }

@@ -12,21 +12,23 @@
 //! The equations stay with the caller. A cell's *slot* in the frame's vectors is its column's number in the [`Plan`]
 //! times [`Frame::width`], plus its layer.
 
+mod amendment;
 mod border;
 mod coarse_matrix;
 mod descent;
 mod drift;
+mod grounding;
 mod levels;
 mod points;
 mod ring;
 mod set_up;
 mod shape;
 
+pub use amendment::Amendment;
 pub use coarse_matrix::CoarseMatrix;
 pub use shape::Shape;
 
 use self::{drift::Drift, levels::AnyLevels, points::Points, ring::Ring};
-use super::Cell;
 #[cfg(doc)]
 use super::Plan;
 
@@ -118,18 +120,6 @@ impl Frame {
     pub fn values(&mut self, u: &[f64], slots: impl Iterator<Item = usize>) -> Vec<f64> {
         let moves = self.levels.interpolate(&self.news(u));
         slots.map(|slot| self.x.get(slot).map_or(0.0, |x| x + f64::from(moves[slot]))).collect()
-    }
-
-    /// Replaces some cells' conductances, as when a nonlinear system is linearised anew. Only the smoother follows.
-    pub fn replace(&mut self, mut cells: impl Iterator<Item = (usize, Cell)>) {
-        self.levels.replace(&mut cells);
-    }
-
-    /// Makes the coarser levels and the coarse matrix again from the present conductances. The coarse points stay, and
-    /// so do the weights on the border, which must remain the same as the neighbours'.
-    pub fn rebuild(&mut self) {
-        self.matrix = self.levels.rebuild(&self.points);
-        self.levels.restrict(&self.r);
     }
 
     /// `u − û`, on the coarsest level.

@@ -48,6 +48,13 @@ impl Ring {
         self.0.iter_mut().for_each(|side| side.detail.fill(0.0));
     }
 
+    /// Sets the detail to that of the ring's values in `x`.
+    pub fn keep(&mut self, coarse: &[f64], x: &[f64]) {
+        for side in &mut self.0 {
+            side.detail = side.imports.iter().map(|cell| x[cell.slot as usize] - cell.interpolate(coarse)).collect();
+        }
+    }
+
     pub fn import(&mut self, neighbour: usize, detail: &[f64]) {
         let side = &mut self.0[neighbour];
         if detail.len() == side.detail.len() {

@@ -90,14 +90,17 @@ impl<const N: usize> Network<N> {
         &self.links[self.starts[i] as usize..self.starts[i + 1] as usize]
     }
 
-    /// Sets one cell's conductances on the finest level.
-    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell) {
+    /// Sets one cell's conductances on the finest level, and says which columns' equations that touches.
+    #[inline(always)]
+    pub fn replace(&mut self, i: usize, layer: usize, cell: Cell, mut touch: impl FnMut(usize)) {
+        touch(i);
         (self.ground[i].0[layer], self.below[i].0[layer]) = (cell.ground, cell.below);
         let here = self.plan.places[i];
         for link in &self.links[self.starts[i] as usize..self.starts[i + 1] as usize] {
             let there = self.plan.places[link.to as usize];
             if there > here {
                 self.edges[link.edge as usize].0[layer] = if there[0] == here[0] { cell.east } else { cell.south };
+                touch(link.to as usize);
             }
         }
     }

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::post::{Lane, Letter, Message, Slot, Stamp, encode};
 
 /// Values that share one scale.
-const GROUP: usize = 64;
+const GROUP: usize = Payload::GROUP;
 /// The width of a value that is not rounded.
 const EXACT: u8 = 8;
 

@@ -1,26 +1,32 @@
 //! A unit's part of the coarser matrix, in few bytes, for it may have to cross the slow link.
 //!
-//! A sketch need not be exact, because the share that goes with it makes up for the difference (see
-//! [`super::solver`]). So entries are rounded to single precision, and a symmetric matrix is sent by halves. Each
+//! A sketch need not be exact, because the share that goes with it makes up for the difference (see the upper tiers'
+//! solver). So entries are rounded to single precision, and a symmetric matrix is sent by halves. Each
 //! diagonal takes up its row's rounding, since the smoothest errors feel little else than the sums of rows.
 
 use freewheel_model::BlockId;
 use freewheel_numerics::Csr;
 use serde::{Deserialize, Serialize};
 
-use crate::hierarchy::{CoarsePart, CoarsePoint};
+use crate::hierarchy::{CoarsePart, CoarsePoint, Entries};
 
+/// Ids and columns are given as steps from the one before, which postcard writes in a byte or two.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Sketch {
+    /// Each point's step in id, and its owner.
+    points: Vec<(u64, BlockId)>,
+    pub matrix: SketchedMatrix,
+}
+
+/// A sketch without its points, which is all that a revision needs.
+#[derive(Serialize, Deserialize)]
+pub(super) struct SketchedMatrix {
     is_symmetric: bool,
     rows: Vec<Row>,
 }
 
-/// Ids and columns are given as steps from the one before, which postcard writes in a byte or two.
 #[derive(Serialize, Deserialize)]
 struct Row {
-    id_step: u64,
-    owner: BlockId,
     diagonal: f64,
     /// The entries are multiples of this power of two, which keeps them within the range of single precision.
     exponent: i16,
@@ -30,9 +36,27 @@ struct Row {
 impl Sketch {
     /// The points must be in order of id.
     pub fn new(points: &[CoarsePoint], a: &Csr, is_symmetric: bool) -> Self {
+        let mut last_id = 0;
+        let step = |point: &CoarsePoint| (point.id - std::mem::replace(&mut last_id, point.id), point.owner);
+        Self { points: points.iter().map(step).collect(), matrix: SketchedMatrix::new(a, is_symmetric) }
+    }
+
+    /// Its entries may lie outside its points if the sketch is malformed.
+    pub fn expand(&self) -> CoarsePart {
+        let mut id = 0_u64;
+        let point = |&(step, owner): &(u64, BlockId)| {
+            id = id.wrapping_add(step);
+            CoarsePoint { id, owner }
+        };
+        CoarsePart { points: self.points.iter().map(point).collect(), entries: self.matrix.entries() }
+    }
+}
+
+impl SketchedMatrix {
+    pub fn new(a: &Csr, is_symmetric: bool) -> Self {
         let mut diagonals: Vec<f64> = (0..a.height()).map(|i| a.entries(i).map(|(_, value)| value).sum()).collect();
-        let (mut rows, mut last_id) = (Vec::with_capacity(points.len()), 0);
-        for (i, point) in points.iter().enumerate() {
+        let mut rows = Vec::with_capacity(a.height());
+        for i in 0..a.height() {
             let mut sent: Vec<_> = a.entries(i).filter(|&(j, _)| j > i || j < i && !is_symmetric).collect();
             sent.sort_by_key(|&(j, _)| j);
             let largest = sent.iter().fold(f64::MIN_POSITIVE, |largest, &(_, value)| largest.max(value.abs()));
@@ -46,29 +70,26 @@ impl Sketch {
                 }
                 entries.push((j as i32 - std::mem::replace(&mut last_column, j) as i32, rounded));
             }
-            let id_step = point.id - std::mem::replace(&mut last_id, point.id);
-            rows.push(Row { id_step, owner: point.owner, diagonal: diagonals[i], exponent, entries });
+            rows.push(Row { diagonal: diagonals[i], exponent, entries });
         }
         Self { is_symmetric, rows }
     }
 
-    /// Its entries may lie outside its points if the sketch is malformed.
-    pub fn expand(&self) -> CoarsePart {
-        let (mut part, mut id) = (CoarsePart::default(), 0_u64);
+    /// They may lie outside the matrix if it is malformed.
+    pub fn entries(&self) -> Entries {
+        let mut entries = Vec::new();
         for (i, row) in (0_u32..).zip(&self.rows) {
-            id = id.wrapping_add(row.id_step);
-            part.points.push(CoarsePoint { id, owner: row.owner });
-            part.entries.push((i, i, row.diagonal));
+            entries.push((i, i, row.diagonal));
             let (scale, mut j) = (power_of_two(row.exponent), i);
             for &(step, value) in &row.entries {
                 j = j.wrapping_add_signed(step);
-                part.entries.push((i, j, f64::from(value) * scale));
+                entries.push((i, j, f64::from(value) * scale));
                 if self.is_symmetric {
-                    part.entries.push((j, i, f64::from(value) * scale));
+                    entries.push((j, i, f64::from(value) * scale));
                 }
             }
         }
-        part
+        entries
     }
 }
 

@@ -1,0 +1,118 @@
+//! A frame on a nonlinear system, which linearises for itself as it goes.
+//!
+//! After each cycle the block solves the cells that have crossed a switch, and gives their true residuals and their slopes to
+//! its finest level (see [`tangents`]). Its coarser levels, and its part of the coarse matrix, follow once they are
+//! [stale](staleness). The coarse points stay. This is close to truncated nonsmooth Newton multigrid (Gräser and
+//! Kornhuber, 2009).
+
+mod lag;
+mod sites;
+mod staleness;
+mod tangents;
+
+use freewheel_model::Slab;
+use lag::Lag;
+pub(super) use sites::Sites;
+use tangents::Tangents;
+
+use super::Layered;
+use crate::hierarchy::{Entries, Hierarchy};
+
+pub(super) struct Nonlinear {
+    linear: Layered,
+    tangents: Tangents,
+    /// Absent until the run's first linearisation, which waits for the last word on where `x` starts.
+    lag: Option<Lag>,
+    /// Whether the coarse matrix has changed since the tier above was last told.
+    is_revised: bool,
+}
+
+impl Nonlinear {
+    pub fn new(linear: Layered, sites: Sites) -> Self {
+        Self { linear, tangents: Tangents::new(sites), lag: None, is_revised: false }
+    }
+
+    fn linearise_first(&mut self) {
+        let Self { linear: Layered { frame, cells, rhs }, tangents, .. } = self;
+        frame.start_from(|_| {}, |x: &[f64], r: &mut [f32]| cells.residual(rhs, x, r));
+        frame.keep_ring();
+        frame.amend(|frame| tangents.begin(rhs, frame));
+        self.revise();
+        self.lag = Some(Lag::default());
+    }
+
+    fn revise(&mut self) {
+        let follows_links = self.tangents.links.is_too_large() || std::env::var("FULL").is_ok();
+        COUNT[1].fetch_add(100 * u32::from(follows_links), std::sync::atomic::Ordering::Relaxed);
+        self.linear.frame.revise(follows_links);
+        self.tangents.handle_revision(follows_links);
+        self.is_revised = true;
+        COUNT[0].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+    }
+}
+pub static COUNT: [std::sync::atomic::AtomicU32; 2] = [const { std::sync::atomic::AtomicU32::new(0) }; 2];
+
+impl Hierarchy for Nonlinear {
+    fn begin(&mut self, rhs: Slab<f64>) {
+        self.linear.frame.amend(|frame| self.tangents.sites.start(frame.x));
+        (self.linear.rhs, self.lag) = (rhs, None);
+    }
+
+    fn start_from(&mut self, x: &[f64], _: &[f64]) {
+        self.linear.frame.amend(|frame| self.linear.cells.place(x, frame.x));
+    }
+
+    fn start_from_coarse(&mut self, u: &[f64]) {
+        self.linear.frame.interpolate(u);
+    }
+
+    fn import(&mut self, neighbour: usize, detail: &[f64]) {
+        self.linear.import(neighbour, detail);
+    }
+
+    fn relax(&mut self, u: &[f64]) -> f64 {
+        let Self { linear: Layered { frame, cells, rhs }, tangents, lag, .. } = self;
+        let lag = lag.as_mut().expect("a share has been asked for");
+        let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
+            cells.residual(rhs, x, r);
+            tangents.residual(rhs, x, r);
+        });
+        let added = frame.amend(|frame| {
+            tangents.follow_switches(rhs, frame);
+            let movement = tangents.movement(frame.x);
+            if lag.is_too_large(movement, residual_squared.sqrt()) {
+                lag.note(tangents.take_all(rhs, frame), movement);
+            } else {
+                tangents.take_due(rhs, frame);
+            }
+        });
+        if tangents.ground.is_too_large() || tangents.links.is_too_large() {
+            self.revise();
+        }
+        (residual_squared + added).abs()
+    }
+
+    fn disturbance(&self, from: &[f64], to: &[f64]) -> Option<f64> {
+        self.linear.disturbance(from, to)
+    }
+
+    fn export(&self, neighbour: usize) -> Vec<f64> {
+        self.linear.export(neighbour)
+    }
+
+    fn share(&mut self) -> Vec<f64> {
+        if self.lag.is_none() {
+            self.linearise_first();
+        }
+        self.linear.frame.halves_of_share()
+    }
+
+    fn revision(&mut self) -> Option<Entries> {
+        let frame = &self.linear.frame;
+        std::mem::take(&mut self.is_revised).then(|| frame.matrix().entries(frame.coarse_points().len()))
+    }
+
+    fn values(&mut self, u: &[f64]) -> Vec<f64> {
+        self.linear.values(u)
+    }
+}

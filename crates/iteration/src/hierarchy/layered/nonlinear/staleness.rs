@@ -1,0 +1,44 @@
+//! How far a frame's slopes have moved from those that its coarser levels follow.
+//!
+//! One drain among a hundred hardly matters to those levels, but one by itself holds a whole region. So changes are weighed
+//! against their surroundings: the same layer of the same square of the coarsest level.
+
+/// The levels are stale once the changes in any square come to this part of what they follow there.
+const MOST_CHANGE: f32 = 0.5;
+
+/// Of one kind of conductance.
+pub(super) struct Staleness {
+    /// What the levels follow, for each row.
+    followed: Vec<f32>,
+    squares: Vec<Square>,
+}
+
+/// Sums over a square.
+#[derive(Clone, Copy, Default)]
+struct Square {
+    followed: f32,
+    /// Of the sizes of the changes since.
+    changed: f32,
+}
+
+impl Staleness {
+    /// From each row's square and conductance.
+    pub fn new(squares: usize, rows: impl Iterator<Item = (u32, f32)>) -> Self {
+        let mut squares = vec![Square::default(); squares];
+        let add = |(square, conductance): (u32, f32)| {
+            squares[square as usize].followed += conductance;
+            conductance
+        };
+        Self { followed: rows.map(add).collect(), squares }
+    }
+
+    /// Notes a change in the `k`-th row.
+    #[inline]
+    pub fn note(&mut self, k: usize, square: u32, old: f32, new: f32) {
+        self.squares[square as usize].changed += (new - self.followed[k]).abs() - (old - self.followed[k]).abs();
+    }
+
+    pub fn is_too_large(&self) -> bool {
+        self.squares.iter().any(|square| square.changed > MOST_CHANGE * square.followed)
+    }
+}

@@ -1,0 +1,54 @@
+//! How the upper tiers follow the slopes of a nonlinear system.
+//!
+//! Set-up leaves out the ground of the rows that have terms, so that the coarse points depend on the model alone. They are
+//! then kept from job to job, and are the same for a successor. In each run the children *revise* their parts on those points.
+//! A unit makes its weights and its Galerkin products again, and passes its revised sketch on.
+//!
+//! It does so whenever a revision has come, since the child's newer shares are of no use until then. Those that come meanwhile
+//! are taken together, so a busy unit makes fewer revisions and never falls behind.
+
+use super::UpperUnit;
+use crate::{Step, tiers::circle::Contact};
+
+impl UpperUnit {
+    /// Whether there is a revision to read, and the set-up that it revises is there.
+    pub(super) fn can_revise(&self) -> bool {
+        let (children, others) = self.circle.contacts.split_at(self.children);
+        let have_news = |contacts: &[Contact]| contacts.iter().any(|contact| contact.run.revisions_in.has_unread());
+        self.solver.is_some() && have_news(children)
+            || self.summit.is_some() && (self.run.sketch.is_some() || have_news(others))
+    }
+
+    /// Also cycles if it can, or a stream of revisions would leave the children with no answer.
+    pub(super) fn revise(&mut self) -> Step {
+        self.revise_solver();
+        self.revise_summit();
+        if self.can_descend() { self.cycle() } else { Step::Preparing }
+    }
+
+    fn revise_solver(&mut self) {
+        let Some(solver) = &mut self.solver else { return };
+        let mut has_changed = false;
+        for (k, child) in self.circle.contacts[..self.children].iter_mut().enumerate() {
+            has_changed |= child.read_revision(|entries| solver.children.revise(k, entries));
+        }
+        if let Some(solver) = self.solver.take_if(|solver| has_changed && solver.children.are_complete()) {
+            let (solver, sketch) = solver.revised();
+            self.circle.revise(&sketch);
+            self.run.sketch = self.is_top.then(|| sketch.entries());
+            (self.solver, self.run.descent) = (Some(solver.into()), None);
+        }
+    }
+
+    fn revise_summit(&mut self) {
+        let Some(summit) = &mut self.summit else { return };
+        let mut has_changed = self.run.sketch.take().is_some_and(|own| summit.tops.revise(summit.own, own));
+        for top in &mut self.circle.contacts[self.children..] {
+            let place = top.unit.index as usize;
+            has_changed |= top.read_revision(|entries| summit.tops.revise(place, entries));
+        }
+        if has_changed {
+            summit.revise();
+        }
+    }
+}

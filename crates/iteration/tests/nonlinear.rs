@@ -1,0 +1,211 @@
+//! The nonlinear tiers in simulated time: one run, in which every block takes its own slopes as it goes.
+
+mod rehearsal;
+
+use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
+use freewheel_model::{
+    Gallery, Parts, SiteShare,
+    kind::{Kind, Nonlinear, Rounded, Row, Terms},
+};
+use rehearsal::{Fleet, Rehearsal, basin, block};
+
+const METHOD: Method = Method::NonlinearTiers;
+/// A sweep of a worker takes about a quarter of the delay between sites.
+const FLEET: Fleet = Fleet {
+    workers_a_site: 2,
+    slowdown: 1.0,
+    stall_s: 0.0,
+    delay_s: 0.04,
+    mbit_s: 200.0,
+    row_s: Some(2e-6),
+    times_upper: false,
+};
+
+fn wetland(side: u32, blocks: u32, night: u32) -> Parts {
+    let gallery = Gallery::Wetland { side, seed: 3, night };
+    gallery.parts(&gallery.layout(&SiteShare::equal(["north", "middle", "south"]), Some(blocks)).unwrap())
+}
+
+fn solved_to(tolerance: f64, parts: &Parts) -> Rehearsal {
+    let mut rehearsal = Rehearsal::new(parts, METHOD, FLEET);
+    let outcome = rehearsal.solve(tolerance, 5.0);
+    assert!(outcome.residual <= tolerance, "{outcome:?}");
+    rehearsal
+}
+
+fn top(site: u32) -> UnitId {
+    UnitId { tier: 1, index: site }
+}
+
+#[test]
+fn switches_cost_less_than_twice_the_sweeps_of_a_linear_solve() {
+    let parts = wetland(96, 12, 0);
+    assert_eq!(Method::ladder(&parts.layout)[..2], [METHOD, Method::GridTiers]);
+    let linear = Rehearsal::new(&basin(96, 12), Method::GridTiers, FLEET).solve(1e-9, 5.0);
+    let nonlinear = solved_to(1e-6, &parts).solve(1e-6, 5.0);
+    assert!(nonlinear.sweeps < 2.0 * linear.sweeps, "{nonlinear:?} {linear:?}");
+}
+
+#[test]
+fn another_night_needs_no_set_up_and_is_quicker_from_the_last_nights_heads() {
+    let mut rehearsal = solved_to(1e-6, &wetland(96, 12, 0));
+    let (heads, rhs) = (rehearsal.values(), wetland(96, 12, 1).rhs);
+    let [cold, warm] = [false, true].map(|is_warm| {
+        rehearsal.begin(rhs.clone(), |block| is_warm.then(|| heads[block].clone()));
+        rehearsal.solve(1e-6, 5.0)
+    });
+    assert!(cold.residual <= 1e-6 && cold.set_up_bytes == 0, "{cold:?}");
+    assert!(warm.residual <= 1e-6 && warm.sweeps < cold.sweeps, "{warm:?} {cold:?}");
+}
+
+#[test]
+fn a_good_guess_is_not_spoilt_and_a_wild_or_partial_one_does_no_harm() {
+    let parts = wetland(64, 6, 0);
+    let mut rehearsal = solved_to(1e-5, &parts);
+    let heads = rehearsal.values();
+    rehearsal.begin(parts.rhs.clone(), |block| Some(heads[block].clone()));
+    assert!(rehearsal.worst_residual_over(0.6) < 1e-3);
+    for (rise, every) in [(-30.0, 1), (500.0, 1), (0.0, 2)] {
+        let guess = |block: usize| block.is_multiple_of(every).then(|| heads[block].iter().map(|h| h + rise).collect());
+        rehearsal.begin(parts.rhs.clone(), guess);
+        let outcome = rehearsal.solve(1e-6, 10.0);
+        assert!(outcome.residual <= 1e-6, "{rise} m too high in one block of {every}: {outcome:?}");
+    }
+}
+
+#[test]
+fn blocks_far_from_one_that_is_held_still_go_on_converging() {
+    let parts = wetland(160, 25, 0);
+    let mut rehearsal = Rehearsal::new(&parts, METHOD, FLEET);
+    while rehearsal.members[&block(0)].sweeps < 2 {
+        rehearsal.run_for(0.01);
+    }
+    rehearsal.pause(block(0), 1e3);
+    let is_near = |index: usize| parts.patches[0].neighbours.iter().any(|near| near.block.index() == index);
+    let far = |rehearsal: &mut Rehearsal| {
+        let residuals = rehearsal.residuals_of_blocks().into_iter().enumerate().skip(1);
+        residuals.filter(|&(index, _)| !is_near(index)).map(|(_, residual)| residual).fold(0.0, f64::max)
+    };
+    let before = far(&mut rehearsal);
+    rehearsal.run_for(3.0);
+    let after = far(&mut rehearsal);
+    println!(
+        "{before:e} {after:e} {:?}",
+        Vec::from_iter(rehearsal.residuals_of_blocks().iter().map(|r| r.log10().round()))
+    );
+    assert!(after < 1e-4 * before && rehearsal.residual() > 1e-2, "from {before:e} to {after:e}");
+}
+
+#[test]
+fn successors_do_not_throw_the_others_back() {
+    let parts = wetland(80, 12, 0);
+    for lost in [&[block(5)][..], &[block(3), block(4), block(5)], &[top(1)], &[block(5), top(1)], &[top(0), top(1)]] {
+        let mut rehearsal = solved_to(1e-3, &parts);
+        let answer = rehearsal.values();
+        rehearsal.lose(lost, 0.05);
+        let mut drift: f64 = 0.0;
+        for _ in 0..60 {
+            rehearsal.run_for(0.01);
+            let blocks = (0..).zip(rehearsal.values().into_iter().zip(&answer));
+            for (_, (now, before)) in blocks.filter(|&(index, _)| !lost.contains(&block(index))) {
+                drift = now.iter().zip(before.iter()).fold(drift, |drift, (a, b)| drift.max((a - b).abs()));
+            }
+        }
+        assert!(drift < 0.05, "losing {lost:?} moved a head by {drift} m");
+        let outcome = rehearsal.solve(1e-6, 5.0);
+        assert!(outcome.residual <= 1e-6, "losing {lost:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn any_units_may_be_lost_together_at_any_time() {
+    let parts = wetland(48, 6, 0);
+    let all: Vec<UnitId> = METHOD.roles(&parts.layout).iter().map(|role| role.unit).collect();
+    for trial in 0..24_u32 {
+        let chosen = if trial % 4 == 0 { u32::MAX } else { trial.wrapping_mul(0x9E37_79B9) >> 16 };
+        let lost: Vec<UnitId> = (0..).zip(&all).filter(|(i, _)| chosen >> i & 1 == 1).map(|(_, &id)| id).collect();
+        let mut rehearsal = Rehearsal::new(&parts, METHOD, FLEET);
+        rehearsal.run_for(0.03 * f64::from(trial));
+        rehearsal.lose(&lost, 0.1);
+        let outcome = rehearsal.solve(1e-6, 8.0);
+        assert!(outcome.residual <= 1e-6, "trial {trial}, losing {lost:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn middle_blocks_follow_the_slopes_and_survive() {
+    let mut rehearsal = Rehearsal::new(&wetland(120, 225, 0), METHOD, Fleet { workers_a_site: 8, ..FLEET });
+    assert!(rehearsal.members.keys().any(|unit| unit.tier == 2));
+    assert!(rehearsal.solve(1e-3, 4.0).residual <= 1e-3);
+    rehearsal.lose(&[block(110), UnitId { tier: 1, index: 2 }, UnitId { tier: 2, index: 1 }], 0.05);
+    assert!(rehearsal.solve(1e-6, 8.0).residual <= 1e-6);
+}
+
+#[test]
+fn long_stalls_and_long_delays_cost_only_time() {
+    for fleet in [Fleet { stall_s: 0.5, ..FLEET }, Fleet { delay_s: 0.4, ..FLEET }, Fleet { mbit_s: 1.0, ..FLEET }] {
+        let outcome = Rehearsal::new(&wetland(64, 12, 0), METHOD, fleet).solve(1e-6, 30.0);
+        assert!(outcome.residual <= 1e-6, "{fleet:?}: {outcome:?}");
+    }
+}
+
+#[test]
+fn an_accord_reaches_every_block_and_closes_the_steps_between_them() {
+    let mut rehearsal = solved_to(1e-3, &wetland(80, 12, 0));
+    let has_reached_all = (0..40).any(|_| {
+        rehearsal.run_for(FLEET.delay_s / 10.0);
+        rehearsal.members.values_mut().fold(true, |all, member| member.unit.seek_accord(1) && all)
+    });
+    let agreed = rehearsal.residual();
+    // An occasion that no top has heard of leaves the blocks with their live values again.
+    rehearsal.members.values_mut().take(12).for_each(|block| _ = block.unit.seek_accord(0));
+    assert!(has_reached_all && agreed < rehearsal.residual(), "{agreed:e} {:e}", rehearsal.residual());
+}
+
+#[test]
+fn malformed_revisions_are_ignored() {
+    let mut rehearsal = solved_to(1e-3, &wetland(48, 6, 0));
+    let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
+    // One row, whose entry lies far outside the matrix.
+    let outside = [&[1, 1][..], &1_f64.to_le_bytes(), &[0, 1, 0xFE, 0xFF, 0x03], &1_f32.to_le_bytes()].concat();
+    for (&to, &peer) in all.iter().flat_map(|to| all.iter().map(move |peer| (to, peer))) {
+        let bytes = if (to.index + peer.index) % 2 == 0 { outside.clone() } else { vec![0xFF; 9] };
+        let update = Update { peer, channel: Channel::Start(6), payload: Payload::Bytes(bytes.into()) };
+        rehearsal.members.get_mut(&to).unwrap().unit.receive(update);
+    }
+    assert!(rehearsal.solve(1e-6, 5.0).residual <= 1e-6);
+}
+
+/// `A x + c x³ = b`. It gives none of the optional advice.
+struct Cubic;
+
+impl Kind for Cubic {
+    fn name(&self) -> &'static str {
+        "cubic"
+    }
+
+    fn check(&self, _: Row) -> Result<(), String> {
+        Ok(())
+    }
+
+    fn value(&self, row: Row, x: &[f64]) -> Rounded {
+        let linear: Rounded = row.entries.iter().zip(x).map(|(&entry, &x)| Rounded::exact(entry) * x).sum();
+        linear + row.terms[0] * x[row.own].powi(3)
+    }
+
+    fn slopes(&self, row: Row, x: &[f64], slopes: &mut [f64]) {
+        slopes.copy_from_slice(row.entries);
+        slopes[row.own] += 3.0 * row.terms[0] * x[row.own].powi(2);
+    }
+}
+
+#[test]
+fn a_kind_from_outside_is_solved_in_the_same_way() {
+    let mut parts = basin(48, 6);
+    parts.layout.nonlinear = Some(Nonlinear { kind: Cubic.name().into(), margin: 0.0 });
+    for patch in &mut parts.patches {
+        patch.terms = Some(Terms::tabulate(&Cubic, patch.stored_rows(), |_, terms| terms.push(1e-4)));
+    }
+    let heads = solved_to(1e-6, &parts).values();
+    assert!(heads.iter().flat_map(|heads| heads.iter()).any(|head| head.abs() > 5.0), "it is hardly nonlinear");
+}

@@ -1,0 +1,69 @@
+//! Changing a frame's equations between sweeps, as a nonlinear system does.
+
+use super::Frame;
+use crate::grid::Cell;
+
+/// Changes to a frame's finest level. They cost in proportion to their number.
+pub struct Amendment<'a> {
+    /// Whoever changes this must change the residual to match.
+    pub x: &'a mut [f64],
+    r: &'a mut [f32],
+    /// Slots, and their residuals before and after a change.
+    changes: Vec<(u32, [f32; 2])>,
+    /// New conductances for some slots.
+    pub cells: Vec<(usize, Cell)>,
+}
+
+impl Amendment<'_> {
+    #[inline]
+    pub fn residual(&self, slot: usize) -> f32 {
+        self.r[slot]
+    }
+
+    #[inline]
+    pub fn set_residual(&mut self, slot: usize, residual: f32) {
+        self.changes.push((slot as u32, [std::mem::replace(&mut self.r[slot], residual), residual]));
+    }
+}
+
+impl Frame {
+    /// Only the smoother follows the new conductances. Returns what has been added to the squared residual on the tile.
+    pub fn amend(&mut self, change: impl FnOnce(&mut Amendment)) -> f64 {
+        let mut amendment = Amendment { x: &mut self.x, r: &mut self.r, changes: Vec::new(), cells: Vec::new() };
+        change(&mut amendment);
+        let Amendment { changes, cells, .. } = amendment;
+        self.coarse = self.points.values(&self.x);
+        self.levels.replace(&cells);
+        self.levels.follow_changes(&changes)
+    }
+
+    /// Makes the coarser levels and the coarse matrix follow the present ground, and if asked the present links too, which
+    /// costs as much as several sweeps. The coarse points stay, and so do the weights on the border, which must remain the
+    /// same as the neighbours'.
+    pub fn revise(&mut self, follows_links: bool) {
+        if follows_links {
+            self.levels.rebuild();
+        }
+        self.matrix = self.levels.follow_ground(&self.points);
+        self.levels.restrict(&self.r);
+    }
+
+    /// The two halves of the share: `Pᵀ(b − A x)`, and then `û`.
+    pub fn halves_of_share(&mut self) -> Vec<f64> {
+        [self.points.gather(&self.levels.restricted_on_tile(&self.x)), self.coarse.clone()].concat()
+    }
+
+    /// Sets each value to a weighted mean of the coarse values, if it follows any. The residual must then be taken afresh.
+    pub fn interpolate(&mut self, u: &[f64]) {
+        let sums = self.levels.interpolate(&self.points.scatter(|point| u[point] as f32));
+        let weights = self.levels.interpolate(&self.points.scatter(|_| 1.0));
+        for ((x, sum), weight) in self.x.iter_mut().zip(sums).zip(weights).filter(|&(_, weight)| weight.is_normal()) {
+            *x = f64::from(sum / weight);
+        }
+    }
+
+    /// Takes the ring's present values for its detail, until the neighbours say otherwise.
+    pub fn keep_ring(&mut self) {
+        self.ring.keep(&self.coarse, &self.x);
+    }
+}
