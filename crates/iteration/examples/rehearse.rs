@@ -192,12 +192,6 @@ impl Options {
             let sweeps = members.iter().map(|member| member.sweeps as usize).sum::<usize>() / members.len();
             print!(" tier {tier} {busy_ms:.0} ms/{sweeps}");
         }
-        print!(
-            " rebuilds, takes {:?}",
-            freewheel_iteration::hierarchy::layered::nonlinear::COUNT
-                .each_ref()
-                .map(|c| c.swap(0, std::sync::atomic::Ordering::Relaxed) / self.blocks)
-        );
         println!("{}", if rehearsal.members.values().any(|member| member.is_unsuited) { " UNSUITED" } else { "" });
     }
 }

@@ -3,7 +3,7 @@
 
 mod cells;
 mod geometry;
-pub mod nonlinear;
+mod nonlinear;
 
 use std::sync::Arc;
 

@@ -50,10 +50,9 @@ impl<const N: usize> Grounding<N> {
             [extra, if is_own { extra } else { Column::ZERO }]
         };
         let extra: Extra<N> = finest.smoother.a.ground.iter().zip(&built[0]).zip(&finest.is_own).map(extra).collect();
-        let reach = std::env::var("REACH").map_or(1.0, |v| v.parse().unwrap());
         let mut pass_down = |depth: usize, a: &Network<N>, p: &mut Interpolation<N>, extra: &Extra<N>| {
             let mut below = vec![[Column::ZERO; 2]; built[depth + 1].len()];
-            pass_down(a, p, &stays[depth], &mut scales[depth], extra, &mut below, reach);
+            pass_down(a, p, &stays[depth], &mut scales[depth], extra, &mut below);
             below
         };
         let added = |built: &[Column<N>], extra: &Extra<N>, part: usize| {
@@ -77,13 +76,12 @@ vectorised! {
         scales: &mut [Column<N>],
         extra: &[[Column<N>; 2]],
         below: &mut [[Column<N>; 2]],
-        reach: f32,
     ) {
         for (i, &[all, own]) in extra.iter().enumerate() {
             if !stays[i] {
                 let mut links = Column::ZERO;
                 for (_, conductance) in a.links(i) {
-                    links += conductance * reach;
+                    links += conductance;
                 }
                 let scale = Ladder::new(links + all, a.below[i]).heads(links).max(Column([LEAST_SCALE; N]));
                 p.scale(i, scale / std::mem::replace(&mut scales[i], scale));

@@ -128,9 +128,6 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn rebuild(&mut self) {
         let (Some(grounding), a) = (&mut self.grounding, &mut self.finest.smoother.a) else { return };
-        if std::env::var("FULL").is_ok() {
-            grounding.built[0] = a.ground.clone();
-        }
         let present = std::mem::replace(&mut a.ground, std::mem::take(&mut grounding.built[0]));
         let descent = self.choices.descend(a, &self.shape);
         *grounding = Grounding::new(a, &descent.coarser, &descent.on_rim);

@@ -42,15 +42,12 @@ impl Nonlinear {
     }
 
     fn revise(&mut self) {
-        let follows_links = self.tangents.links.is_too_large() || std::env::var("FULL").is_ok();
-        COUNT[1].fetch_add(100 * u32::from(follows_links), std::sync::atomic::Ordering::Relaxed);
+        let follows_links = self.tangents.links.is_too_large();
         self.linear.frame.revise(follows_links);
         self.tangents.handle_revision(follows_links);
         self.is_revised = true;
-        COUNT[0].fetch_add(1, std::sync::atomic::Ordering::Relaxed);
     }
 }
-pub static COUNT: [std::sync::atomic::AtomicU32; 2] = [const { std::sync::atomic::AtomicU32::new(0) }; 2];
 
 impl Hierarchy for Nonlinear {
     fn begin(&mut self, rhs: Slab<f64>) {
