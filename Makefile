@@ -43,6 +43,7 @@ simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --series
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --sick
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..1000 --switches
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored
 	FREEWHEEL_SEEDS=0..20000 cargo test --release -p freewheel-simulator --test exact -- --nocapture --test-threads 1
 	bench/sabotage

@@ -27,6 +27,7 @@ def saved(model, folder):
 @pytest.mark.parametrize(
     ("model", "method"),
     [
+        ("wetland:side=48", "nonlinear-tiers"),
         ("wetland:side=40", "grid-tiers"),
         ("wetland:side=24", "tiers"),
         ("wetland:side=16", "plain"),

@@ -1,6 +1,8 @@
 //! A slice of the search that `simulate` makes.
 
-use freewheel_simulator::{Breach, Statistics, VARIED_EVERY, simulate, simulate_series, simulate_sickness};
+use freewheel_simulator::{
+    Breach, Statistics, VARIED_EVERY, simulate, simulate_series, simulate_sickness, simulate_switches,
+};
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
 fn assert_clean(simulate: fn(u64) -> Result<Statistics, Breach>, seeds: Vec<u64>, having: &[&str]) {
@@ -49,6 +51,12 @@ fn and_so_do_jobs_under_a_fault_that_lasts() {
     let having =
         ["sicknesses: HungDisk", "sicknesses: PairCutOneWay", "sicknesses: SitesCut", "sicknesses: CrawlingLead"];
     assert_clean(simulate_sickness, (0..120).collect(), &having);
+}
+
+#[test]
+fn and_so_do_nights_with_switches() {
+    let having = ["jobs certified by nonlinear-tiers", "faults aimed at the host of an upper tier"];
+    assert_clean(simulate_switches, (0..24).collect(), &having);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! Each stage follows from the job's findings, so a new driver carries on from there.
 
 use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity, Residual, Side};
+use freewheel_iteration::Method;
 
 use crate::{
     Aim, Checkpoint, Enclosing, Next, Sighting, Strategy, hopeless, solving::from_scratch, witness::SEEKING_WITNESS,
@@ -14,7 +15,10 @@ use crate::{
 pub(crate) const TAILORED_AT: f64 = 1e-8;
 /// A centre may be worse by this factor for each of Newton's steps that has gained little.
 const LENIENCE: f64 = 1.3;
-/// After so many of them, a fence is sought twice as far out.
+/// The nonlinear tiers work on the unknowns themselves, and not on corrections, so their last digits come slowly. Their centre
+/// may be worse by this factor. If its fences then stand too far apart, Newton's steps find a better one.
+const TIERS_LENIENCE: f64 = 1e3;
+/// After so many steps that have gained little, a fence is sought twice as far out.
 const UNLUCKY_STEPS: u32 = 10;
 
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
@@ -39,6 +43,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
         has_no_margin && self.tolerance.max_error.is_some()
     }
 
+    /// Whether any centre is only as good as the nonlinear tiers make it.
+    pub(crate) fn has_a_rough_centre(&self) -> bool {
+        self.stage.method == Method::NonlinearTiers && self.needs_fences()
+    }
+
     /// What the job should be seeking, if it has a centre. Once that is bounded, what it sought last.
     pub(crate) fn aim_around_centre(&self) -> Option<Aim<V>> {
         let (Enclosing { shift, above, .. }, centre) = (self.findings.enclosing?, self.findings.checkpoint?.vector);
@@ -56,7 +65,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         } else if self.needs_fences() {
             // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
             let demand = Fence::demand_on_centre(residual);
-            Demand { limit: demand.limit * LENIENCE.powf(self.newton.steps_since_stride.into()), ..demand }
+            let lenience = LENIENCE.powf(self.newton.steps_since_stride.into());
+            Demand { limit: demand.limit * if self.has_a_rough_centre() { TIERS_LENIENCE } else { lenience }, ..demand }
         } else if self.needs_amplification() && self.can_tailor() {
             let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
             Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
@@ -71,6 +81,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn begin_enclosing(&mut self, centre: &Residual) -> Next {
         let (shift, news) = match self.diagnosis.dominance().filter(|_| self.layout.nonlinear.is_none()) {
             Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
+            // A centre that is luckier than it need be must not draw its fences down to the floor.
+            None if self.has_a_rough_centre() => (
+                Fence::shift_around(centre).max(2.0 * TIERS_LENIENCE * Fence::demand_on_centre(centre).limit),
+                SEEKING_FENCES,
+            ),
             None => (Fence::shift_around(centre), SEEKING_FENCES),
         };
         self.news.push(news.into());
@@ -117,6 +132,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 self.enclosing().enclosure = Some(found)
             }
+            Some(_) if self.has_a_rough_centre() => return self.step_down("left its fences too far apart"),
             Some((above, found)) => return self.give_up(shortfall(found, above)),
         }
         self.reconsider()

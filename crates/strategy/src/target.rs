@@ -44,6 +44,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 return self.shown_target.unwrap_or(usual);
             }
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
+            (Aim::Fence { .. }, ..) if self.has_a_rough_centre() => {
+                self.findings.checkpoint.map_or(0.0, |centre| centre.residual_norm)
+            }
             // Its steps end by themselves, and relaxation is looked at often enough.
             (Aim::Fence { .. }, ..) => 0.0,
             _ => FIRST_LOOK_AT_WITNESS * rhs_norm,

@@ -118,8 +118,8 @@ fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (Ho
         }
         (Some(_), _) => (
             Holds::Unknown,
-            "Newton's method is tried, under supervision",
-            "a fence is sought on each side of the answer: some more of Newton's steps, for every job",
+            "it is linearised again and again, under supervision",
+            "a fence is sought on each side of the answer: two more solves, for every job",
         ),
         (_, Some(Proof::Witness)) => {
             (Holds::InFloat64, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")

@@ -1,5 +1,7 @@
 //! Nonlinear systems. A block relaxes their rows as they are, or is [`Linearised`] for one step of Newton's method, or
 //! as a last resort solves its own patch by [`Continuation`].
+//!
+//! On a grid the tiers need none of these: see the layered hierarchy.
 
 mod continuation;
 pub(crate) mod frozen_slopes;

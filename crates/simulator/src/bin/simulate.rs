@@ -11,7 +11,9 @@ use std::{
 };
 
 use clap::Parser;
-use freewheel_simulator::{Statistics, VARIED_EVERY, print_trace, simulate, simulate_series, simulate_sickness};
+use freewheel_simulator::{
+    Statistics, VARIED_EVERY, print_trace, simulate, simulate_series, simulate_sickness, simulate_switches,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -31,6 +33,9 @@ struct Arguments {
     /// Gives each seed's fleet one fault that lasts, instead of many that heal: a sick disk, path or processor.
     #[arg(long, conflicts_with = "series")]
     sick: bool,
+    /// Gives each seed's fleet a grid with drains and a water table, for the nonlinear tiers.
+    #[arg(long, conflicts_with_all = ["series", "sick"])]
+    switches: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -57,13 +62,14 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, varied, series, sick, replay, level, threads, stalls_over, most_failures } =
+    let Arguments { seeds, varied, series, sick, switches, replay, level, threads, stalls_over, most_failures } =
         Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let (simulate, command): (fn(_) -> _, _) = match (series, sick) {
-        (true, _) => (simulate_series, "simulate --series"),
-        (_, true) => (simulate_sickness, "simulate --sick"),
+    let (simulate, command): (fn(_) -> _, _) = match (series, sick, switches) {
+        (true, ..) => (simulate_series, "simulate --series"),
+        (_, true, _) => (simulate_sickness, "simulate --sick"),
+        (.., true) => (simulate_switches, "simulate --switches"),
         _ => (simulate, "simulate"),
     };
     let step = if varied { VARIED_EVERY } else { 1 };

@@ -6,6 +6,7 @@ mod faults;
 mod scenes;
 mod series;
 mod sickness;
+mod switches;
 mod trials;
 mod users;
 
@@ -33,6 +34,14 @@ pub fn simulate_series(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(series::step_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet solves a nonlinear grid, night after night, in a storm.
+pub fn simulate_switches(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (last_fault, storm) = faults::storm(simulation, dice.fork());
+        try_join(switches::work_through(simulation, last_fault, dice), storm).await.map(drop)
     })
 }
 

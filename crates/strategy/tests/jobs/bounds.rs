@@ -1,6 +1,7 @@
 //! The premises of a tolerance: the starting residual, the amplification, witnesses and fences.
 
-use freewheel_certificate::{Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_certificate::{Clearance, Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Next, Purpose, Sighting, Subject};
 
@@ -86,4 +87,24 @@ fn a_vector_that_solves_a_fences_equations_and_is_no_fence_ends_the_job() {
     let mut job = Job::new(WETLAND, to_a_millimetre());
     assert_eq!(job.steps_to(0.5 * ROUNDING), AGAIN);
     assert!(gives_up(job.steps_to(0.0), "for want of fences: a larger right-hand side does not raise every unknown"));
+}
+
+#[test]
+fn the_nonlinear_tiers_make_do_with_a_rough_centre_and_newtons_steps_find_a_better_one_if_need_be() {
+    let mut job = Job::new(WETLAND, to_a_millimetre());
+    assert_eq!((job.runs([1e4 * ROUNDING]), job.runs([1e3 * ROUNDING])), (Next::CarryOn, AGAIN));
+    assert!(job.strategy.target().is_known && matches!(job.strategy.stage().aim, Aim::Fence { centre: 2, .. }));
+    for side in ["above", "below"] {
+        let clearance = serde_json::json!({
+            "side": side, "gap": 2e-3, "reach": 1.0, "least_reaching_row": 0, "subject_hash": Hash::default()
+        });
+        let clearance: Option<Clearance> = Some(serde_json::from_value(clearance).unwrap());
+        assert_eq!(job.sights(Sighting { clearance, enclosure: None, ..witness_of_radius(0.0) }), AGAIN);
+    }
+    assert!(job.has_said("left its fences too far apart"));
+    assert_eq!(
+        (job.method(), job.strategy.stage().aim, job.strategy.guess()),
+        (Method::GridTiers, Aim::Solution, Some(2))
+    );
+    assert_eq!(job.steps_to(1e3 * ROUNDING), Next::Begin { set_up_anew: true });
 }

@@ -48,6 +48,11 @@ impl Frame {
         self.levels.restrict(&self.r);
     }
 
+    /// `û`.
+    pub fn coarse_values(&self) -> &[f64] {
+        &self.coarse
+    }
+
     /// The two halves of the share: `Pᵀ(b − A x)`, and then `û`.
     pub fn halves_of_share(&mut self) -> Vec<f64> {
         [self.points.gather(&self.levels.restricted_on_tile(&self.x)), self.coarse.clone()].concat()

@@ -2,13 +2,15 @@
 //!
 //! After each cycle the block solves the cells that have crossed a switch, and gives their true residuals and their slopes to
 //! its finest level (see [`tangents`]). Its coarser levels, and its part of the coarse matrix, follow once they are
-//! [stale](staleness). The coarse points stay. This is close to truncated nonsmooth Newton multigrid (Gräser and
-//! Kornhuber, 2009).
+//! [stale](staleness): cheaply if only the ground has changed, and by being built again if the links have. The coarse points stay.
+//! This is close to truncated nonsmooth Newton multigrid (Gräser and Kornhuber, 2009).
 
 mod lag;
 mod sites;
 mod staleness;
 mod tangents;
+
+use std::ops::RangeInclusive;
 
 use freewheel_model::Slab;
 use lag::Lag;
@@ -25,11 +27,13 @@ pub(super) struct Nonlinear {
     lag: Option<Lag>,
     /// Whether the coarse matrix has changed since the tier above was last told.
     is_revised: bool,
+    /// The least and the greatest of the coarse values that the kind would start from.
+    starts: RangeInclusive<f64>,
 }
 
 impl Nonlinear {
     pub fn new(linear: Layered, sites: Sites) -> Self {
-        Self { linear, tangents: Tangents::new(sites), lag: None, is_revised: false }
+        Self { linear, tangents: Tangents::new(sites), lag: None, is_revised: false, starts: 0.0..=0.0 }
     }
 
     fn linearise_first(&mut self) {
@@ -49,9 +53,22 @@ impl Nonlinear {
     }
 }
 
+fn span(values: impl Iterator<Item = f64> + Clone) -> RangeInclusive<f64> {
+    values.clone().fold(f64::INFINITY, f64::min)..=values.fold(f64::NEG_INFINITY, f64::max)
+}
+
+/// A trust region. With every drain off the coarse problem is all but singular, and would send the heads up by miles. So a
+/// coarse value moves by no more than the span of the block's present and starting ones, which may double at each sweep.
+fn within_span(wanted: &[f64], present: &[f64], starts: RangeInclusive<f64>) -> Vec<f64> {
+    let span = span(present.iter().copied().chain([*starts.start(), *starts.end()]));
+    let most = Some(span.end() - span.start()).filter(|&most| most > 0.0).unwrap_or(f64::INFINITY);
+    wanted.iter().zip(present).map(|(wanted, present)| wanted.min(present + most).max(present - most)).collect()
+}
+
 impl Hierarchy for Nonlinear {
     fn begin(&mut self, rhs: Slab<f64>) {
         self.linear.frame.amend(|frame| self.tangents.sites.start(frame.x));
+        self.starts = span(self.linear.frame.coarse_values().iter().copied());
         (self.linear.rhs, self.lag) = (rhs, None);
     }
 
@@ -68,8 +85,9 @@ impl Hierarchy for Nonlinear {
     }
 
     fn relax(&mut self, u: &[f64]) -> f64 {
-        let Self { linear: Layered { frame, cells, rhs }, tangents, lag, .. } = self;
+        let Self { linear: Layered { frame, cells, rhs }, tangents, lag, starts, .. } = self;
         let lag = lag.as_mut().expect("a share has been asked for");
+        let u = &within_span(u, frame.coarse_values(), starts.clone());
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
             tangents.residual(rhs, x, r);
