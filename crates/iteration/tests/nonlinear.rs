@@ -149,7 +149,7 @@ fn an_accord_reaches_every_block_and_closes_the_steps_between_them() {
     let mut rehearsal = solved_to(1e-3, &wetland(80, 12, 0));
     let has_reached_all = (0..40).any(|_| {
         rehearsal.run_for(FLEET.delay_s / 10.0);
-        rehearsal.members.values_mut().fold(true, |all, member| member.unit.seek_accord(1) && all)
+        rehearsal.members.values_mut().filter_map(|it| (!it.unit.seek_accord(1)).then_some(())).count() == 0
     });
     let agreed = rehearsal.residual();
     // An occasion that no top has heard of leaves the blocks with their live values again.

@@ -13,12 +13,11 @@ use crate::{
 
 /// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
 pub(crate) const TAILORED_AT: f64 = 1e-8;
+/// The nonlinear tiers slow down within this factor of the bound on rounding.
+const TIERS_FLOOR: f64 = 100.0;
 /// A centre may be worse by this factor for each of Newton's steps that has gained little.
 const LENIENCE: f64 = 1.3;
-/// The nonlinear tiers work on the unknowns themselves, and not on corrections, so their last digits come slowly. Their centre
-/// may be worse by this factor. If its fences then stand too far apart, Newton's steps find a better one.
-const TIERS_LENIENCE: f64 = 1e3;
-/// After so many steps that have gained little, a fence is sought twice as far out.
+/// After so many of them, a fence is sought twice as far out.
 const UNLUCKY_STEPS: u32 = 10;
 
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
@@ -43,9 +42,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
         has_no_margin && self.tolerance.max_error.is_some()
     }
 
-    /// Whether any centre is only as good as the nonlinear tiers make it.
-    pub(crate) fn has_a_rough_centre(&self) -> bool {
-        self.stage.method == Method::NonlinearTiers && self.needs_fences()
+    /// Whether the method can only come near a centre. Fences need one that is right to its rounding. The nonlinear tiers
+    /// work on the unknowns themselves, so they leave the last digits to Newton's steps, which work on corrections.
+    pub(crate) fn is_approaching_centre(&self) -> bool {
+        self.stage.method == Method::NonlinearTiers && self.needs_fences() && !self.methods_left().is_empty()
     }
 
     /// What the job should be seeking, if it has a centre. Once that is bounded, what it sought last.
@@ -62,11 +62,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn demands_on_centre(&self, residual: &Residual) -> Option<Vec<Demand>> {
         let on_centre = if !self.stage.aim.is_solution() {
             return None;
+        } else if self.is_approaching_centre() {
+            let limit = (TAILORED_AT * residual.rhs_norm).max(TIERS_FLOOR * residual.rounding_bound);
+            Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
         } else if self.needs_fences() {
             // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
             let demand = Fence::demand_on_centre(residual);
-            let lenience = LENIENCE.powf(self.newton.steps_since_stride.into());
-            Demand { limit: demand.limit * if self.has_a_rough_centre() { TIERS_LENIENCE } else { lenience }, ..demand }
+            Demand { limit: demand.limit * LENIENCE.powf(self.newton.steps_since_stride.into()), ..demand }
         } else if self.needs_amplification() && self.can_tailor() {
             let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
             Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
@@ -77,15 +79,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
         Some(on_residual.chain([on_centre]).collect())
     }
 
-    /// The checkpoint, which has this residual, is to be the centre.
+    /// The checkpoint, which has this residual, is to be the centre, or is as near to it as the method can come.
     pub(crate) fn begin_enclosing(&mut self, centre: &Residual) -> Next {
+        if self.is_approaching_centre() {
+            let (method, next) = (self.stage.method, self.methods_left()[0]);
+            self.news.push(format!("the {method} method left the last digits, which fences need, to {next}"));
+            self.shown_target = None;
+            return self.change_method(next, false);
+        }
         let (shift, news) = match self.diagnosis.dominance().filter(|_| self.layout.nonlinear.is_none()) {
             Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
-            // A centre that is luckier than it need be must not draw its fences down to the floor.
-            None if self.has_a_rough_centre() => (
-                Fence::shift_around(centre).max(2.0 * TIERS_LENIENCE * Fence::demand_on_centre(centre).limit),
-                SEEKING_FENCES,
-            ),
             None => (Fence::shift_around(centre), SEEKING_FENCES),
         };
         self.news.push(news.into());
@@ -132,7 +135,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 self.enclosing().enclosure = Some(found)
             }
-            Some(_) if self.has_a_rough_centre() => return self.step_down("left its fences too far apart"),
             Some((above, found)) => return self.give_up(shortfall(found, above)),
         }
         self.reconsider()

@@ -2,7 +2,7 @@
 
 use freewheel_iteration::Method;
 
-use crate::{Aim, Next, Stage, Strategy, supervisor::Verdict};
+use crate::{Next, Stage, Strategy, supervisor::Verdict};
 
 /// A method that stalls with a residual this far below `b` has met rounding, and can gain more on the error that is left.
 const REFINED_BELOW: f64 = 1e-4;
@@ -110,16 +110,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.step_down(how)
     }
 
-    pub(crate) fn step_down(&mut self, how: &str) -> Next {
+    fn step_down(&mut self, how: &str) -> Next {
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
             let advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
             return self.give_up(format!("the {method} method {how}, and none is left to try; {advice}"));
         };
         self.news.push(format!("the {method} method {how}, so the job stepped down to {next}"));
-        if self.has_a_rough_centre() {
-            (self.findings.enclosing, self.stage.aim, self.shown_target) = (None, Aim::Solution, None);
-        }
         self.change_method(next, false)
     }
 

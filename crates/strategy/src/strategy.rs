@@ -196,9 +196,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// A run with another aim. What the methods did on the comparison matrix says nothing of the matrix itself.
     pub(crate) fn turn_to(&mut self, aim: Aim<V>) -> Next {
         let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { self.stage.method };
-        (self.earlier_sweeps, self.newton) = (self.sweeps(), Newton::default());
-        // A rough centre's fences must be just as good as it had to be.
-        self.shown_target = self.shown_target.filter(|_| self.has_a_rough_centre());
+        (self.earlier_sweeps, self.newton, self.shown_target) = (self.sweeps(), Newton::default(), None);
         self.chances.handle_new_aim();
         self.begin(Stage { aim, method, polishes: None }, false)
     }

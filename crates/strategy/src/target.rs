@@ -39,14 +39,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 return shown.unwrap_or(Target { norm: limit, is_known: true });
             }
             (Aim::Solution, None, Norm::Max) => limit * (self.layout.active() as f64).sqrt(),
-            (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() => {
+            (Aim::Solution, Some(_), _)
+                if amplification.is_none() && self.can_tailor() || self.is_approaching_centre() =>
+            {
                 let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
                 return self.shown_target.unwrap_or(usual);
             }
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
-            (Aim::Fence { .. }, ..) if self.has_a_rough_centre() => {
-                self.findings.checkpoint.map_or(0.0, |centre| centre.residual_norm)
-            }
             // Its steps end by themselves, and relaxation is looked at often enough.
             (Aim::Fence { .. }, ..) => 0.0,
             _ => FIRST_LOOK_AT_WITNESS * rhs_norm,

@@ -119,7 +119,7 @@ fn prospects(layout: &Layout, findings: &Findings, proved: Option<Proof>) -> (Ho
         (Some(_), _) => (
             Holds::Unknown,
             "it is linearised again and again, under supervision",
-            "a fence is sought on each side of the answer: two more solves, for every job",
+            "a fence is sought on each side of the answer: some more of Newton's steps, for every job",
         ),
         (_, Some(Proof::Witness)) => {
             (Holds::InFloat64, "a witness has proved it an H-matrix", "the witness is kept, so it costs nothing")

@@ -1,6 +1,6 @@
 //! The premises of a tolerance: the starting residual, the amplification, witnesses and fences.
 
-use freewheel_certificate::{Clearance, Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_certificate::{Dominance, Enclosure, Proof, Side, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Next, Purpose, Sighting, Subject};
@@ -20,6 +20,13 @@ fn tailoring() -> Job {
     assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), Next::CarryOn);
     assert_eq!(job.runs([1e-4, 1e-9]), AGAIN);
     assert!(matches!(job.strategy.stage().aim, Aim::TailoredWitness { centre: 2, .. }));
+    job
+}
+
+/// A job on the wetland that the nonlinear tiers have left to Newton's steps.
+fn taking_steps() -> Job {
+    let mut job = Job::new(WETLAND, to_a_millimetre());
+    assert_eq!(job.runs([1e-9]), AGAIN);
     job
 }
 
@@ -73,10 +80,10 @@ fn a_lost_centre_is_found_again() {
 
 #[test]
 fn a_new_driver_takes_up_the_search_for_a_fence_from_the_findings_alone() {
-    let mut job = Job::new(WETLAND, to_a_millimetre());
+    let mut job = taking_steps();
     assert_eq!(job.steps_to(0.5 * ROUNDING), AGAIN);
     let aim = job.strategy.stage().aim;
-    assert!(matches!(aim, Aim::Fence { fence, centre: 1 } if fence.side == Side::Above));
+    assert!(matches!(aim, Aim::Fence { fence, centre: 2 } if fence.side == Side::Above));
 
     let mut successor = Job::resumed(WETLAND, to_a_millimetre(), None, *job.strategy.findings());
     assert_eq!((successor.strategy.reconsider(), successor.strategy.stage().aim), (AGAIN, aim));
@@ -84,27 +91,15 @@ fn a_new_driver_takes_up_the_search_for_a_fence_from_the_findings_alone() {
 
 #[test]
 fn a_vector_that_solves_a_fences_equations_and_is_no_fence_ends_the_job() {
-    let mut job = Job::new(WETLAND, to_a_millimetre());
+    let mut job = taking_steps();
     assert_eq!(job.steps_to(0.5 * ROUNDING), AGAIN);
     assert!(gives_up(job.steps_to(0.0), "for want of fences: a larger right-hand side does not raise every unknown"));
 }
 
 #[test]
-fn the_nonlinear_tiers_make_do_with_a_rough_centre_and_newtons_steps_find_a_better_one_if_need_be() {
+fn the_nonlinear_tiers_solve_to_the_usual_tolerance_and_leave_the_centre_to_newtons_steps() {
     let mut job = Job::new(WETLAND, to_a_millimetre());
-    assert_eq!((job.runs([1e4 * ROUNDING]), job.runs([1e3 * ROUNDING])), (Next::CarryOn, AGAIN));
-    assert!(job.strategy.target().is_known && matches!(job.strategy.stage().aim, Aim::Fence { centre: 2, .. }));
-    for side in ["above", "below"] {
-        let clearance = serde_json::json!({
-            "side": side, "gap": 2e-3, "reach": 1.0, "least_reaching_row": 0, "subject_hash": Hash::default()
-        });
-        let clearance: Option<Clearance> = Some(serde_json::from_value(clearance).unwrap());
-        assert_eq!(job.sights(Sighting { clearance, enclosure: None, ..witness_of_radius(0.0) }), AGAIN);
-    }
-    assert!(job.has_said("left its fences too far apart"));
-    assert_eq!(
-        (job.method(), job.strategy.stage().aim, job.strategy.guess()),
-        (Method::GridTiers, Aim::Solution, Some(2))
-    );
-    assert_eq!(job.steps_to(1e3 * ROUNDING), Next::Begin { set_up_anew: true });
+    assert_eq!((job.runs([1e-6]), job.method()), (Next::CarryOn, Method::NonlinearTiers));
+    assert_eq!((job.runs([1e-9]), job.method(), job.strategy.guess()), (AGAIN, Method::GridTiers, Some(2)));
+    assert!(job.strategy.stage().aim.is_solution() && job.has_said("left the last digits"));
 }

@@ -36,7 +36,7 @@ impl SetUp for LayeredSetUp {
         if let Some(built) = self.built.take() {
             return Progress::Done(built);
         }
-        let built = Geometry::of(&self.layout).and_then(|geometry| Layered::new(&geometry, &self.patch));
+        let built = Geometry::of(&self.layout).and_then(|geometry| Layered::build(&geometry, &self.patch));
         let Some((built, part)) = built else { return Progress::Failed };
         self.built = Some(built);
         Progress::Coarse(part)
@@ -51,7 +51,7 @@ struct Layered {
 
 impl Layered {
     /// `None` if the matrix is no network of conductances, or its coarse level would be too large.
-    fn new(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
+    fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
