@@ -27,6 +27,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
+| [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
 | [hard-aquifers.md](hard-aquifers.md) | 2,000 random aquifers, and a last resort that settles them |
 | [flows.md](flows.md) | Transport, on a coarse level of aggregates |

@@ -18,7 +18,7 @@ the arithmetic is 130 lines, checked against exact fractions on 20,000 random fo
 
 ## Groundwater: Newton's steps are runs
 
-Three designs were weighed, and only the last was built.
+Three designs were weighed, and only the last was built. On a grid it has since given way to [a single run](nonlinear-tiers.md).
 
 1. **Relax the nonlinear rows.** It is the last resort, but has no coarse level, and the basin needs one.
 2. **Keep one hierarchy, and move the nonlinear defect into the right-hand side as the blocks go.** It needs no barrier at all.

@@ -92,7 +92,9 @@ impl Method {
         if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
-        let nonlinear = grid.and(layout.nonlinear.as_ref()).map(|_| Method::NonlinearTiers);
+        // One block has no barrier to avoid, and Newton's accurate steps are less likely to dry a cell that could stay wet.
+        let is_one_run = layout.nonlinear.is_some() && layout.blocks.len() > 1;
+        let nonlinear = grid.filter(|_| is_one_run).map(|_| Method::NonlinearTiers);
         [nonlinear, grid, flow]
             .into_iter()
             .chain(bolder)

@@ -20,6 +20,7 @@ impl Term {
             }
             (Self::Boundary { floor, .. }, _) => between(&[floor], head),
             (Self::Evapotranspiration { surface, depth, .. }, _) => between(&[surface - depth, surface], head),
+            (Self::Fall { lip, is_upper: true, dries: true, .. }, _) => between(&[lip], head),
             (Self::Fall { top, is_upper: false, .. }, _) => between(&[top], head),
             (Self::Store { extent, .. }, _) => between(&levels(extent, [0.0, 1.0]), head),
             (Self::Well { .. }, Some(extent)) => between(&levels(extent, [0.0, NEARLY_DRY]), head),
