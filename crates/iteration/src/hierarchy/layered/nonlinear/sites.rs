@@ -99,7 +99,7 @@ impl Sites {
         let (patch, grid) = (&cells.patch, cells.grid);
         patch.terms.as_ref()?;
         let lines = shape.reach().map(|reach| reach.start() / shape.spacing..reach.end() / shape.spacing + 1);
-        let (ids, own_rows, layers) = (&*patch.ids, patch.own_rows(), i64::from(grid.layers));
+        let (ids, own_rows, layers) = (&**patch.cells(), patch.own_rows(), i64::from(grid.layers));
         let (mut all, mut of_slots) = (Vec::new(), vec![NONE; columns * width]);
         for (point, slot) in cells.placed() {
             let Some((_, row)) = patch.nonlinear_row(point) else { continue };
@@ -132,13 +132,12 @@ impl Sites {
     }
 
     pub(super) fn equations<'a>(&'a self, b: &'a [f64]) -> Equations<'a> {
-        let (Patch { starts, values, terms, .. }, sign) = (&*self.patch, self.sign);
-        let terms = terms.as_ref().expect("the system is nonlinear");
+        let (rows, terms) = (self.patch.sparse(), self.patch.terms.as_ref().expect("the system is nonlinear"));
         Equations {
             kind: terms.kind,
-            sign,
-            starts,
-            entries: values,
+            sign: self.sign,
+            starts: &rows.starts,
+            entries: &rows.values,
             term_starts: &terms.starts,
             terms: &terms.numbers,
             b,
