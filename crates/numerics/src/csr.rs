@@ -261,8 +261,9 @@ impl CsrView<'_> {
     }
 }
 
+/// Starts to bring the cache line at an address in from memory.
 #[inline(always)]
-pub(crate) fn prefetch<T>(address: *const T) {
+pub fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is a hint that takes any address, and every x86-64 processor has it.
     unsafe {

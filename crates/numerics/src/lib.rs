@@ -10,6 +10,6 @@ pub mod network;
 mod relaxation;
 
 pub use compensated::compensated_residual;
-pub use csr::{Csr, CsrView, Real};
+pub use csr::{Csr, CsrView, Real, prefetch};
 pub use krylov::{Absorbed, ConjugateResiduals, Subspace};
 pub use relaxation::{Inflow, Relaxation};

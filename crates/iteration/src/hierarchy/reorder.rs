@@ -4,7 +4,7 @@
 //! most of its time.
 
 use freewheel_model::{Entries, Neighbour, Patch, Slab};
-use freewheel_numerics::Csr;
+use freewheel_numerics::{Csr, prefetch};
 
 use crate::patches::rows_of;
 
@@ -36,10 +36,17 @@ pub(super) fn reordered(patch: &Patch) -> (Patch, Vec<u32>) {
             let start = unseen.find(|&point| order.numbers[point] == UNNUMBERED);
             order.number(start.expect("a free number leaves a point at that distance without one"));
         }
-        let upcoming = order.origins.get(i + LOOKAHEAD).map(|&point| point as usize);
-        upcoming.filter(|&point| point < a.height()).inspect(|&point| a.prefetch(point));
+        // A row is three loads away: its place, its entries, and their points' numbers. Each is asked for in good time.
+        let upcoming = |ahead| order.origins.get(i + ahead).map(|&point| point as usize).filter(|&it| it < a.height());
+        upcoming(3 * LOOKAHEAD).inspect(|&point| prefetch(&a.starts[point]));
+        upcoming(2 * LOOKAHEAD).inspect(|&point| a.prefetch(point));
+        for &j in upcoming(LOOKAHEAD).map_or(&[][..], |point| a.row(point).0) {
+            prefetch(&order.numbers[j as usize]);
+        }
         if i < a.height() {
-            a.entries(order.origins[i] as usize).for_each(|(j, value)| rows.push(order.number(j), value));
+            let (columns, values) = a.row(order.origins[i] as usize);
+            rows.columns.extend(columns.iter().map(|&j| order.number(j as usize)));
+            rows.values.extend_from_slice(values);
             rows.end_row();
         }
     }

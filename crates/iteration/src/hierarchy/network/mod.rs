@@ -32,16 +32,19 @@ use super::{
 
 /// A grid's patches come with more overlap than this, which saves fewer sweeps than it costs.
 const WIDEST_OVERLAP: usize = 8;
+/// With less, a neighbour could hold some of an aggregate on the border but not the row that stands for it. A channel would
+/// then seem to end there.
+const NARROWEST_OVERLAP: u32 = 4;
 const ROWS_IN_AN_AGGREGATE: f64 = 4.0;
 /// With more entries a row, no two points are close enough to merge.
 const MOST_ENTRIES_A_ROW: u64 = 10;
 
-/// Whether a system is a sparse network, in blocks that overlap and are not huge.
+/// Whether a system is a sparse network, in blocks that overlap enough and are not huge.
 pub fn suits(layout: &Layout) -> bool {
     let is_network =
         layout.symmetric && !layout.non_diffusive && layout.nonzeros <= MOST_ENTRIES_A_ROW * layout.active();
     is_network
-        && layout.overlap > 1
+        && layout.overlap >= NARROWEST_OVERLAP
         && layout.blocks.iter().all(|block| block.rows as usize <= Network::MOST_POINTS / 3)
 }
 
