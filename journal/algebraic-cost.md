@@ -1,5 +1,7 @@
 # What the algebraic path costs
 
+*Networks have since been given [a cheaper hierarchy](networks.md). This page is about the classical one.*
+
 It is what a user gets for any symmetric matrix that is not a well-behaved grid. At ten million unknowns on 32 quiet cores, the basin by `--method tiers` takes 3.5 s, with
 reading, cutting and the certificate. PETSc's CG with tuned BoomerAMG takes 2.8 s without them. One run each.
 

@@ -7,11 +7,12 @@ built the levels below twice.
 **The outcome.** A *network*, which is a symmetric matrix of conductances, is first merged into aggregates of four. That is cheap, and leaves a
 network as sparse as the first. The patch's cycle goes on merging. Only `P` is still classical, and it starts from a quarter of the points.
 
-Counts are exact. The machine ran at a load of 40 to 100 on 32 cores all day, so times are processor times, compared only with others taken at the same moment.
+Counts are exact. The machine ran at a load of 40 to 140 on 32 cores all day, so times are processor times, compared only with others taken at the same moment.
 
 ## Which first step
 
 Plain cycles to 1e-8 on one matrix of about 250,000 rows, with classical multigrid below the first step.
+The prototype is in e28faec ("Compare aggressive coarsening and several kinds of aggregate as a first step").
 
 | The first step | Ratio | Entries a row after it | basin | contrast | channels | mesh | cube | province | norne |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -23,8 +24,8 @@ Plain cycles to 1e-8 on one matrix of about 250,000 rows, with classical multigr
 | Aggregates, with every link times 0.65 | 4 | 9 | 21 | 22 | 25 | 18 | 24 | 31 | 23 |
 | **Aggregates, with each link in series with its ends' resistance** | 4 | 9 | 22 | 20 | 22 | 19 | 21 | 22 | 23 |
 
-Aggressive coarsening leaves as many entries as it found, so the levels below would have stayed dear. Aggregates take twice the cycles, but a cycle costs half as much and
-everything below is a quarter of the size.
+Aggressive coarsening leaves as many entries as it found, so the levels below would have stayed dear. Aggregates take twice the cycles, but
+everything below them is a quarter of the size.
 
 ## How soft to make a link
 
@@ -68,7 +69,36 @@ serves regular stretches of a grid, and was not built.
 
 ## Who takes this path
 
-A symmetric matrix with at most ten entries a row, if a sample of its rows are conductances. Denser stencils have no link strong enough to merge along. Positive couplings and negative sums are safe, since leaving them out only makes
+A symmetric matrix with at most ten entries a row and an overlap of four or more, if a sample of its rows are conductances. Denser stencils have no link strong enough to merge along. Positive couplings and negative sums are safe, since leaving them out only makes
 the network stiffer, but a matrix that has many is better served by the classical hierarchy.
 
+The overlap was first allowed to be two, and a dozen small trials agreed. Then a larger `channels` stalled at an overlap of three. A channel one cell wide had been merged into a line of four,
+and the row that stood for it was just outside the neighbour's patch. With four that cannot happen to an aggregate on the border.
+
 A grid goes there at once if over 1.5% of the faces in nine small windows have a contrast of a thousand. `contrast` and `channels` have 3 to 6%, and the basins that we tried had none to speak of.
+
+## What it gained
+
+`freewheel solve` with three workers, old and new at the same moment, one run each, at a load of about 130. The job's processor seconds are the process's, less those of a run that only makes the model.
+**Two runs of one program differed by up to a third**, so the times are rough. All answers were certified.
+
+| Model | Unknowns | Processor seconds, before | After | Sweeps | Peak bytes an unknown |
+| --- | --- | --- | --- | --- | --- |
+| `mesh` | 10 million | 93 | 56 | 19, 21 | 603, 442 |
+| `contrast` | 5.1 million | 28, with its step down | 16 | 21, 21 | 525, 321 |
+| `channels` | 5.1 million | | 20 | 26 | 309 |
+| `basin`, on the grid's method | 5.1 million | | 5.6 | 15 | 269 |
+| The linear province, by `tiers` | 3.7 million | | 8.8 | 24 | 348 |
+| The same, on the grid's method | 3.7 million | | 3.7 | 19 | 337 |
+
+So `contrast` takes 2.8 times the basin's time, and `channels` 3.6 times against a mark of 3. **The grid's own method wins the province** by more than two to one. None of this was run in the lab, or on a quiet machine.
+The bytes were measured before tiles were stored as stencils, which this path still expands into sparse rows.
+
+In a trial on one block's matrix, set-up took about 450 ns a row and a sweep 35 to 45. We had aimed at 300 to 400, and at 40. Of the set-up, the classical levels are still 200, the first aggregates 140 and the cycle 115.
+The gain is nearly all in set-up. A sweep costs 0.6 to 0.8 of a classical one on `contrast` and no less on `mesh`, and more are needed. **So a later night on a stored mesh may be a little slower than it was.**
+
+## What is left
+
+- A channel one cell wide is a chain, on which aggregates of four are four times too stiff, and a link may only soften to 0.6. That would explain the rate of 0.55 that several seeds of `channels` end on. Merging only pairs there is untried.
+- The classical kernels were not made faster, but for the smoother's sweep. They wait on mispredicted ends of rows, and we saw no cheap cure. Taking branches out of the thinning gained a sixth, and was not kept.
+- The first aggregates are the same for any right-hand side and nearly the same for a Newton step, but nothing reuses them yet.

@@ -61,8 +61,8 @@ pub struct CoarsePart {
     /// The block's numbering of coarse points, in any order: all that it owns, that its patch and ring interpolate
     /// from, or that its share or its entries touch. Shares and coarse values have one number for each.
     pub points: Vec<CoarsePoint>,
-    /// In that numbering. Summed over all blocks they are `PᵀA P`, in double precision, for the
-    /// very `P` that the blocks apply. Any split will do, such as whole rows or `P[own]ᵀ A[own] P`.
+    /// In that numbering. Summed over all blocks they are `PᵀA P`, or something near it for which the blocks'
+    /// shares make up. Any split will do, such as whole rows or `P[own]ᵀ A[own] P`.
     pub entries: Entries,
 }
 
