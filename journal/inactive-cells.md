@@ -70,6 +70,9 @@ Of 30 coasts from the gallery's `ragged` at side 200, these many were recognised
 Column by column, a run of rows that ends at the coast may go down a cliff or out along a cape of one layer, and the pattern alone cannot say which. At side 48, always guessing *down* recognised 9 of the 30 with wide margins, and
 always guessing *east* 21 of those that pinch out. We try one and then the other, so only a coast that needs both is missed. It is then cut by its graph, unless the user gives `--cells`.
 
+`ragged` at side 1000 without its inactive cells has 4.5 million rows. `freewheel solve` takes 11 s of processor time on it in either order, reading and recognising included, where the algebraic path of
+`55860e6` took 23 and 28. Those are single runs on a loaded machine.
+
 ## Four numbers a cell
 
 Leaving out the inactive cells brought the province from 680 bytes a cell to about 500, and the mark was 350. The largest item was the stored patch itself: 91 bytes for each of its rows, and 1.3 to 1.4 rows for each that it owns.
@@ -87,3 +90,15 @@ One block of the basin, of 253,000 cells. Best of 15, on a loaded machine:
 | **Stencils, with a short cut where five columns have the same layers** | 52 | 5.4 ms | 2.2 ms |
 
 The first cursor would have cost a block some 40 ms in a job, for the nine or so times that its rows are read. A nonlinear tile stays sparse, because its terms refer to its entries, and so does a tile of a plain matrix with cells of its own.
+
+## Where it ends
+
+Single runs of `bench/nightly` on Riverbend's fleet, seed 7, with the answers checked. The machine's load was over 100 and the workers' folders were in memory, so only the bytes are evidence.
+
+| Model | Bytes an active cell, at the peak |
+| --- | --- |
+| Province, side 2340 | 344 (680 before; the mark is 350) |
+| The same area in a box that is 85% inactive | 334 |
+
+The mark is met with little to spare. A profile of a quarter of the province found 234 bytes a cell in use at the job's peak, when 348 were resident: 57 are the stored rows, 11 their row numbers, 11 the right-hand side, and nearly all the rest
+the multigrid. Resident memory had already reached 301 during the load, where the windows of the store and their decoded chunks take the most. The allocator keeps that memory, and the job seems to reuse only part of it. So the next saving is probably in the load.
