@@ -13,7 +13,10 @@ impl Window<'_> {
     pub(crate) fn balance(&self, cell: Cell, balance: &mut Balance) -> Result<Stencil> {
         let own = self.ground.at(cell).expect("only active cells have rows");
         balance.begin(own);
-        let stencil = balance.cross_layered(|axis, step| self.neighbour(cell, &own, axis, step));
+        let stencil = balance.cross_layered(
+            #[inline(always)]
+            |axis, step| self.neighbour(cell, &own, axis, step),
+        );
         let made = self.meet_stresses(cell, &own, balance).and_then(|()| balance.end_layered(stencil));
         made.map_err(|flaw| self.refuse(cell, &flaw))
     }

@@ -95,6 +95,7 @@ impl Tile {
     }
 
     /// Where a place comes in [`places`](Self::places).
+    #[inline]
     pub fn index(&self, row: u32, column: u32) -> usize {
         (row - self.rows.start) as usize * self.columns.len() + (column - self.columns.start) as usize
     }
@@ -105,6 +106,7 @@ impl Tile {
         part.rows.clone().map(move |row| all.index(row, columns.start)..all.index(row, columns.end))
     }
 
+    #[inline]
     pub fn contains(&self, row: u32, column: u32) -> bool {
         self.rows.contains(&row) && self.columns.contains(&column)
     }
