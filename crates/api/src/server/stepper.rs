@@ -91,13 +91,20 @@ impl Stepper {
         if new.memo() != old.memo() {
             self.gateway.replace_simulation(Some(old), new).await?;
         }
-        match new.certified.len().checked_sub(2).filter(|&step| !new.plan.keeps(step, new.steps as usize)) {
-            Some(step) => {
-                let rows_of_step = rows_of_step(&*self.gateway.layout(self.model).await?).await?;
-                self.client.discard_step(&new.name, new.certified[step], &rows_of_step[step + 1..]).await
+        let needless = new.certified.len().checked_sub(2).filter(|&step| !new.plan.keeps(step, new.steps as usize));
+        let Some(step) = needless else { return Ok(()) };
+        let discard = async {
+            let rows_of_step = rows_of_step(&*self.gateway.layout(self.model).await?).await?;
+            self.client.discard_step(&new.name, new.certified[step], &rows_of_step[step + 1..]).await
+        };
+        match discard.await {
+            // Trying again would not help, and must not hide what the next step has to say.
+            Err(error) if !error.is_passing() => {
+                tracing::warn!("job {} cannot be deleted: {error}", new.certified[step])
             }
-            None => Ok(()),
+            discarded => discarded?,
         }
+        Ok(())
     }
 }
 
