@@ -18,6 +18,10 @@ it needs the third. We weighed four ways on paper, and built the last.
 The annex is as durable as the rows, since it is in the same blob, and the protocol knows nothing of it. A night's `b` has the very hash that a load
 of that night gives, and a test holds it to that. It is also what keeps this second statement of where recharge and wells go true to the assembler's.
 
+At side 1170 on Riverbend's fleet, at a load of over 100, the first job took 2.3 s, the first night 4.1 s, and a second from the first's heads 2.4 s.
+The right-hand side is made through the API, and on the first night each worker must also read the model's record, layout and hashes. So even a tiny model's
+first night takes 1.5 s more than its solve, where the gallery's nights, which the protocol makes itself, take none.
+
 ## Wells in a water table
 
 We first forgot that a well in a convertible cell is a term of its row, so that it can fail as the cell dries. A night that changes one changes the

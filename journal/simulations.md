@@ -27,6 +27,23 @@ The protocol gained one request, a compare-and-swap on a text that is kept with 
 a step's key follows from the record, so a new coordinator that submits it again gets the same job, and an old one that is still at work does no harm.
 Recording a step and deleting the one before overlap the next step's solve.
 
+## Measured
+
+The linear province of side 800 (3.1 million active cells), seed 8, on 9 workers of Riverbend's fleet. Each is one run, on a machine at a load of
+about 120 on 32 cores, so trust the processor seconds more than the times.
+
+| Six months, with the load | Seconds | For each later step | The workers' processor seconds |
+| --- | --- | --- | --- |
+| `55860e6`, which always adds a budget | 82 | 13 | 216 |
+| Now, with `--no-budget` | 21 | 3.1 | 49 |
+
+Some of that gain is the newer multigrid's. The older build also had its looser tolerance, and neither run's heads were checked.
+`bench/months` checks every step. On the same model it took 53 s for twelve, of which 32 were the jobs' own, where the steady solve took 1.5 s a minute later.
+
+**We missed the mark of five steady solves for twelve steps, by about seven times.** We had expected a step to need fewer sweeps than a steady solve,
+since it has a guess and a heavier diagonal. It took about 42, against 24, and we have not found out why. Between jobs, 1.5 to 2 s go on some twenty trips between sites.
+Nothing has been run at full size.
+
 ## What is not done
 
 - A step starts from the last heads, and not from an extrapolation. That would have to be stored on two machines as a guess, which we expect to cost more than the digit that it saves.

@@ -50,6 +50,21 @@ heads checked by `bench/basin.py`. The machine was shared, at a load of about 10
 The budget balanced to 1e-11 of the inflow. **Nothing larger has been run from Zarr.** At 8,000 blocks we expect two things to
 show: each worker is sent the layout by the client, and the budget is asked for block by block, 32 at a time.
 
+## A cheaper load
+
+A profile of the province's load, 27 million active cells on 24 workers, showed three thirds.
+
+| Part | Why | What we did |
+| --- | --- | --- |
+| Assembling | Each cell looked up about 70 values through strides, its neighbours' among them | A window's ground is gathered once, and a variable that the model lacks costs nothing |
+| Reading | A window is as large as a chunk and meets four, so each chunk was decoded three or four times. Four blocks were made at once on one core, each in fresh memory | The last four chunks are kept, and one block is made while the others are saved |
+| Storing, and copying to the mirror | Over 100 bytes a cell | A symmetric tile is now stored as four numbers a cell |
+
+Meanwhile the load has gained work: a census, a comparison of [the sites' copies](sealing.md), and twice the overlap. The first two run side by side, on the quicker workers.
+
+Before the smaller tiles, one pair of runs in turn took 8.3 s and 43 processor seconds, against 11.0 s and 52 for `55860e6`, at a load of over 100.
+**The mark of half the time has not been shown**, and needs a quiet machine.
+
 ## What went wrong
 
 - A first time step had no guess, so a water table started wet through, where with no elastic storage nothing holds it. The
