@@ -89,3 +89,26 @@ down from above and find MODFLOW's. So a grid of one block, which has no barrier
 
 On a wetland of 25 blocks, a corner block was stopped for good after its second sweep. The worst residual of the blocks that do not touch it
 fell from 1e3 to 2e-3, and that of the far ones to between 1e-6 and 1e-9.
+
+## At full size, on a crowded machine
+
+`bench/nightly --model province --seed 11`: 27 million cells, 24 workers, with the lab's disks in memory. Each line is one run. The machine had two to four
+times as many busy threads as cores, and **no run has yet been made on a quiet one**. The answers of the third line were checked independently.
+
+| Physics | Load at the start | Seconds (sweeps) | The next night | The same from the last heads | Bytes a cell |
+| --- | --- | --- | --- | --- | --- |
+| `table` | 71 | 11.8 (35) | 11.4 (34) | 7.0 (26) | 653 |
+| `linear` | 58 | 4.7 (26) | | | 431 |
+| `table` | over 90 | 19.7 (97) | 14.6 (58) | 10.7 (34) | 666 |
+| `table` | 111 | 12.5 (55) | | | 623 |
+| `linear` | 85 | 4.5 (30) | | | 435 |
+
+So the water table costs 2.5 to 4.4 times the linear solve here. We put the runs with many sweeps down to starved workers, since the same code takes 32 in a
+rehearsal, but did not prove it.
+
+## Left undone
+
+- A top's revision makes all its levels again, which takes as long as several sweeps of a block.
+- A water table's terms take 384 bytes a row, and store each face twice. That is much of the extra memory, and of an evaluation's time.
+- Unstructured grids, perched flow and ground full of lenses still take Newton's steps, as do the last digits and the fences of `--max-error`.
+- Newton's steps with a kept set-up were not built, so the race between the two was not run.
