@@ -88,3 +88,10 @@ With 8,000 blocks iterating on 9 workers, in headless Chromium, a survey was 0.6
 
 Metrics are gathered when scraped, from the same survey, so they cost nothing otherwise. The price is that they describe
 the whole cluster: scraping every one of 3,000 workers would be quadratic, and the documents say to scrape one a site.
+
+## Showing trouble
+
+An independent review found that a dead lead vanished from the metrics, and that `doctor` hung with a worker's disk. A lead knows only the workers that it has heard from, so the
+list of workers is now compared with the registrations in etcd, read from the nearest member. The price is that a machine which is gone for good must be forgotten by hand.
+`doctor` has two deadlines, and what misses one is a finding. It still cannot see a cut between two workers that have nothing to say to each other: it reports detours, and probes no paths.
+On a heavily loaded machine it also missed a worker and a coordinator that were 20 times slower, at times when they were not set aside. Its slowest answer, with every worker frozen, took 6.9 s.

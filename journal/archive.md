@@ -50,4 +50,5 @@ The simulator archives at once in half of its workers, so that its short stories
 | 1,000 | 0.64 s | 0.84 s | 1.17 s | 4.2 s | 11 MB | 21 MB | 10 |
 | 10,000 | 0.65 s | 0.86 s | 0.84 s | 13.1 s | 38 MB | 103 MB | 10 |
 
-Before, 300 such jobs left 606 manifests in etcd.
+Before, 300 such jobs left 606 manifests in etcd. **No run has had 8,000 blocks to a job.** Nothing that etcd keeps of an archived job depends on its number of blocks, and with a year
+of such hash lists written into etcd by the review's script, a new coordinator acknowledged in 1.0 s. But the leads' window has not been tried at that size.

@@ -46,7 +46,7 @@ class Machine:
 
     @property
     def alive(self):
-        return self.process is not None and self.process.poll() is None
+        return (process := self.process) is not None and process.poll() is None
 
     @property
     def crashed(self):
@@ -147,7 +147,8 @@ class Machine:
         return sum(map(int, fields[11:13])) / os.sysconf("SC_CLK_TCK")
 
     def _proc(self, name):
+        process = self.process  # Another thread may kill it meanwhile.
         try:
-            return Path(f"/proc/{self.process.pid}/{name}").read_text()
+            return Path(f"/proc/{process.pid}/{name}").read_text() if process else ""
         except OSError:
             return ""

@@ -18,18 +18,24 @@ export function showCluster({ sites, workers, links, coordinator, coordinator_ma
   show(byId("links"), links.length ? html("table", {}, heading, links.map(linkRow)) : faint("No site is talking to another."));
 }
 
+function ailment({ alive, draining, set_aside, trouble, detours }) {
+  if (!alive) return draining ? null : "silent";
+  if (set_aside) return `set aside, since ${set_aside}`;
+  return trouble ?? (detours.length ? `reaches ${detours[0]} only by a detour` : null);
+}
+
 function siteRow(site, workers, fastest, widest) {
-  const troubled = workers.find((worker) => worker.alive && worker.trouble);
+  const troubled = workers.find(ailment);
   const [mood, condition] =
     !site.reachable ? ["bad", "out of reach"]
-    : troubled ? ["bad", `${troubled.machine}: ${troubled.trouble}`]
+    : troubled ? ["bad", `${troubled.machine}: ${ailment(troubled)}`]
     : site.machines < 2 ? ["warn", "needs a second machine"]
     : site.short_of_copies ? ["warn", `${many(site.short_of_copies, "blob")} short of a copy`]
     : ["good", "every copy in place"];
   const bar = (worker, at) => {
     const height = Math.max(worker.speed / fastest, 0.04);
-    const state = !worker.alive ? "silent" : (worker.trouble ?? (worker.draining ? "draining" : many(worker.blocks.length, "block")));
-    const mood = !worker.alive || worker.trouble ? "bad" : worker.draining && "warn";
+    const state = ailment(worker) ?? (worker.draining ? "draining" : many(worker.blocks.length, "block"));
+    const mood = ailment(worker) ? "bad" : worker.draining && "warn";
     return svg("rect", { class: mood, x: at, y: 1 - height, width: widest > 100 ? 1.5 : 0.85, height },
       svg("title", {}, `${worker.machine} (${worker.id}): ${Math.round(100 * height)}% of the fastest, ${state}, ${count(worker.sweeps)} sweeps`));
   };

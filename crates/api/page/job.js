@@ -21,6 +21,7 @@ function wording(job) {
 
 export class JobView {
   estimates = [];
+  surroundings = {};
   closing = new AbortController();
 
   constructor(job, model) {
@@ -60,6 +61,15 @@ export class JobView {
     this.draw();
   }
 
+  /** What the job's own record does not say: the job that it is queued behind, and any loss of its result. */
+  hearSurroundings(jobs, losses) {
+    const ahead = jobs.find((job) => job.id !== this.id && ["running", "paused"].includes(job.state));
+    const surroundings = { ahead: this.job.state === "queued" ? ahead : undefined, loss: losses.find((loss) => loss.job === this.id) };
+    if (JSON.stringify(surroundings) === JSON.stringify(this.surroundings)) return;
+    this.surroundings = surroundings;
+    this.draw();
+  }
+
   hearCluster(cluster) {
     if (cluster.estimate?.job === this.id && !hasEnded(this.job)) this.blocks?.hear(cluster.workers);
   }
@@ -81,7 +91,9 @@ export class JobView {
       html("b", {}, `Job ${job.id}`),
       html("span", { class: `badge ${job.state}` }, stateName(job)),
       html("span", { class: "faint" }, model && `${model.name} · ${many(model.active, "unknown")} in ${many(model.blocks, "block")} · `, job.method));
-    show(byId("message"), job.message);
+    const { ahead, loss } = this.surroundings;
+    const behind = job.state === "queued" && ahead && `behind job ${ahead.id}, which is ${stateName(ahead)}${ahead.message ? `: ${ahead.message}` : ""}`;
+    show(byId("message"), job.message ?? loss?.message ?? behind);
 
     const figure = (name, value) => html("div", {}, html("dt", {}, name), html("dd", {}, value ?? "–"));
     show(byId("figures"),

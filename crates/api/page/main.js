@@ -7,7 +7,7 @@ import { JobView, stateName } from "./job.js";
 
 const MOST_JOBS_LISTED = 50;
 
-let [jobs, models, view] = [[], [], null];
+let [jobs, models, losses, view] = [[], [], [], null];
 const troubles = new Map();
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
@@ -25,6 +25,7 @@ function showJobs() {
     view?.close();
     view = chosen && new JobView(chosen, modelOf(chosen));
   }
+  view?.hearSurroundings(jobs, losses);
   byId("job").hidden = byId("maps").hidden = !view;
 
   const row = (job) =>
@@ -49,6 +50,10 @@ async function refreshJobs() {
   if (listed.some((job) => !models.some((model) => model.id === job.model))) models = await get("models");
   jobs = listed;
   showJobs();
+}
+
+async function refreshLosses() {
+  losses = await get("losses");
 }
 
 async function refreshCluster() {
@@ -91,3 +96,4 @@ addEventListener("resize", () => view?.draw());
 readAddress();
 keepDoing(refreshJobs, 700);
 keepDoing(refreshCluster, 400);
+keepDoing(refreshLosses, 2000);

@@ -32,6 +32,8 @@ pub enum ErrorKind {
     /// The request may have taken effect, or may yet. It is safe to repeat.
     Unavailable,
     Storage,
+    /// It needs more memory or disk than the cluster has. The message says how much.
+    TooLarge,
 }
 
 /// The body of every response that is not a success.
@@ -83,6 +85,7 @@ impl From<Refusal> for Error {
             Refusal::NotFound(_) => ErrorKind::NotFound,
             Refusal::Conflict(_) => ErrorKind::Conflict,
             Refusal::Storage(_) => ErrorKind::Storage,
+            Refusal::TooLarge(_) => ErrorKind::TooLarge,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
             Refusal::Unavailable | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => ErrorKind::Unavailable,
         };
@@ -106,6 +109,7 @@ impl IntoResponse for Error {
             ErrorKind::Conflict => StatusCode::CONFLICT,
             ErrorKind::UploadExpired => StatusCode::GONE,
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+            ErrorKind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             ErrorKind::Storage => StatusCode::INSUFFICIENT_STORAGE,
         };
         (status, Json(Failure { error: self })).into_response()

@@ -18,3 +18,4 @@ pub use server::{Server, openapi};
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
     tokio::task::spawn_blocking(work).await.map_err(|_| Error::unavailable("the process is stopping"))?
 }
+pub use freewheel_protocol::name_bytes;

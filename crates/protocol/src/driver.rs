@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Task, TransactionId, WorkerId};
+use crate::{
+    BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId, WorkerId,
+};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -69,6 +71,8 @@ pub enum Input {
     Speed(f64),
     /// Best given just before each poll. A worker that is never given any is taken to be well.
     Vitals(Vitals),
+    /// What it may use from now on.
+    Room(Room),
     /// Hand over all work and data, and then say [`Output::Drained`].
     Drain,
 }

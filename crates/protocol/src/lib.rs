@@ -14,6 +14,7 @@
 mod catalog;
 mod coordinator;
 mod driver;
+mod footprint;
 mod host;
 mod ids;
 mod lead;
@@ -21,6 +22,7 @@ mod memory_store;
 mod notice;
 mod post;
 mod request;
+mod room;
 mod worker;
 
 pub use catalog::*;
@@ -30,4 +32,5 @@ pub use ids::*;
 pub use memory_store::MemoryStore;
 pub use post::{Bundle, Class, Freshness, MAX_FRAME_BYTES, pieces_of};
 pub use request::*;
+pub use room::{Pool, Room, name_bytes};
 pub use worker::Worker;

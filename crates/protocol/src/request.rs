@@ -13,6 +13,8 @@ use crate::{Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, Memo, Mod
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
 pub const MAX_BLOCKS: usize = 12_000;
+/// The largest block of any dataset.
+pub const MAX_BLOB_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -141,6 +143,9 @@ pub enum Refusal {
     /// Data cannot be stored, or has no copy left.
     #[error("{0}")]
     Storage(String),
+    /// It needs more memory or disk than the cluster has.
+    #[error("{0}")]
+    TooLarge(String),
     #[error("the upload was forgotten, because it took too long or the coordinator changed; begin it again")]
     UploadExpired,
     /// The guess is in the archive. Read its [manifest](Dataset::manifest_blob) from a worker, and ask again with that.
@@ -174,6 +179,9 @@ pub struct SiteView {
     pub speed: f64,
     /// Blobs that are on fewer machines than they should be.
     pub short_of_copies: u32,
+    /// What its workers have together, and the free space that can hold data with its copies. `None` if there is no limit.
+    pub memory_bytes: Option<u64>,
+    pub free_disk_bytes: Option<u64>,
 }
 
 /// Blocks of a model or a result of which the sites that answer have no copy.

@@ -65,6 +65,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
+    /// Leaves off the ladder the methods that cannot be run here, other than the one in use.
+    pub fn without(mut self, is_ruled_out: impl Fn(Method) -> bool) -> Self {
+        self.ladder.retain(|&method| method == self.stage.method || !is_ruled_out(method));
+        Self { supervisor: supervisor_of(self.stage, &self.ladder, &self.layout), ..self }
+    }
+
     pub fn stage(&self) -> Stage<V> {
         self.stage
     }

@@ -68,15 +68,18 @@ fn can_store(site: &Site) -> bool {
 /// Each share of an absent site goes, whole, to the site that then has the least to do for its speed.
 fn reassign(mut shares: Vec<SiteShare>, sites: &[Site]) -> Result<Vec<SiteShare>> {
     for at in 0..shares.len() {
-        let Some(silent) = sites.iter().find(|site| site.name == shares[at].name && !site.reachable) else { continue };
+        // A site whose workers have all been forgotten is no longer listed.
+        let (name, listed) = (&shares[at].name, sites.iter().find(|site| site.name == shares[at].name));
+        if listed.is_some_and(|site| site.reachable) {
+            continue;
+        }
         let burden = |site: &Site| {
             let held: f64 = shares.iter().filter(|share| share.name == site.name).map(|share| share.share).sum();
             (held + shares[at].share) / site.speed
         };
         let heir = sites.iter().filter(|site| can_store(site)).min_by(|a, b| burden(a).total_cmp(&burden(b)));
-        let out_of_reach =
-            || Error::unavailable(format!("site {}, which has part of the model, does not answer", silent.name));
-        shares[at].name = heir.filter(|_| silent.absent).ok_or_else(out_of_reach)?.name.clone();
+        let out_of_reach = || Error::unavailable(format!("site {name}, which has part of the model, does not answer"));
+        shares[at].name = heir.filter(|_| listed.is_none_or(|site| site.absent)).ok_or_else(out_of_reach)?.name.clone();
     }
     Ok(shares)
 }

@@ -184,6 +184,11 @@ impl Client {
         }
     }
 
+    /// Takes a worker that is gone for good off the roster.
+    pub async fn forget(&self, worker: &str) -> Result<()> {
+        self.delete(format!("/v1/workers/{}", escaped(worker))).await
+    }
+
     /// Deletes something that was there a moment ago. If it is not now, an earlier try took effect.
     async fn delete(&self, path: String) -> Result<()> {
         match self.ask(Call::new(Method::DELETE, path)).await {

@@ -1,6 +1,8 @@
 //! The cluster as it is right now. None of this is agreed or committed.
 
-use freewheel_protocol::{Activity, BlockView, ClusterView, Freshness, LinkView, SiteView, WorkerView};
+use std::collections::BTreeSet;
+
+use freewheel_protocol::{Activity, BlockView, ClusterView, Freshness, LinkView, Registration, SiteView, WorkerView};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,7 +13,7 @@ pub struct Cluster {
     pub coordinator_machine: Option<String>,
     pub estimate: Option<Estimate>,
     pub sites: Vec<Site>,
-    /// The workers of every site that answered.
+    /// Every worker that has not been drained or forgotten, unless its site is in reach and was slow to answer.
     pub workers: Vec<Worker>,
     pub links: Vec<Link>,
 }
@@ -30,9 +32,13 @@ pub struct Site {
     pub speed: f64,
     /// Blobs that are on fewer machines than they should be.
     pub short_of_copies: u32,
+    /// The memory that its workers can give to a job, together.
+    pub memory_bytes: Option<u64>,
+    /// How much more data it can store, with every copy on another machine.
+    pub free_disk_bytes: Option<u64>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Worker {
     /// The address at which the other workers reach it.
     pub id: String,
@@ -123,11 +129,37 @@ impl Cluster {
             links,
         }
     }
+
+    /// A lead knows only of the workers that it has heard from, and a site with no lead is not heard at all. So the others
+    /// on the roster are added as silent. What is silent and off the roster has been retired, and is left out.
+    pub(crate) fn compare_with(&mut self, roster: Vec<Registration>) {
+        let registered = BTreeSet::from_iter(roster.iter().map(|worker| worker.id.to_string()));
+        self.workers.retain(|worker| worker.alive || worker.draining || registered.contains(&worker.id));
+        self.sites.retain(|site| !site.absent || roster.iter().any(|worker| worker.site == site.name));
+        self.links.retain(|link| self.sites.iter().any(|site| site.name == link.to));
+
+        let listed = BTreeSet::from_iter(self.workers.iter().map(|worker| worker.id.clone()));
+        let answered = BTreeSet::from_iter(self.workers.iter().map(|worker| worker.site.clone()));
+        let is_unknown =
+            |name: &String| self.sites.iter().any(|it| it.name == *name && it.reachable && !answered.contains(name));
+        let silent = roster.into_iter().filter(|it| !listed.contains(&it.id.to_string()) && !is_unknown(&it.site));
+        let worker = |Registration { id, site, machine, api }| Worker {
+            id: id.to_string(),
+            site,
+            machine,
+            api,
+            ..Worker::default()
+        };
+        self.workers.extend(Vec::from_iter(silent.map(worker)));
+        self.workers.sort_by(|one, other| one.site.cmp(&other.site));
+    }
 }
 
 impl From<SiteView> for Site {
-    fn from(SiteView { name, lead, reachable, absent, workers, machines, speed, short_of_copies }: SiteView) -> Self {
-        Self { name, lead: lead.to_string(), reachable, absent, workers, machines, speed, short_of_copies }
+    fn from(view: SiteView) -> Self {
+        let SiteView { name, lead, reachable, absent, workers, machines, speed, short_of_copies, .. } = view;
+        let (lead, memory_bytes, free_disk_bytes) = (lead.to_string(), view.memory_bytes, view.free_disk_bytes);
+        Self { name, lead, reachable, absent, workers, machines, speed, short_of_copies, memory_bytes, free_disk_bytes }
     }
 }
 

@@ -2,9 +2,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use axum::{Extension, Json, extract::State};
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
 use freewheel_node::NodeOptions;
-use freewheel_protocol::{Reply, Request, SiteView};
+use freewheel_protocol::{Reply, Request, SiteView, WorkerId};
 use futures::future::join_all;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -23,6 +26,8 @@ const SITE_PATIENCE: Duration = Duration::from_millis(1500);
 /// A site that the coordinator cannot reach may still answer us, but the others' news should not wait long for it.
 const SILENT_SITE_PATIENCE: Duration = Duration::from_millis(300);
 
+const ROSTER_PATIENCE: Duration = Duration::from_millis(500);
+
 pub(super) fn routes() -> Routes {
     Routes::new()
         .routes(routes!(cluster))
@@ -30,6 +35,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(health))
         .routes(routes!(checkup))
         .routes(routes!(drain))
+        .routes(routes!(forget))
         .routes(routes!(description))
 }
 
@@ -45,14 +51,20 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
         let patience = if site.reachable { SITE_PATIENCE } else { SILENT_SITE_PATIENCE };
         gateway.handle.request(Request::Workers { site: site.name.clone() }, patience)
     };
+    let replies = join_all(view.sites.iter().map(ask).collect::<Vec<_>>());
+    let (replies, roster) = tokio::join!(replies, timeout(ROSTER_PATIENCE, gateway.handle.roster()));
     let (mut workers, mut links) = (Vec::new(), Vec::new());
-    for (site, reply) in view.sites.iter().zip(join_all(view.sites.iter().map(ask).collect::<Vec<_>>()).await) {
+    for (site, reply) in view.sites.iter().zip(replies) {
         if let Ok(Reply::Workers(its_workers, its_links)) = reply {
             workers.extend(its_workers);
             links.extend(its_links.into_iter().map(|link| Link::new(&site.name, link)));
         }
     }
-    Ok(Cluster::new(view, workers, links))
+    let mut cluster = Cluster::new(view, workers, links);
+    if let Ok(Ok(roster)) = roster {
+        cluster.compare_with(roster);
+    }
+    Ok(cluster)
 }
 
 /// The models and results that have blocks without a copy. A copy that has rotted counts until it is read or scrubbed.
@@ -86,6 +98,14 @@ async fn drain(State(gateway): Worker) -> Result<Json<()>> {
         Ok(Ok(())) => Ok(Json(())),
         _ => Err(Error::unavailable("still draining; its site needs two other machines to take its data")),
     }
+}
+
+/// Takes a worker that is gone for good off the roster, so that it is no longer shown as silent.
+#[utoipa::path(delete, path = "/v1/workers/{worker}", tag = "cluster", params(("worker" = String, Path)),
+    responses((status = 200, description = "Forgotten")))]
+async fn forget(State(gateway): Worker, Path(id): Path<String>) -> Result<Json<()>> {
+    let id = id.parse().map_err(|_| Error::invalid(format!("{id:?} is not a worker's address")))?;
+    Ok(Json(gateway.handle.forget(WorkerId(id)).await?))
 }
 
 /// This description.

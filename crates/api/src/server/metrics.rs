@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::{extract::State, http::header, response::IntoResponse};
-use freewheel_protocol::{ArchiveIndex, keys};
+use freewheel_protocol::{ArchiveIndex, Reply, Request, keys};
 use prometheus_client::{
     encoding::text,
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -11,7 +11,7 @@ use prometheus_client::{
 };
 use utoipa_axum::routes;
 
-use super::{Routes, Worker, cluster::survey};
+use super::{Routes, Worker, cluster::survey, gateway::ask};
 use crate::json::{Cluster, Job, JobState, Link, Site};
 
 type Labels = Vec<(&'static str, String)>;
@@ -25,7 +25,8 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
     let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into()]);
-    let (cluster, catalog) = tokio::join!(survey(&gateway), jobs);
+    let losses = async { ask!(gateway, Request::Losses, Reply::Losses(losses) => losses.len()) };
+    let (cluster, catalog, losses) = tokio::join!(survey(&gateway), jobs, losses);
     let mut page = Page(Registry::with_prefix("freewheel"));
     page.gauge(
         "coordinator_reachable",
@@ -33,6 +34,11 @@ async fn metrics(State(gateway): Worker) -> impl IntoResponse {
         [(vec![], cluster.is_ok().into())],
     );
     page.gauge("etcd_readable", "Whether this worker can make a linearizable read", [(vec![], catalog.is_ok().into())]);
+    page.gauge(
+        "losses",
+        "Models and results with a block that has no copy",
+        losses.map(|count| (vec![], count as f64)),
+    );
     if let Ok(cluster) = cluster {
         page.cluster(&cluster);
     }
@@ -58,6 +64,17 @@ impl Page {
             sites(|site| site.short_of_copies.into()),
         );
 
+        self.gauge(
+            "site_memory_bytes",
+            "What its workers can give a job",
+            sites(|it| it.memory_bytes.unwrap_or(0) as f64),
+        );
+        self.gauge(
+            "site_free_disk_bytes",
+            "Room for data, copies allowed for",
+            sites(|it| it.free_disk_bytes.unwrap_or(0) as f64),
+        );
+
         let workers = || {
             let workers = cluster.workers.iter();
             workers.map(|it| (labels([("site", &it.site), ("machine", &it.machine), ("worker", &it.id)]), it))
@@ -67,6 +84,10 @@ impl Page {
         self.gauge("worker_blocks", "Blocks that it runs", workers().map(|(at, it)| (at, it.blocks.len() as f64)));
         let troubled = workers().map(|(at, it)| (at, it.trouble.is_some().into()));
         self.gauge("worker_in_trouble", "Whether it has lately failed to write or to start a block", troubled);
+        let aside = workers().map(|(at, it)| (at, it.set_aside.is_some().into()));
+        self.gauge("worker_set_aside", "Whether it is given no work, for being sick", aside);
+        let detours = workers().map(|(at, it)| (at, it.detours.len() as f64));
+        self.gauge("worker_detours", "Peers that it reaches only through a third worker", detours);
         self.counter("worker_sweeps", "Steps of its blocks", workers().map(|(at, it)| (at, it.sweeps)));
 
         let links = || cluster.links.iter().map(|it: &Link| (labels([("from", &it.from), ("to", &it.to)]), it));
@@ -85,6 +106,12 @@ impl Page {
         let by_state = JobState::ALL.map(|state| (labels([("state", &state.name().replace(' ', "-"))]), count(state)));
         self.gauge("jobs", "Jobs that have not been deleted", by_state);
 
+        let is_waiting = jobs.iter().any(|job| job.state == JobState::Running && job.message.is_some());
+        self.gauge(
+            "job_waiting",
+            "Whether the running job says that it is waiting for something",
+            [(vec![], is_waiting.into())],
+        );
         let running = jobs.iter().find(|job| job.state == JobState::Running).and_then(|job| job.report);
         let reported = running.map(|report| (vec![], report.residual.relative_residual));
         self.gauge("reported_relative_residual", "Of the running job's latest snapshot", reported);

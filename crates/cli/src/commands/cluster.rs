@@ -13,6 +13,8 @@ use crate::{
     exit::{Exit, Failure, Result},
 };
 
+const FORGOTTEN_AT_ONCE: usize = 32;
+
 /// Create a cluster's certificate authority, certificates and token
 #[derive(clap::Args)]
 #[command(after_help = "\
@@ -114,6 +116,39 @@ impl Drain {
         drop(steps);
         let drained: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
         output.result(&json!({ "drained": drained }), || display::done(format!("Drained {}.", self.worker)));
+        Ok(Exit::Done)
+    }
+}
+
+/// Stop counting on workers that are gone for good, so that they are no longer shown as silent
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel forget node17
+  freewheel forget south
+
+No data is deleted, and a worker that starts again is welcomed back. One that is drained is forgotten unasked.")]
+pub struct Forget {
+    /// A site's name, a machine's, or one worker's address
+    workers: String,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Forget {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let mut workers = client.cluster().await?.workers;
+        workers.retain(|worker| !worker.alive && [&worker.site, &worker.machine, &worker.id].contains(&&self.workers));
+        if workers.is_empty() {
+            return Err(Failure::bad_input(format!("no silent worker is {}; see `freewheel workers`", self.workers)));
+        }
+        let forgotten: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
+        for batch in forgotten.chunks(FORGOTTEN_AT_ONCE) {
+            futures::future::try_join_all(batch.iter().map(|worker| client.forget(worker))).await?;
+        }
+        let text = || display::done(format!("Forgot {}.", display::many(forgotten.len() as u64, "worker")));
+        output.result(&json!({ "forgotten": forgotten }), text);
         Ok(Exit::Done)
     }
 }

@@ -7,7 +7,7 @@ use std::{
 
 use freewheel_api::{
     Client, Vectors,
-    json::{Estimate, Job, JobPage, Loss, Submission},
+    json::{Estimate, Job, JobPage, JobState, Loss, Submission},
 };
 use serde::Serialize;
 
@@ -126,6 +126,9 @@ struct JobNow<'a> {
     estimate: Option<Option<Estimate>>,
     #[serde(skip_serializing_if = "Option::is_none")]
     loss: Option<&'a Loss>,
+    /// The job at work, if this one is queued.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    behind: Option<u64>,
 }
 
 impl Status {
@@ -137,12 +140,20 @@ impl Status {
             false => None,
         };
         let loss = losses.iter().flatten().find(|loss| loss.job == Some(job.id));
+        let unended = match job.state {
+            JobState::Queued => client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await?,
+            _ => Vec::new(),
+        };
+        let ahead = unended.iter().find(|other| other.state != JobState::Queued && other.id != job.id);
         let estimate = match self.live {
             true => Some(client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id)),
             false => None,
         };
-        output.result(&JobNow { job: &job, estimate, loss }, || {
-            display::status(&job, None) + &display::estimate(estimate.flatten()) + &display::loss(loss)
+        output.result(&JobNow { job: &job, estimate, loss, behind: ahead.map(|ahead| ahead.id) }, || {
+            display::status(&job, None)
+                + &display::ahead(ahead)
+                + &display::estimate(estimate.flatten())
+                + &display::loss(loss)
         });
         Ok(Exit::Done)
     }

@@ -55,6 +55,7 @@ pub enum Command {
     Worker(worker::Worker),
     Workers(cluster::Workers),
     Drain(cluster::Drain),
+    Forget(cluster::Forget),
     Doctor(doctor::Doctor),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
@@ -96,6 +97,7 @@ impl Command {
             Self::Worker(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,
+            Self::Forget(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
             Self::Completions { shell } => {

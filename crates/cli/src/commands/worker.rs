@@ -55,6 +55,9 @@ pub struct Worker {
     /// How long to take over reading and checking all of its data, which it does over and over
     #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
     scrub_interval: Duration,
+    /// The most memory to plan on. It also keeps within its control groups, its ulimits and its share of the machine
+    #[arg(long, env = "FREEWHEEL_MEMORY_MB", value_name = "MB")]
+    memory_mb: Option<u32>,
     /// How long to spend on handing over after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     drain_limit: Duration,
@@ -147,6 +150,7 @@ impl Worker {
             copies: COPIES,
             checkpoint_interval,
             scrub_interval,
+            memory_bytes: self.memory_mb.map(|mb| u64::from(mb) * 1_000_000),
         };
         let worker = tokio::select! {
             worker = freewheel_node::start(options.clone()) => std::mem::ManuallyDrop::new(worker?),

@@ -1,7 +1,10 @@
 //! Tables of models, jobs and workers.
 
 use console::style;
-use freewheel_api::json::{Cluster, Job, Link, Model, Simulation, SimulationState, Site, Worker};
+use freewheel_api::{
+    json::{Cluster, Job, Link, Model, Simulation, SimulationState, Site, Worker},
+    name_bytes,
+};
 
 use super::{count, many, reports::coloured, seconds, table::table};
 
@@ -74,7 +77,10 @@ pub fn cluster(cluster: &Cluster) -> String {
             _ => style(format!("{} short of a copy", many(site.short_of_copies, "blob"))).yellow(),
         };
         let share = format!("{:.0}%", 100.0 * site.speed / whole);
-        [site.name.clone(), site.workers.to_string(), site.machines.to_string(), share, condition.to_string()]
+        let [workers, machines] = [site.workers, site.machines].map(|count| count.to_string());
+        let [memory, disk] =
+            [site.memory_bytes, site.free_disk_bytes].map(|bytes| bytes.map_or("-".into(), name_bytes));
+        [site.name.clone(), workers, machines, share, memory, disk, condition.to_string()]
     };
     let worker = |worker: &Worker| {
         let notes = [
@@ -82,7 +88,9 @@ pub fn cluster(cluster: &Cluster) -> String {
             cluster.sites.iter().any(|site| site.lead == worker.id).then(|| style("site lead").cyan()),
             (!worker.alive).then(|| style("silent").red()),
             worker.draining.then(|| style("draining").yellow()),
-            worker.trouble.as_deref().map(|trouble| style(trouble).red()),
+            worker.set_aside.is_some().then(|| style("set aside").yellow()),
+            worker.trouble.as_deref().or(worker.set_aside.as_deref()).map(|trouble| style(trouble).red()),
+            (!worker.detours.is_empty()).then(|| style("reaches some peer only by a detour").yellow()),
         ];
         let notes: Vec<_> = notes.iter().flatten().map(ToString::to_string).collect();
         let speed = worker.speed / fastest;
@@ -91,7 +99,7 @@ pub fn cluster(cluster: &Cluster) -> String {
         let Worker { site, machine, id, .. } = worker.clone();
         [site, machine, id, format!("{gauge} {speed:.2}"), blocks, sweeps, notes.join(", ")]
     };
-    table(["SITE", ">WORKERS", ">MACHINES", ">SPEED", ""], cluster.sites.iter().map(site))
+    table(["SITE", ">WORKERS", ">MACHINES", ">SPEED", ">MEMORY", ">FREE DISK", ""], cluster.sites.iter().map(site))
         + "\n"
         + &table(["SITE", "MACHINE", "WORKER", "SPEED", ">BLOCKS", ">SWEEPS", ""], cluster.workers.iter().map(worker))
         + &links(&cluster.links)

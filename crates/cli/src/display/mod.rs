@@ -16,7 +16,7 @@ use console::style;
 pub use inspection::inspection;
 pub use lists::{cluster, jobs, models, simulations};
 pub use progress::{Descent, Steps};
-pub use reports::{estimate, loss, member, status, verdict, verification};
+pub use reports::{ahead, estimate, loss, member, status, verdict, verification};
 use serde::Serialize;
 pub use water::{budget, heads};
 

@@ -114,6 +114,13 @@ pub fn estimate(estimate: Option<Estimate>) -> String {
     }))
 }
 
+/// The job that a queued one waits for.
+pub fn ahead(job: Option<&Job>) -> String {
+    let Some(Job { id, state, message, .. }) = job else { return String::new() };
+    let why = message.as_ref().map(|message| format!(": {message}")).unwrap_or_default();
+    format!("  It is behind job {id}, which is {}{why}.\n", state.name())
+}
+
 pub fn loss(loss: Option<&Loss>) -> String {
     loss.map(|loss| format!("{} But {}.\n", style("✗").red().bold(), loss.message)).unwrap_or_default()
 }

@@ -10,6 +10,7 @@ use super::{
     compute::ComputeThread,
     driver::{Inbox, launch},
     handle::ProtocolThread,
+    room::Surveyor,
     scheduling,
     services::{Network, Services, Store},
     speed::Speedometer,
@@ -41,6 +42,8 @@ pub struct NodeOptions {
     pub copies: usize,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
+    /// A limit on its memory, beside those that it can find for itself.
+    pub memory_bytes: Option<u64>,
 }
 
 impl NodeOptions {
@@ -74,6 +77,8 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     let (id, services, inbox) = opened.await.trying_to("start the worker")??;
     let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
 
+    let surveyor = Surveyor::start(options.folder.clone(), options.memory_bytes, inbox.senders.completions.clone())?;
+
     let NodeOptions { site, machine, api, copies, checkpoint_interval, scrub_interval, .. } = options;
     let (speed, nonce) = (speedometer.speed(), u64::from_le_bytes(random().0.as_chunks().0[0]));
     let config = Config {
@@ -90,7 +95,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         nonce,
     };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
-    Ok(launch(thread, config, services, inbox, compute, Some(speedometer)))
+    Ok(launch(thread, config, services, inbox, compute, Some((speedometer, surveyor))))
 }
 
 async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbox)> {

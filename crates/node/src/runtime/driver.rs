@@ -13,6 +13,7 @@ use super::{
     compute::{ComputeThread, Finished},
     handle::{Handle, ProtocolThread, Running},
     pigeonhole::Pigeonhole,
+    room::Surveyor,
     services::Services,
     speed::Speedometer,
     vitals::Gauge,
@@ -58,15 +59,16 @@ impl Inbox {
     }
 }
 
-/// Sets a worker going on `thread`. Without a speedometer, its speed is taken never to change.
+/// Sets a worker going on `thread`. Without instruments, its speed is taken never to change, and its room to have no limit.
 pub fn launch(
     thread: ProtocolThread,
     config: Config,
     services: Services,
     inbox: Inbox,
     compute: ComputeThread,
-    speedometer: Option<Speedometer>,
+    instruments: Option<(Speedometer, Surveyor)>,
 ) -> Handle {
+    let (speedometer, surveyor) = instruments.unzip();
     let services = Arc::new(services);
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
     let driver = Driver {
@@ -78,6 +80,7 @@ pub fn launch(
         own_commands: commands.0.clone(),
         compute,
         speedometer,
+        surveyor,
         replies: HashMap::new(),
         requests_made: 0,
         life: life.0,
@@ -95,6 +98,7 @@ struct Driver {
     own_commands: mpsc::UnboundedSender<Command>,
     compute: ComputeThread,
     speedometer: Option<Speedometer>,
+    surveyor: Option<Surveyor>,
     replies: HashMap<RequestId, oneshot::Sender<Result<Reply, Refusal>>>,
     requests_made: u64,
     life: watch::Sender<Life>,
@@ -111,6 +115,7 @@ impl Driver {
                 self.carry_out(output);
             }
             self.speedometer.iter_mut().for_each(|meter| meter.poll(&self.compute));
+            self.surveyor.iter_mut().for_each(Surveyor::poll);
             self.wait().await;
             // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
             tokio::task::yield_now().await;

@@ -3,7 +3,9 @@
 use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
-use freewheel_protocol::{BlobName, Catalog, Config, ModelId, Refusal, Reply, Request, Transaction, WorkerId};
+use freewheel_protocol::{
+    BlobName, Catalog, Config, ModelId, Outcome, Refusal, Registration, Reply, Request, Transaction, WorkerId, keys,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -52,10 +54,28 @@ impl Handle {
 
     /// The records under these key prefixes, read linearizably and all at one revision.
     pub async fn read(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
+        let outcome = self.transact(Transaction { reads: prefixes, ..Transaction::default() }).await?;
+        Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
+    }
+
+    /// The workers that belong to the cluster. The nearest member of etcd answers alone, so this needs no majority.
+    pub async fn roster(&self) -> Result<Vec<Registration>, Refusal> {
+        let read = Transaction { reads: vec![keys::WORKERS.into()], may_lag: true, ..Transaction::default() };
+        let entries = self.transact(read).await?.entries;
+        Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
+    }
+
+    /// Takes a worker off the roster, so that nobody misses it. It is put back if it ever starts again.
+    pub async fn forget(&self, worker: WorkerId) -> Result<(), Refusal> {
+        self.transact(Transaction { writes: vec![(keys::worker(worker), None)], ..Transaction::default() })
+            .await
+            .map(drop)
+    }
+
+    async fn transact(&self, transaction: Transaction) -> Result<Outcome, Refusal> {
         self.with_services(|services| async move {
-            let outcome = services.store.transact(Transaction { reads: prefixes, ..Transaction::default() }).await;
-            let outcome = outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)?;
-            Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
+            let outcome = services.store.transact(transaction).await;
+            outcome.map_err(|error| Refusal::Storage(error.to_string()))?.ok_or(Refusal::Unavailable)
         })
         .await
     }
@@ -93,6 +113,9 @@ impl Handle {
     pub async fn drain(&self) {
         self.0.commands.send(Command::Drain).ok();
         self.0.life.clone().wait_for(|life| !matches!(life, Life::Working)).await.ok();
+        if matches!(*self.0.life.borrow(), Life::Drained) {
+            self.forget(self.config().id).await.ok();
+        }
     }
 
     /// Returns only if the worker has had to stop, and says why.

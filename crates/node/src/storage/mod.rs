@@ -22,15 +22,13 @@ use bytes::Bytes;
 use disk::Disk;
 pub use folder::Folder;
 use freewheel_model::Packed;
+pub use freewheel_protocol::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 pub use queue::DISK_THREADS;
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 use writer::Writer;
 
 use crate::Result;
-
-/// The largest block of any dataset.
-pub const MAX_BLOB_BYTES: usize = 1 << 30;
 
 pub struct Shelf {
     held: Mutex<HashMap<BlobName, Place>>,

@@ -21,6 +21,8 @@ pub(crate) const LEAD_SEATS: &str = "seat/lead/";
 /// Written by each claim to coordinate and with each change to the catalog. Its revision fences the next change, and
 /// reserves numbers.
 pub const RESERVATION: &str = "reservation";
+/// The [`Registration`](crate::Registration) of each worker.
+pub const WORKERS: &str = "worker/";
 
 pub fn job(id: JobId) -> String {
     format!("{JOBS}{:020}", id.0)
@@ -50,6 +52,6 @@ pub(crate) fn lead_seat(site: &str) -> String {
     format!("{LEAD_SEATS}{site}")
 }
 
-pub(crate) fn worker(id: WorkerId) -> String {
-    format!("worker/{id}")
+pub fn worker(id: WorkerId) -> String {
+    format!("{WORKERS}{id}")
 }

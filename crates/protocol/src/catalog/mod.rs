@@ -17,7 +17,8 @@ use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;
 pub use records::{
-    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Memo, Milestone, ModelRecord, Report,
+    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Memo, Milestone, ModelRecord, Registration,
+    Report,
 };
 use serde::Serialize;
 

@@ -9,7 +9,7 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber};
+use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber, WorkerId};
 
 /// A record is written whole at every change, so its lists are bounded.
 const MOST_MILESTONES: usize = 128;
@@ -43,6 +43,15 @@ impl Dataset {
     pub fn decode_manifest(self, bytes: &[u8]) -> Option<Manifest> {
         (Hash::of(bytes) == self.hash).then(|| bytes.as_chunks().0.iter().copied().map(Hash).collect())
     }
+}
+
+/// A worker that belongs to the cluster, whether or not it is running. It stays until it is drained or forgotten.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub id: WorkerId,
+    pub site: String,
+    pub machine: String,
+    pub api: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,17 +9,20 @@ use super::{
     Coordinator,
     drafts::{JobDraft, Uploads, Wait},
     requests::{check_name, invalid},
+    sites::Sites,
 };
 use crate::{
     Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, ModelRecord, Refusal, Rhs, Time, Upload,
 };
 
 impl Coordinator {
-    pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec) -> Result<(), Refusal> {
+    pub(super) fn draft_job(&mut self, now: Time, spec: &JobSpec, sites: &Sites) -> Result<(), Refusal> {
         check_name("a job's key", &spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
         let layout = self.ledger.wanted.layouts[&model.id].clone();
+        let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
+        sites.check_room_for_job(&layout, method, self.copies)?;
         let reserved = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
         let mut manifests = BTreeMap::new();
         let mut uploaded = |upload: &Upload, dataset: fn(&Uploads) -> DatasetId| {
@@ -48,7 +51,6 @@ impl Coordinator {
         };
 
         let id = JobId(self.ledger.take_number());
-        let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         let record = JobRecord { rhs_gallery, guess, ..JobRecord::queued(id, spec, rhs, method) };
         let mut needs = vec![model.rows.id, rhs.id];
         needs.extend(guess.map(|guess| guess.id).filter(|guess| manifests.contains_key(guess)));

@@ -53,7 +53,7 @@ impl Coordinator {
             // Whatever was uploaded under the key has served its purpose, which was to restore or to be compared.
             self.drafts.uploads.remove(&spec.key);
         }
-        let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec).map(|()| None) };
+        let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|()| None) };
         if !self.is_repeat(spec, &model, job) {
             return Err(key_is_taken(job));
         }

@@ -11,6 +11,7 @@ mod archiving;
 mod calling;
 mod conclusion;
 mod drafts;
+mod fit;
 mod jobs;
 mod ledger;
 mod losses;
@@ -35,7 +36,8 @@ use run::Run;
 use sites::Sites;
 
 use crate::{
-    Catalog, Config, Incarnation, Outcome, Refusal, Reply, RequestId, SetupId, Term, Time, TransactionId, WorkerId,
+    Catalog, Config, Incarnation, Outcome, Refusal, Reply, RequestId, RunId, SetupId, Term, Time, TransactionId,
+    WorkerId,
     notice::RunOrder,
     post::{Errand, Post},
     worker::{Directory, Outputs},
@@ -58,6 +60,8 @@ pub(crate) struct Coordinator {
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     run: Option<Run>,
+    /// Since when a run has lacked memory that it has no hope of getting.
+    starving: Option<(RunId, Time)>,
     /// The highest-ranking run that anyone has ordered, whether or not it is still going.
     latest_run: Option<RunOrder>,
     /// How far off the live residual was in the latest snapshot, as it will be in the next job on the same set-up.
@@ -81,6 +85,7 @@ impl Coordinator {
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
             run: None,
+            starving: None,
             latest_run: None,
             learnt_bias: None,
         }

@@ -52,6 +52,7 @@ impl Coordinator {
                 return Err(name_is_taken(name));
             }
             _ => {
+                sites.check_room_for_model(layout, self.copies)?;
                 let mut number = || self.ledger.take_number();
                 (ModelId(number()), DatasetId(number()), DatasetId(number()))
             }

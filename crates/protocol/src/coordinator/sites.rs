@@ -47,7 +47,7 @@ impl Sites {
         self.0.get(site)?.state.as_deref()
     }
 
-    fn states<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (&'a str, &'a SiteState)> {
+    pub fn states<'a>(&'a self, layout: &'a Layout) -> impl Iterator<Item = (&'a str, &'a SiteState)> {
         layout.distinct_sites().into_iter().filter_map(|site| Some((site, self.state(site)?)))
     }
 
@@ -135,6 +135,11 @@ impl Sites {
         lost.any(|(dataset, _)| datasets.contains(dataset))
     }
 
+    /// What some site has been waiting for, and from whom.
+    pub fn awaited(&self, layout: &Layout) -> Option<String> {
+        self.states(layout).find_map(|(site, state)| Some(format!("waiting at {site} for {}", state.awaited.as_ref()?)))
+    }
+
     /// Why some site may be unable to store anything.
     pub fn storage_trouble(&self, layout: &Layout, copies: usize) -> Option<String> {
         self.states(layout).find_map(|(site, state)| {
@@ -148,7 +153,10 @@ impl Sites {
             let state = site.state.clone().unwrap_or_default();
             let SiteState { workers, machines, speed, .. } = *state;
             let (lead, reachable, short_of_copies) = (site.lead, site.reachable, state.storage.short_of_copies);
+            let limit = |bytes: u64| Some(bytes).filter(|&bytes| bytes < u64::MAX / 2);
             SiteView {
+                memory_bytes: limit(state.room.total_memory()),
+                free_disk_bytes: limit(state.room.disk),
                 name: name.clone(),
                 lead,
                 reachable,

@@ -26,6 +26,8 @@ pub(super) struct Vigil {
     excused_at: Time,
     observed_at: Time,
     hold_up: Option<(HoldUp, Time)>,
+    /// Whom some site is waiting for. Unlike a hold-up, that is no excuse for a run that has stuck.
+    awaited: Option<(String, Time)>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -47,7 +49,7 @@ pub(super) struct Observation {
 impl Vigil {
     pub fn new(now: Time) -> Self {
         let (upsets, said) = Default::default();
-        Self { upsets, said, rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None }
+        Self { upsets, said, rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None, awaited: None }
     }
 
     pub fn observe(
@@ -97,6 +99,16 @@ impl Vigil {
 
     pub fn lasting_hold_up(&self, now: Time) -> Option<&HoldUp> {
         self.hold_up.as_ref().filter(|(_, since)| now >= *since + WORTH_TELLING).map(|(hold_up, _)| hold_up)
+    }
+
+    pub fn note_awaited(&mut self, now: Time, what: Option<String>) {
+        if what.as_ref() != self.awaited.as_ref().map(|(what, _)| what) {
+            self.awaited = what.map(|what| (what, now));
+        }
+    }
+
+    pub fn lasting_wait(&self, now: Time) -> Option<String> {
+        self.awaited.clone().filter(|(_, since)| now >= *since + WORTH_TELLING).map(|(what, _)| what)
     }
 
     pub fn is_short_of_blocks(&self) -> bool {

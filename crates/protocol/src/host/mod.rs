@@ -34,7 +34,7 @@ use shelf::Shelf;
 pub use task::{Computed, Task};
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, SnapshotNumber, Time, Vitals, WorkerId,
+    BlobName, Config, DatasetId, Input, Lineage, Output, Room, SnapshotNumber, Time, Vitals, WorkerId,
     notice::{Briefing, Holdings, Progress, Subject},
     post::{Mailbox, Post},
     worker::{Holder, Outputs},
@@ -44,6 +44,7 @@ pub(crate) struct Host {
     machine: String,
     api: String,
     speed: f64,
+    room: Room,
     drain: Drain,
     briefing: Arc<Briefing>,
     residents: BTreeMap<UnitId, Resident>,
@@ -100,6 +101,7 @@ impl Host {
             machine: config.machine.clone(),
             api: config.api.clone(),
             speed: config.speed,
+            room: Room::default(),
             drain: Drain::No,
             briefing: Arc::default(),
             residents: BTreeMap::new(),
@@ -167,6 +169,7 @@ impl Host {
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
             Input::Speed(speed) => self.speed = speed,
+            Input::Room(room) => self.room = room,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
             _ => return,
         }

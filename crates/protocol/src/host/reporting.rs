@@ -31,6 +31,7 @@ impl Host {
             machine: self.machine.clone(),
             api: self.api.clone(),
             speed: self.speed,
+            room: self.room.clone(),
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now),
             failure: failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why),

@@ -110,7 +110,8 @@ impl Lead {
         let joined_underway = orders.underway || self.inherited.is_some_and(|inherited| inherited == run.run);
         let (mut moved, mut left) = (0, None);
         for (&unit, place) in &self.placements[&run.model].units {
-            let Some(home) = place.home else { continue };
+            let present_host = self.cast.parts.get(&unit).and_then(|part| part.host);
+            let Some(home) = (if place.is_cramped { present_host } else { place.home }) else { continue };
             let blob = |dataset: DatasetId| {
                 let block = unit.block().filter(|_| orders.datasets.contains_key(&dataset))?;
                 Some(BlobName { dataset, block, hash: *post.library.manifests.get(&dataset)?.get(block.index())? })

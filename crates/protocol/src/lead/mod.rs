@@ -21,6 +21,7 @@ mod plan;
 mod planning;
 mod quarantine;
 mod repair;
+mod room;
 mod summary;
 mod views;
 mod watch;
@@ -50,6 +51,7 @@ use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, SetupId, Term, Time, WorkerId,
     notice::{Bulletin, Orders, Routes, RunOrder, Storage, Tallied},
     post::Post,
+    room::SiteRoom,
     worker::Directory,
 };
 
@@ -91,6 +93,7 @@ pub(crate) struct Lead {
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<Routes>>,
     storage: Storage,
+    room: SiteRoom,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -140,6 +143,7 @@ impl Lead {
             bulletin: None,
             routes: None,
             storage: Storage::default(),
+            room: SiteRoom::default(),
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,

@@ -20,6 +20,10 @@ impl Lead {
     pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
         self.placements.retain(|model, _| orders.models.contains_key(model));
         self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
+        let mut rooms = self.memory_shares();
+        rooms.retain(|worker, _| {
+            self.members.usable_profile(*worker).is_some() && !self.members.aside.contains_key(worker)
+        });
         for (&model, order) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
             let run = orders.work.run.filter(|run| run.model == model);
@@ -42,6 +46,10 @@ impl Lead {
             placement.settle(&candidates, holders);
             let is_wanted = run.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
             if is_wanted && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
+                placement.settle(&candidates, holders);
+            }
+            let host_of = |unit| run.and(self.cast.parts.get(&unit)?.host);
+            if placement.respect_memory(&rooms, host_of, holders) {
                 placement.settle(&candidates, holders);
             }
         }

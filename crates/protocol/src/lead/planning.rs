@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Lead, census::Census, plan::Plan, share};
+use super::{Lead, census::Census, placement::Placement, plan::Plan, share};
 use crate::{
     DatasetId, Time,
     notice::{Briefing, Notice, Orders, RunOrder, Scope, Warm},
@@ -30,6 +30,8 @@ impl Lead {
         self.storage.lost = self.losses.judge(now, &self.storage, &self.members, post);
         self.tend_archive(now, &orders, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
+
+        self.room = self.site_room(&orders);
 
         let routes = share(&mut self.routes, self.cast.routes());
         let layouts = post.library.layouts.clone();
@@ -79,7 +81,15 @@ impl Lead {
         else {
             return;
         };
-        for (block, home) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?))) {
+        // Its rows come on top of the set-up that is kept from the latest job.
+        let kept = orders.work.run.and_then(|run| self.placements.get(&run.model)).map(Placement::memory_by_home);
+        let (mut needs, rooms) = (placement.memory_by_home(), self.memory_shares());
+        needs.retain(|home, need| {
+            let kept = kept.as_ref().and_then(|kept| kept.get(home)).unwrap_or(&0);
+            rooms.get(home).is_some_and(|&room| need.saturating_add(*kept) <= room)
+        });
+        let homes = placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?)));
+        for (block, home) in homes.filter(|(_, home)| needs.contains_key(home)) {
             plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
         }
     }

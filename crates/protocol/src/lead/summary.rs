@@ -64,6 +64,7 @@ impl Lead {
             awaited: self.lasting_wait(now),
             tallied: self.tallied.clone(),
             storage: self.storage.clone(),
+            room: self.room.clone(),
         };
         post.tell(coordinator, Notice::SiteState(Arc::new(state)));
     }

@@ -1,7 +1,7 @@
 //! What a lead tells clients about its site.
 
 use super::Lead;
-use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, post::Post, worker::Directory};
+use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes, post::Post, worker::Directory};
 
 impl Lead {
     pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
@@ -19,7 +19,7 @@ impl Lead {
                 units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
-                trouble: self.trouble_of(now, id, profile),
+                trouble: self.trouble_of(now, id, profile).or_else(|| profile.room.killed_at_bytes.map(killed_at)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
@@ -73,4 +73,11 @@ impl Lead {
         });
         Some(locations.collect())
     }
+}
+
+fn killed_at(bytes: u64) -> String {
+    format!(
+        "it was killed several times in a row as its memory reached {}, and now keeps under that",
+        name_bytes(bytes)
+    )
 }

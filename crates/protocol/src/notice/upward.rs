@@ -12,7 +12,9 @@ use freewheel_model::{BlockId, Hash};
 use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Scope, Tenure};
-use crate::{BlobName, BlockView, DatasetId, RunId, SnapshotNumber, Term, Time, Vitals, WorkerId};
+use crate::{
+    BlobName, BlockView, DatasetId, Room, RunId, SnapshotNumber, Term, Time, Vitals, WorkerId, room::SiteRoom,
+};
 
 /// What a new lead needs in order to carry on where the last one stopped.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +24,7 @@ pub(crate) struct Profile {
     pub machine: String,
     pub api: String,
     pub speed: f64,
+    pub room: Room,
     pub draining: bool,
     /// Why it could not write to its disk, lately.
     pub trouble: Option<String>,
@@ -158,6 +161,7 @@ pub(crate) struct SiteState {
     /// Present once it covers all the site's blocks.
     pub tallied: Option<Tallied>,
     pub storage: Storage,
+    pub room: SiteRoom,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

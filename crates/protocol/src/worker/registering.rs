@@ -2,8 +2,8 @@
 
 use super::{Outputs, beat::IDLE_BEAT};
 use crate::{
-    Catalog, Config, Lineage, Outcome, Output, Refusal, Request, RequestId, Time, Transaction, TransactionId,
-    coordinator::reserved_by, host::Host, keys,
+    Catalog, Config, Lineage, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction,
+    TransactionId, coordinator::reserved_by, host::Host, keys,
 };
 
 pub(super) struct Registering {
@@ -41,9 +41,10 @@ impl Registering {
         }
         if now >= self.next_attempt {
             self.next_attempt = now + IDLE_BEAT;
-            let Config { id, site, machine, api, .. } = &self.config;
-            let description = serde_json::json!({ "site": site, "machine": machine, "api": api }).to_string();
-            let writes = vec![(keys::worker(*id), Some(description.into()))];
+            let Config { id, site, machine, api, .. } = self.config.clone();
+            let registration =
+                serde_json::to_vec(&Registration { id, site, machine, api }).expect("it has a JSON form");
+            let writes = vec![(keys::worker(id), Some(registration.into()))];
             let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
             let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });
             self.attempt.get_or_insert_with(register);

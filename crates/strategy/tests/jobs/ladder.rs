@@ -29,6 +29,13 @@ fn a_method_that_diverges_gives_way_to_the_next_which_starts_from_its_best_vecto
 }
 
 #[test]
+fn a_method_that_would_not_fit_in_memory_is_passed_over() {
+    let mut job = job();
+    job.strategy = job.strategy.without(|method| method <= Method::Tiers);
+    assert_eq!((job.method(), job.runs(RUNAWAY), job.method()), (Method::GridTiers, AGAIN, Method::Plain));
+}
+
+#[test]
 fn growth_after_an_upset_is_not_held_against_the_method() {
     let mut job = job();
     assert_eq!(job.runs([1e-3]), Next::CarryOn);

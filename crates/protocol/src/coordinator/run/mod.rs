@@ -168,8 +168,14 @@ impl Coordinator {
         let trouble = sites.storage_trouble(&run.layout, self.copies).filter(|_| is_storing || !run.all_have_swept());
         let hold_up = match trouble {
             _ if !missing.is_empty() => Some(HoldUp::Missing(missing)),
-            trouble => trouble.map(|trouble| HoldUp::Waiting(format!("waiting, because {trouble}"))),
+            Some(trouble) => Some(HoldUp::Waiting(format!("waiting, because {trouble}"))),
+            None => sites.lack_of_memory(&run.layout, run.order.method).map(|(_, account)| {
+                HoldUp::Waiting(format!(
+                    "waiting for memory: at {account}. Start the workers that are down, or add some"
+                ))
+            }),
         };
+        run.vigil.note_awaited(now, sites.awaited(&run.layout));
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
         if observation.upset {
             run.job.strategy.handle_upset();

@@ -8,6 +8,9 @@ use crate::{
 
 impl Coordinator {
     pub(super) fn keep_record(&mut self, now: Time, sites: &Sites) {
+        if let Some(why) = self.starvation(now, sites) {
+            return self.end(now, JobState::NotCertified, Some(why));
+        }
         let Some(run) = &mut self.run else { return };
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
@@ -29,7 +32,7 @@ impl Coordinator {
             None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {
                 (job.state, job.message.clone(), job.missing_blocks.clone())
             }
-            None => (JobState::Running, None, Vec::new()),
+            None => (JobState::Running, run.vigil.lasting_wait(now), Vec::new()),
         };
         let has_old_news = run.job.events.first().is_some_and(|event| run.elapsed_s(now) > event.elapsed_s + 1.0);
         if (job.state, &job.message, &job.missing_blocks, job.method)

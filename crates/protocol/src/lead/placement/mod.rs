@@ -6,6 +6,7 @@
 
 mod homes;
 mod loads;
+mod memory;
 mod mirrors;
 mod moves;
 mod runs;
@@ -19,7 +20,7 @@ use freewheel_model::Layout;
 pub(super) use loads::Candidate;
 use loads::Loads;
 
-use crate::WorkerId;
+use crate::{WorkerId, footprint::Footprint};
 
 pub(super) struct Placement {
     pub method: Method,
@@ -33,6 +34,9 @@ pub(super) struct Placement {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Place {
     pub weight: f64,
+    /// The memory that it needs, and whether no worker has that much left.
+    pub bytes: u64,
+    pub is_cramped: bool,
     /// How far along the line it lies, from 0 to 1. An upper unit lies amid its children.
     along: f64,
     /// Where it should run. It may still be running elsewhere while its rows are copied.
@@ -43,12 +47,14 @@ pub(super) struct Place {
 impl Placement {
     /// Blocks stay where they were in a `former` placement.
     pub fn new(layout: &Layout, site: &str, method: Method, former: Option<&Self>) -> Self {
-        let roles = method.roles(layout);
+        let (roles, footprint) = (method.roles(layout), Footprint::of(layout));
         let here: Vec<_> = roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site).collect();
         let place = |role: &&Role| {
             let kept = former.and_then(|former| former.units.get(&role.unit));
             let kept = kept.filter(|_| role.unit.block().is_some()).copied().unwrap_or_default();
-            (role.unit, Place { weight: role.weight, ..kept })
+            let of_upper_unit = || footprint.memory_for_rows(role.weight, method);
+            let bytes = role.unit.block().map_or_else(of_upper_unit, |block| footprint.memory(block, method));
+            (role.unit, Place { weight: role.weight, bytes, ..kept })
         };
         let mut units: BTreeMap<_, _> = here.iter().map(place).collect();
 

@@ -1,113 +1,37 @@
-//! Checking a cluster from the outside: every worker, its disk and certificate, etcd, the links, and the copies.
+//! What the doctor makes of the answers: for each subject a summary, and the problems with what to do about them.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::{Duration, SystemTime},
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use console::style;
-use freewheel_api::{
-    Client,
-    json::{Checkup, Cluster, JobPage, JobState, Loss, Worker},
-};
-use futures::{StreamExt, stream};
+use freewheel_api::json::{Checkup, Cluster, Job, JobState, Loss, Worker};
 use indicatif::DecimalBytes;
 use serde::Serialize;
 
-use crate::{
-    connection::Connection,
-    display::{Output, Steps, many, seconds},
-    exit::{Exit, Result},
-};
+use crate::display::{many, seconds};
 
-const PATIENCE: Duration = Duration::from_secs(8);
-const WORKERS_AT_ONCE: usize = 32;
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 /// A job waits for a sync before it is acknowledged, and again before it is certified.
 const SLOW_SYNC_S: f64 = 0.5;
 const SLOW_ROUND_TRIP_S: f64 = 1.0;
-const MOST_CLOCK_ERROR_S: f64 = 60.0;
+/// A fleet may well have machines that are five times slower than its quick ones, but not this many times.
+const CRAWLING: f64 = 10.0;
 const MOST_SHOWN: usize = 8;
 
-/// Check the workers, their disks and certificates, etcd, the links and the copies
-#[derive(clap::Args)]
-#[command(after_help = "\
-Examples:
-  freewheel doctor
-  freewheel doctor --json | jq '.[] | select(.problems != [])'
-
-The exit status is 0 if all is well and 1 if not.")]
-pub struct Doctor {
-    #[command(flatten)]
-    connection: Connection,
-}
-
 #[derive(Serialize)]
-struct Finding {
+pub struct Finding {
     subject: &'static str,
     summary: String,
     /// Each says what to do.
-    problems: Vec<String>,
-}
-
-impl Doctor {
-    pub async fn run(self, output: Output) -> Result {
-        let (client, steps) = (self.connection.client()?.with_patience(PATIENCE), Steps::new("examining"));
-        let findings = examine(&client).await?;
-        drop(steps);
-        output.result(&findings, || findings.iter().map(Finding::text).collect());
-        Ok(if findings.iter().all(|finding| finding.problems.is_empty()) { Exit::Done } else { Exit::Failed })
-    }
+    pub problems: Vec<String>,
 }
 
 /// A worker's name, and what it found.
-type Examined = (String, Checkup);
+pub type Examined = (String, Checkup);
 
-async fn examine(client: &Client) -> Result<Vec<Finding>> {
-    let cluster = match client.cluster().await {
-        Err(error) if !error.is_passing() => return Err(error.into()),
-        cluster => cluster,
-    };
-    // With no coordinator to name the workers, those that we were told of may show why there is none.
-    let named_apis: Vec<_> = match &cluster {
-        Ok(cluster) => cluster.workers.iter().filter(|it| it.alive).map(|it| (name_of(it), it.api.clone())).collect(),
-        Err(_) => client.endpoints().iter().map(|api| (api.clone(), api.clone())).collect(),
-    };
-    let (examined, problems) = check_up(client, named_apis).await;
-    let mut findings = vec![workers(&cluster, &examined, problems)];
-    if !examined.is_empty() {
-        findings.extend([certificates(&examined), disks(&examined), etcd(&examined)]);
-    }
-    if let Ok(cluster) = cluster {
-        findings.extend([links(&cluster), copies(&cluster, client.losses().await), jobs(client).await]);
-    }
-    Ok(findings)
-}
-
-/// Has each worker examine itself. Also returns the problems that only we can see: no answer, or a wrong clock.
-async fn check_up(client: &Client, named_apis: Vec<(String, String)>) -> (Vec<Examined>, Vec<String>) {
-    let checkups = stream::iter(named_apis).map(async |(name, api)| (name, client.checkup(&api).await, clock_s()));
-    let (mut examined, mut problems) = (Vec::new(), Vec::new());
-    for (name, checkup, our_clock_s) in checkups.buffer_unordered(WORKERS_AT_ONCE).collect::<Vec<_>>().await {
-        match checkup {
-            Ok(checkup) => {
-                let ahead_s = checkup.clock_s - our_clock_s;
-                if ahead_s.abs() > MOST_CLOCK_ERROR_S {
-                    problems.push(format!("{name}'s clock is {ahead_s:+.0} s from ours; set it"));
-                }
-                examined.push((name, checkup));
-            }
-            Err(error) => problems.push(format!("{name}: {error}; start it, or let clients reach its --api-listen")),
-        }
-    }
-    (examined, problems)
-}
-
-fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], mut problems: Vec<String>) -> Finding {
+pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], mut problems: Vec<String>) -> Finding {
     let versions = Vec::from_iter(BTreeSet::from_iter(examined.iter().map(|(_, it)| it.version.as_str())));
     problems.extend((versions.len() > 1).then(|| "the workers' versions differ; run one everywhere".into()));
-    let silent = cluster.iter().flat_map(|cluster| &cluster.workers).filter(|worker| !worker.alive && !worker.draining);
-    problems.extend(silent.map(|it| format!("{} is silent; restart it, unless it is gone for good", name_of(it))));
+    problems.extend(cluster.iter().flat_map(ailing_workers));
     problems.extend(cluster.as_ref().err().map(|error| format!("no coordinator answers ({error}); see to etcd first")));
     let summary = match examined.len() {
         0 => "none answers".into(),
@@ -116,21 +40,44 @@ fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], mut 
     Finding::new("workers", summary, problems)
 }
 
-fn name_of(worker: &Worker) -> String {
+fn ailing_workers(cluster: &Cluster) -> Vec<String> {
+    let mut speeds = Vec::from_iter(cluster.workers.iter().filter(|worker| worker.alive).map(|worker| worker.speed));
+    speeds.sort_by(f64::total_cmp);
+    let brisk_speed = speeds.get(speeds.len() * 3 / 4).copied().unwrap_or(0.0);
+    // A whole site that is out of reach is one problem, and not one for each worker.
+    let is_in_reach = |worker: &&Worker| cluster.sites.iter().all(|site| site.name != worker.site || site.reachable);
+    let ailment = |worker: &Worker| {
+        let slowness = brisk_speed / worker.speed;
+        let what = match worker {
+            Worker { alive: false, draining: true, .. } => return None,
+            Worker { alive: false, .. } => {
+                format!("is silent; restart it, or if it is gone for good, `freewheel forget {}`", worker.machine)
+            }
+            Worker { set_aside: Some(why), .. } => {
+                format!("is set aside, since {why}; see to its machine, or drain it")
+            }
+            Worker { trouble: Some(trouble), .. } => format!("is in trouble: {trouble}"),
+            _ if slowness > CRAWLING => {
+                format!("is {slowness:.0} times slower than most; see to its machine, or drain it")
+            }
+            _ => return None,
+        };
+        Some(format!("{} {what}", name_of(worker)))
+    };
+    cluster.workers.iter().filter(is_in_reach).filter_map(ailment).collect()
+}
+
+pub fn name_of(worker: &Worker) -> String {
     format!("{} ({})", worker.machine, worker.id)
 }
 
-fn clock_s() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
-}
-
-fn certificates(examined: &[Examined]) -> Finding {
+pub fn certificates(examined: &[Examined]) -> Finding {
     let expiring = examined.iter().filter(|(_, checkup)| !checkup.certificate_lasts);
     let problems = expiring.map(|(name, _)| format!("that of {name} expires within 30 days; issue a new one"));
     Finding::new("certificates", "from our authority, and the token is accepted".into(), problems.collect())
 }
 
-fn disks(examined: &[Examined]) -> Finding {
+pub fn disks(examined: &[Examined]) -> Finding {
     let problem = |(name, checkup): &Examined| match checkup.disk? {
         disk if disk.free_bytes < LEAST_FREE_BYTES => {
             Some(format!("{name} has {} free; delete old jobs, or make room", DecimalBytes(disk.free_bytes)))
@@ -151,14 +98,17 @@ fn disks(examined: &[Examined]) -> Finding {
     Finding::new("disks", format!("at least {free} free, and a sync takes at most {sync}"), problems.collect())
 }
 
-fn etcd(examined: &[Examined]) -> Finding {
+pub fn etcd(examined: &[Examined]) -> Finding {
     let mut members = BTreeMap::<&str, Vec<&str>>::new();
     for member in examined.iter().flat_map(|(_, checkup)| &checkup.etcd) {
         members.entry(&member.address).or_default().extend(member.trouble.as_deref());
     }
     let problem = |(address, troubles): (&&str, &Vec<&str>)| {
         let (why, workers) = (troubles.first()?, many(troubles.len() as u64, "worker"));
-        Some(format!("{workers} cannot read through {address} ({why}); restart it, or mend the network"))
+        Some(format!(
+            "{workers} cannot read through {address} ({why}); mend the network, or restart it if its disk is as it left \
+             it. If that is lost or rolled back, never restart it: use `freewheel etcd --replace`"
+        ))
     };
     let nearest = examined.iter().filter_map(|(_, checkup)| checkup.etcd.first()?.read_s).reduce(f64::max);
     let reads = nearest.map(|nearest| format!(", and a read through the nearest takes at most {}", seconds(nearest)));
@@ -166,9 +116,18 @@ fn etcd(examined: &[Examined]) -> Finding {
     Finding::new("etcd", summary, members.iter().filter_map(problem).collect())
 }
 
-fn links(cluster: &Cluster) -> Finding {
+pub fn links(cluster: &Cluster) -> Finding {
     let cut_off = cluster.sites.iter().filter(|site| !site.reachable);
-    let cut_off = cut_off.map(|site| format!("{} is out of the coordinator's reach; its jobs wait for it", site.name));
+    let cut_off = cut_off.map(|site| {
+        let name = &site.name;
+        format!("{name} is out of reach; bring it back, or else load its models again and `freewheel forget {name}`")
+    });
+    let detours = cluster.workers.iter().filter(|worker| worker.alive).flat_map(|worker| {
+        worker.detours.iter().map(|peer| {
+            let peer = cluster.workers.iter().find(|other| other.id == *peer).map_or(peer.clone(), name_of);
+            format!("{} reaches {peer} only through a third worker; mend the network between them", name_of(worker))
+        })
+    });
     let slow = cluster.links.iter().filter(|link| link.round_trip_s > SLOW_ROUND_TRIP_S);
     let slow = slow.map(|it| format!("{} waits {} for {}; check that link", it.from, seconds(it.round_trip_s), it.to));
     let summary = match cluster.links.iter().map(|link| link.round_trip_s).reduce(f64::max) {
@@ -177,10 +136,10 @@ fn links(cluster: &Cluster) -> Finding {
         }
         None => many(cluster.sites.len() as u64, "site"),
     };
-    Finding::new("links", summary, cut_off.chain(slow).collect())
+    Finding::new("links", summary, cut_off.chain(detours).chain(slow).collect())
 }
 
-fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Finding {
+pub fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Finding {
     let problems = cluster.sites.iter().filter(|site| site.reachable).filter_map(|site| match site.short_of_copies {
         _ if site.machines < 2 => Some(format!("{} cannot keep two copies; start another machine there", site.name)),
         0 => None,
@@ -192,13 +151,15 @@ fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Findin
     Finding::new("copies", summary.into(), problems)
 }
 
-async fn jobs(client: &Client) -> Finding {
-    match client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await {
+pub fn jobs(unended: freewheel_api::Result<Vec<Job>>) -> Finding {
+    match unended {
         Ok(jobs) => {
             let paused = jobs.iter().filter(|job| job.state == JobState::Paused);
             let problems =
                 paused.map(|job| format!("job {} is paused: {}", job.id, job.message.as_deref().unwrap_or("")));
-            Finding::new("jobs", format!("{} unfinished", jobs.len()), problems.collect())
+            let running = jobs.iter().find(|job| job.state == JobState::Running);
+            let wait = running.and_then(|job| Some(format!(", and job {} is {}", job.id, job.message.as_ref()?)));
+            Finding::new("jobs", format!("{} unfinished{}", jobs.len(), wait.unwrap_or_default()), problems.collect())
         }
         Err(error) => Finding::new("jobs", "they cannot be read".into(), vec![error.message]),
     }
@@ -210,7 +171,7 @@ impl Finding {
         Self { subject, summary, problems }
     }
 
-    fn text(&self) -> String {
+    pub fn text(&self) -> String {
         let mark = if self.problems.is_empty() { style("✓").green() } else { style("✗").red() };
         let mut text = format!("{} {:<12}  {}\n", mark.bold(), self.subject, style(&self.summary).dim());
         text.extend(self.problems.iter().take(MOST_SHOWN).map(|problem| format!("    {problem}\n")));

@@ -1,0 +1,78 @@
+//! How much memory and disk a block takes. Admission and placement both go by these estimates, and by no others.
+//!
+//! They are meant to be a little high. If one is too low, workers are killed and [learn their limits](crate::Room).
+
+use freewheel_iteration::Method;
+use freewheel_model::{BlockId, Layout};
+
+/// A stored row has its number, its start and its right-hand side; an entry has a column and a value.
+const ROW_BYTES: f64 = 20.0;
+const ENTRY_BYTES: f64 = 12.0;
+/// A linear, symmetric tile is stored as four numbers a cell. Most methods expand that to rows in memory.
+const STENCIL_BYTES: f64 = 50.0;
+/// The terms of a nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
+const TERM_BYTES: f64 = 24.0;
+/// A job may have its own right-hand side, a guess, a checkpoint and a result, all at once.
+const JOB_VECTORS: f64 = 4.0;
+
+/// What a method keeps beside the stored rows, for each entry of them.
+fn working_bytes(method: Method) -> f64 {
+    match method {
+        Method::GaussSeidel => 6.0,
+        Method::GridTiers => 24.0,
+        Method::Krylov => 110.0,
+        _ => 62.0,
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Footprint<'a> {
+    layout: &'a Layout,
+    entries_per_row: f64,
+}
+
+impl<'a> Footprint<'a> {
+    pub fn of(layout: &'a Layout) -> Self {
+        // A grid's count is only a bound when it has holes, and its cells have six neighbours at most.
+        let entries_per_row = if layout.has_holes() { 7.0 } else { layout.nonzeros as f64 / layout.unknowns as f64 };
+        Self { layout, entries_per_row }
+    }
+
+    /// Memory for a block while a job runs by this method.
+    pub fn memory(self, block: BlockId, method: Method) -> u64 {
+        self.memory_for_rows(self.stored_rows(block), method)
+    }
+
+    /// The same for any unit that does as much work as so many rows.
+    pub fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
+        (rows * (self.row_bytes() + self.entries_per_row * working_bytes(method))) as u64
+    }
+
+    /// One copy of a block's rows and right-hand side.
+    pub fn model_on_disk(self, block: BlockId) -> u64 {
+        let Layout { symmetric, nonlinear, .. } = self.layout;
+        let has_stencils = *symmetric && nonlinear.is_none() && self.layout.any_grid().is_some();
+        (self.stored_rows(block) * if has_stencils { STENCIL_BYTES } else { self.row_bytes() }) as u64
+    }
+
+    /// One copy of a block of each of a job's vectors.
+    pub fn job_on_disk(self, block: BlockId) -> u64 {
+        (self.stored_rows(block) * JOB_VECTORS * size_of::<f64>() as f64) as u64
+    }
+
+    fn row_bytes(self) -> f64 {
+        let terms = if self.layout.nonlinear.is_some() { TERM_BYTES } else { 0.0 };
+        ROW_BYTES + self.entries_per_row * (ENTRY_BYTES + terms)
+    }
+
+    /// Its own rows and its overlap. A block that is no tile is taken for a square of eight layers.
+    fn stored_rows(self, block: BlockId) -> f64 {
+        let (layout, info) = (self.layout, self.layout.block(block));
+        let rows = f64::from(info.rows);
+        let growth = match layout.any_grid().zip(info.tile.as_ref()) {
+            Some((grid, tile)) => grid.around(tile, layout.overlap).area() as f64 / tile.area() as f64,
+            None => (1.0 + 2.0 * f64::from(layout.overlap) / (rows / 8.0).sqrt()).powi(2),
+        };
+        (rows * growth).min(layout.unknowns as f64)
+    }
+}

@@ -1,0 +1,45 @@
+//! Adding up the memory and disk that a site's workers say they have.
+
+use std::collections::BTreeMap;
+
+use super::{Lead, placement::Place};
+use crate::{
+    WorkerId,
+    notice::Orders,
+    room::{SiteRoom, shares},
+};
+
+impl Lead {
+    pub(super) fn memory_shares(&self) -> BTreeMap<WorkerId, u64> {
+        shares(self.members.alive.iter().map(|(&id, member)| (id, &*member.profile.room.memory)))
+    }
+
+    /// Workers that are set aside count, since they are soon tried again.
+    pub(super) fn site_room(&self, orders: &Orders) -> SiteRoom {
+        let usable = Vec::from_iter(self.members.usable());
+        let (memories, disks) =
+            (self.memory_shares(), shares(usable.iter().map(|(id, it)| (*id, it.room.disk.as_slice()))));
+        let (mut room, mut disk_by_machine) = (SiteRoom::default(), BTreeMap::<_, u128>::new());
+        for (id, profile) in &usable {
+            *room.memory.entry(memories[id]).or_default() += 1;
+            *disk_by_machine.entry(&profile.machine).or_default() += u128::from(disks[id]);
+            if let Some(bytes) = profile.room.killed_at_bytes {
+                room.killed = (room.killed.0 + 1, room.killed.1.max(bytes));
+            }
+        }
+        // However large one machine's disk is, the other copies must go elsewhere.
+        let (all, largest) = (disk_by_machine.values().sum::<u128>(), disk_by_machine.values().max().unwrap_or(&0));
+        let disk = if self.copies > 1 { (all - largest).min(all / self.copies as u128) } else { all };
+        let placement = orders.work.run.filter(|_| orders.work.running).and_then(|run| self.placements.get(&run.model));
+        let is_left_out = |(unit, place): (_, &Place)| {
+            place.is_cramped && self.cast.parts.get(unit).is_none_or(|part| part.host.is_none())
+        };
+        SiteRoom {
+            machines: disk_by_machine.len(),
+            disk: disk.try_into().unwrap_or(u64::MAX),
+            is_cramped: placement.is_some_and(|placement| placement.units.iter().any(is_left_out)),
+            is_everybody_here: self.members.alive.len() == self.members.known.len(),
+            ..room
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! How much memory and disk workers have, and what that comes to for a site.
+
+use std::collections::{BTreeMap, BinaryHeap};
+
+use serde::{Deserialize, Serialize};
+
+use crate::WorkerId;
+
+/// What a worker may use, as its driver has found. A worker that is never told has no limits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Room {
+    /// Every limit that it is under: its own, its control groups', its machine's.
+    pub memory: Vec<Pool>,
+    /// The free space where its data is.
+    pub disk: Option<Pool>,
+    /// If it has been killed several times in a row while its memory grew: how much it had then. The limit that it takes
+    /// from this is among the others.
+    pub killed_at_bytes: Option<u64>,
+}
+
+/// Bytes that are shared equally by the workers that give the same name.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Pool {
+    pub name: u64,
+    pub bytes: u64,
+}
+
+/// Each worker's share of the tightest of its pools.
+pub(crate) fn shares<'a>(workers: impl Iterator<Item = (WorkerId, &'a [Pool])> + Clone) -> BTreeMap<WorkerId, u64> {
+    let mut sharers = BTreeMap::<u64, u64>::new();
+    workers.clone().flat_map(|(_, pools)| pools).for_each(|pool| *sharers.entry(pool.name).or_default() += 1);
+    let share = |pools: &[Pool]| pools.iter().map(|pool| pool.bytes / sharers[&pool.name]).min().unwrap_or(u64::MAX);
+    workers.map(|(worker, pools)| (worker, share(pools))).collect()
+}
+
+/// What a lead tells the coordinator of its workers' room.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteRoom {
+    /// How many machines it was added up from. It is 0 until the lead has made a plan.
+    pub machines: usize,
+    /// How many workers have each amount of memory.
+    pub memory: BTreeMap<u64, u32>,
+    /// The free space that could hold data with each of its copies on another machine.
+    pub disk: u64,
+    /// Some unit of the running job fits on no worker.
+    pub is_cramped: bool,
+    /// How many workers keep being killed as they grow, and the most that any of them had.
+    pub killed: (u32, u64),
+    pub is_everybody_here: bool,
+}
+
+impl SiteRoom {
+    pub fn total_memory(&self) -> u64 {
+        self.memory.iter().fold(0, |sum, (&bytes, &workers)| sum.saturating_add(bytes.saturating_mul(workers.into())))
+    }
+
+    pub fn largest_memory(&self) -> u64 {
+        self.memory.keys().last().copied().unwrap_or(0)
+    }
+
+    /// Whether blocks of these sizes fit, if each in turn, the largest first, goes to the worker with the most room left.
+    pub fn can_hold(&self, mut blocks: Vec<u64>) -> bool {
+        if blocks.iter().copied().fold(0, u64::saturating_add) <= self.largest_memory() {
+            return true;
+        }
+        let each = self
+            .memory
+            .iter()
+            .flat_map(|(&bytes, &workers)| std::iter::repeat_n(bytes, blocks.len().min(workers as usize)));
+        let mut rooms = BinaryHeap::from_iter(each);
+        blocks.sort_unstable();
+        blocks
+            .into_iter()
+            .rev()
+            .all(|bytes| rooms.pop().and_then(|room| room.checked_sub(bytes)).map(|left| rooms.push(left)).is_some())
+    }
+}
+
+/// "1.5 GB".
+pub fn name_bytes(bytes: u64) -> String {
+    let (scale, unit) =
+        [(1e12, "TB"), (1e9, "GB")].into_iter().find(|&(scale, _)| bytes as f64 >= scale).unwrap_or((1e6, "MB"));
+    let figure = bytes as f64 / scale;
+    format!("{figure:.*} {unit}", usize::from(figure < 10.0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn workers_share_what_they_have_in_common_and_keep_to_their_tightest_limit() {
+        let (machine, own) = (Pool { name: 1, bytes: 900 }, Pool { name: 2, bytes: 100 });
+        let pools: [&[Pool]; 4] = [&[machine], &[machine], &[machine, own], &[]];
+        let workers = (0..).map(|port| WorkerId(([127, 0, 0, 1], port).into())).zip(pools);
+        assert!(shares(workers).into_values().eq([300, 300, 100, u64::MAX]));
+    }
+
+    #[test]
+    fn enough_memory_in_all_is_not_enough_for_blocks_that_fit_on_no_worker() {
+        let site = SiteRoom { memory: [(100, 3)].into(), ..SiteRoom::default() };
+        assert!(site.can_hold(vec![50; 6]) && !site.can_hold(vec![51; 4]) && !site.can_hold(vec![101]));
+    }
+}

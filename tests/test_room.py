@@ -1,0 +1,102 @@
+"""What does not fit in memory or on the disks is refused, waits, or ends with that reason. It never wedges the cluster."""
+
+import math
+import re
+import threading
+
+import pytest
+
+from lab import Cluster, Fleet, Lab, Link, wait_until
+from lab.client import CommandFailed
+from local_cluster import LocalCluster
+
+ENDED = ("converged", "not-certified")
+ENDLESS = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Lab(Fleet(workers=9, link=Link(delay_ms=1), slow_quarter=False), keep=tmp_path / "logs") as lab:
+        yield Cluster(lab)
+
+
+def restart_under(cluster, *prefix):
+    for worker in cluster.workers:
+        worker.kill()
+        worker.start([*prefix, *worker.command])
+    cluster.wait_for_workers()
+
+
+def refusal(cluster, *command):
+    with pytest.raises(CommandFailed) as failure:
+        cluster.client(*command)
+    assert failure.value.last_line["error"]["kind"] == "too-large"
+    return failure.value.last_line["error"]["message"]
+
+
+def test_a_model_that_does_not_fit_is_refused_with_what_each_site_needs_and_has(cluster):
+    restart_under(cluster, "prlimit", "--data=1500000000")
+    message = refusal(cluster, "load", "basin:side=5000", "--blocks", 3)
+    assert "does not fit in memory" in message and message.count("up to 1.4 GB each") == 3
+    assert re.search(r"At site2 .* on disk it needs [\d.]+ TB and has", refusal(cluster, "load", "basin:side=50000"))
+    cluster.client("load", "basin:side=48")
+    assert cluster.client("submit", "basin", "--wait")["certified"]
+    cluster.check_for_crashes()
+
+
+def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+
+        def limit_memory(mb):
+            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(mb))
+            cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
+            wait_until(lambda: workers()["sites"][0]["memory_bytes"] == 3 * 900_000 * mb, "the limits to be known")
+
+        def workers():
+            return cluster.run("workers").json()
+
+        def blocks():
+            return [len(worker["blocks"]) for worker in workers()["workers"] if worker["alive"]]
+
+        def message():
+            return cluster.run("status", job).json()["message"] or ""
+
+        cluster.run("load", "basin:side=192", "--blocks", 6, "--overlap", 2).json()
+        limit_memory(1)
+        refused = cluster.run("submit", "basin", *ENDLESS).json(1)["error"]["message"]
+        # Room for two blocks on each worker, and not for a third.
+        limit_memory(math.ceil(2.1 * float(re.search(r"blocks of up to ([\d.]+) MB", refused)[1]) / 0.9))
+        job = cluster.run("submit", "basin", *ENDLESS).json()["id"]
+        wait_until(lambda: blocks() == [2, 2, 2], "every block to start")
+        cluster.kill("worker2")
+        wait_until(lambda: "waiting for memory: at site0" in message(), "the job to say that it waits")
+        assert blocks() == [2, 2]
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: blocks() == [2, 2, 2] and not message(), "the job to go on")
+
+
+def test_a_job_that_kills_workers_ends_with_that_reason_and_the_queue_goes_on(cluster):
+    cluster.client("load", "basin:side=640", "--name", "large", "--blocks", 18)
+    cluster.client("load", "basin:side=24", "--name", "small", "--blocks", 3)
+    restart_under(cluster)
+    limit, over = 45 << 20, threading.Event()
+
+    def play_the_kernel():
+        """A limit of which the workers can find out nothing."""
+        while not over.wait(0.02):
+            for worker in cluster.workers:
+                if worker.resident_bytes("RssAnon") > limit:
+                    worker.restart()
+
+    # Queued behind another, it is acknowledged before it has killed anybody.
+    first, large = (cluster.client("submit", *job)["id"] for job in (["small", *ENDLESS], ["large"]))
+    kernel = threading.Thread(target=play_the_kernel)
+    kernel.start()
+    try:
+        cluster.client("cancel", first)
+        ended = wait_until(lambda: (job := cluster.client("status", large))["state"] in ENDED and job, "an end", 120)
+        assert ended["state"] == "not-certified" and "were killed again and again" in ended["message"]
+        assert cluster.client("submit", "small", "--wait")["certified"]
+    finally:
+        over.set()
+        kernel.join()
