@@ -79,6 +79,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
             Verdict::Stalled(_) => self.refine().unwrap_or_else(|| self.fail("stalled")),
+            Verdict::Crawling => self.step_down("converged too slowly"),
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
             Verdict::Hopeless(why) => self.give_up(why),

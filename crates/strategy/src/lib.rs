@@ -6,7 +6,7 @@
 //!
 //! | Loop | Begins another run when | In |
 //! | --- | --- | --- |
-//! | The ladder | a method diverges or stalls, so that a safer one is needed | `ladder`, on the verdict of `supervisor` |
+//! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor` or `pace` |
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing` |
@@ -25,6 +25,7 @@ mod findings;
 mod hopeless;
 mod ladder;
 mod newton;
+mod pace;
 mod solving;
 mod stage;
 mod strategy;

@@ -60,6 +60,8 @@ pub enum Purpose {
 pub struct Live {
     /// The fewest rounds that any block has made. A block makes one by sweeping with news from all of its sources.
     pub rounds: u64,
+    /// The same, but counting at most one for each time that news can cross the slowest link and come back.
+    pub laps: u64,
     /// The mean over blocks.
     pub sweeps: f64,
     /// The 2-norms of the residual, of `b`, and of what a relative tolerance is relative to.

@@ -7,11 +7,12 @@ use freewheel_iteration::Method;
 use freewheel_model::{Hash, Layout};
 
 use crate::{
-    Aim, Findings, Live, Next, Sighting, Stage, Subject, Target, Worth,
+    Aim, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
     diagnosis::Diagnosis,
     hopeless,
     ladder::Chances,
     newton::Newton,
+    pace::Pace,
     supervisor::{Patience, Supervisor, Verdict},
 };
 
@@ -26,6 +27,7 @@ pub struct Strategy<V> {
     pub(crate) stage: Stage<V>,
     pub(crate) live: Live,
     pub(crate) supervisor: Supervisor,
+    pace: Pace,
 
     pub(crate) chances: Chances,
     pub(crate) newton: Newton,
@@ -56,6 +58,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             findings,
             stage,
             live: Live::default(),
+            pace: Pace::default(),
             chances: Chances::default(),
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
@@ -126,11 +129,20 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub fn observe(&mut self, live: Live) {
         self.live = live;
+        if self.stage.method.lets_blocks_rest() && self.layout.nonlinear.is_none() {
+            self.pace.observe(live, self.target().norm, self.has_a_second_choice());
+        }
+    }
+
+    /// Whether a snapshot should be called and stored now, since the method has slowed down.
+    pub fn wants_checkpoint(&self) -> bool {
+        self.pace.wants_vector()
     }
 
     /// The residual may be rising for reasons that are no fault of the method's.
     pub fn handle_upset(&mut self) {
         self.supervisor.handle_upset();
+        self.pace.handle_upset();
     }
 
     /// Some blocks have been taken over, and have started again from what was stored.
@@ -139,7 +151,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     /// A snapshot of the iterate has been called. It shows this moment, however much later it is judged.
-    pub fn handle_call(&mut self) {
+    pub fn handle_call(&mut self, purpose: Purpose) {
+        self.pace.handle_call(purpose == Purpose::Checkpoint);
         self.supervisor.handle_call(self.live.rounds);
     }
 
@@ -192,7 +205,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn begin(&mut self, stage: Stage<V>, set_up_anew: bool) -> Next {
-        (self.stage, self.live) = (stage, Live::default());
+        (self.stage, self.live, self.pace) = (stage, Live::default(), Pace::default());
         self.supervisor = supervisor_of(stage, &self.ladder, &self.layout);
         self.newton.handle_run();
         self.chances.handle_run();
@@ -215,6 +228,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
         methods_after(self.stage.method, &self.ladder)
     }
 
+    /// The grid's multigrid can miss what the algebraic one sees. Every other step down is to a slower method.
+    fn has_a_second_choice(&self) -> bool {
+        self.stage.method == Method::GridTiers && self.methods_left().first() == Some(&Method::Tiers)
+    }
+
     /// Whether it may soon give up, and so should keep each vector that is its best so far.
     pub(crate) fn is_troubled(&self) -> bool {
         self.chances.has_failed || self.is_worried()
@@ -232,6 +250,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm);
+        let is_crawling =
+            self.pace.is_condemned() && self.has_a_second_choice() && hopeless::has_left_the_floor(residual);
+        let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
         let is_going_well =
             matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough) && !self.is_worried();
         if !is_going_well && self.layout.nonlinear.is_none() && !hopeless::has_met_the_floor(residual) {

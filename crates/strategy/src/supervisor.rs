@@ -42,6 +42,8 @@ pub(crate) enum Verdict {
     Rewind,
     /// It has stopped getting better, at a residual of this norm.
     Stalled(f64),
+    /// It gains so slowly that the next method would be done sooner.
+    Crawling,
     /// The 2-norm can fall no further, and the worst rows have stopped falling too.
     Rough,
     /// It was being polished, and is now too far from the floor for that, with a residual of this norm.

@@ -35,6 +35,7 @@ impl Coordinator {
             (Subject::Guess | Subject::Centre | Subject::Matrix, _) => Purpose::Status,
             _ if run.job.strategy.has_stepped() => Purpose::Finish,
             (_, Some(Purpose::Finish)) if !target.is_known => Purpose::Status,
+            (_, None | Some(Purpose::Status)) if run.job.strategy.wants_checkpoint() => Purpose::Checkpoint,
             (_, due) => due?,
         };
         if !run.has_room_for(purpose, criterion) {
@@ -44,7 +45,7 @@ impl Coordinator {
         let is_of_iterate = subject == Subject::Iterate;
         if is_of_iterate {
             run.timing.handle_call(now, purpose, lead_s);
-            run.job.strategy.handle_call();
+            run.job.strategy.handle_call(purpose);
         }
         let is_wanted = purpose != Purpose::Status || options.audit || run.job.strategy.is_worried();
         let order = SnapshotOrder {

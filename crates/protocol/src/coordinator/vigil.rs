@@ -21,6 +21,8 @@ pub(super) struct Vigil {
     /// What each site last said had upset it, and when.
     said: BTreeMap<String, (String, Time)>,
     rounds: u64,
+    /// The rounds that were at least a round trip apart, and when the last of them was made.
+    laps: (u64, Time),
     /// When a round was last made, and when anything last gave a reason not to expect one.
     round_at: Time,
     excused_at: Time,
@@ -49,7 +51,17 @@ pub(super) struct Observation {
 impl Vigil {
     pub fn new(now: Time) -> Self {
         let (upsets, said) = Default::default();
-        Self { upsets, said, rounds: 0, round_at: now, excused_at: now, observed_at: now, hold_up: None, awaited: None }
+        Self {
+            upsets,
+            said,
+            rounds: 0,
+            laps: (0, now),
+            round_at: now,
+            excused_at: now,
+            observed_at: now,
+            hold_up: None,
+            awaited: None,
+        }
     }
 
     pub fn observe(
@@ -74,6 +86,12 @@ impl Vigil {
         let events = happenings.into_iter().filter_map(|(site, what)| self.news(now, site, what)).collect();
         if progress.blocks as usize == layout.blocks.len() && progress.rounds != self.rounds {
             (self.rounds, self.round_at) = (progress.rounds, now);
+            if now >= self.laps.1 + sites.longest_round_trip(layout) {
+                self.laps = (self.laps.0 + 1, now);
+                let (sweeps, estimate) =
+                    (progress.sweeps / u64::from(progress.blocks), progress.residual_squared.sqrt());
+                tracing::trace!(target: "timeline", lap = self.laps.0, sweeps, estimate, "made a lap");
+            }
         }
         let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
         let is_cut_off = layout.sites.iter().filter_map(|site| sites.state(site)).any(|state| state.is_cut_off);
@@ -95,6 +113,10 @@ impl Vigil {
     fn news(&mut self, now: Time, site: &str, what: String) -> Option<String> {
         let last = self.said.insert(site.into(), (what.clone(), now));
         last.is_none_or(|(said, at)| said != what || now > at + ONE_EVENT).then_some(what)
+    }
+
+    pub fn laps(&self) -> u64 {
+        self.laps.0
     }
 
     pub fn lasting_hold_up(&self, now: Time) -> Option<&HoldUp> {

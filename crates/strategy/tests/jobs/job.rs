@@ -73,7 +73,7 @@ impl Job {
         (self.rounds, self.snapshots) = (self.rounds + 10, self.snapshots + 1);
         let has_guess = self.strategy.guess().is_some();
         self.strategy.observe(Live { rounds: self.rounds, rhs: 1.0, scale: 1.0, has_guess, ..Live::default() });
-        self.strategy.handle_call();
+        self.strategy.handle_call(sighting.purpose);
         let stored = (self.strategy.worth(&sighting) == Worth::Keeping).then_some(self.snapshots);
         let next = self.strategy.judge(&sighting, stored);
         if next != Next::CarryOn {

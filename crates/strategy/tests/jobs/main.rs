@@ -4,3 +4,4 @@ mod bounds;
 mod job;
 mod ladder;
 mod newton;
+mod pace;

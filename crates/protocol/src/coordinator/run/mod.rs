@@ -107,6 +107,7 @@ impl Run {
         let Progress { rounds, sweeps, residual_squared, rhs_squared, scale_squared, .. } = self.progress;
         Live {
             rounds,
+            laps: self.vigil.laps(),
             sweeps: sweeps as f64 / self.layout.blocks.len() as f64,
             residual: residual_squared.sqrt(),
             rhs: rhs_squared.sqrt(),
@@ -145,7 +146,6 @@ impl Coordinator {
         let Some(run) = &mut self.run else { return };
         let guess = run.order.guess.filter(|_| run.is_measuring_its_guess());
         run.progress = sites.progress(run.order.run);
-        run.job.strategy.observe(run.live());
         // The record knows nothing of the time since the last coordinator's last write.
         let witnessed_s = run.order.began_s + run.progress.age_s;
         if witnessed_s.is_finite() && witnessed_s > run.elapsed_s(now) {
@@ -177,6 +177,7 @@ impl Coordinator {
         };
         run.vigil.note_awaited(now, sites.awaited(&run.layout));
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
+        run.job.strategy.observe(run.live());
         if observation.upset {
             run.job.strategy.handle_upset();
         }

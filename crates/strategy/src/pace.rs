@@ -1,0 +1,76 @@
+//! Noticing from the live residual, which is free, that a multilevel method has stopped gaining as one should.
+//!
+//! Snapshots for status are kept to a small share of the work, so they may be a hundred sweeps apart, and a verdict needs
+//! two. A method that suits its system gains a digit in a few sweeps, so far fewer can show that it does not.
+//!
+//! The method's rate is judged in [laps](crate::Live::laps), which neither a paused worker nor a slow link can hurry.
+//! What that rate will cost is judged in sweeps.
+
+use crate::Live;
+
+/// The live residual is compared with what it was so many laps before.
+const WINDOW: u64 = 4;
+/// Until news has gone round a few times, it knows only of each block's own troubles.
+const FIRST_LAP: u64 = 3;
+/// A window is slow if it gains less than this factor...
+const LEAST_GAIN: f64 = 10.0;
+/// ...and at that rate the target is further off than this many sweeps, which is about what the algebraic method costs in all.
+const WORTH_CHANGING: f64 = 150.0;
+/// One slow window may be chance.
+const SLOW_WINDOWS: u32 = 2;
+/// A vector is worth storing if it is this much better than the last that was.
+const WORTH_KEEPING: f64 = 0.1;
+
+#[derive(Default)]
+pub(crate) struct Pace {
+    /// Where the present window began.
+    mark: Option<Live>,
+    /// How many windows in a row have been slow.
+    slow_windows: u32,
+    /// The live residual when a vector was last asked for, and whether that is still awaited.
+    kept_at: Option<f64>,
+    wants_vector: bool,
+    /// The method had been too slow for long enough when the latest snapshot was called, and nothing has happened since.
+    is_condemned: bool,
+}
+
+impl Pace {
+    /// A method that `can_be_replaced` by a better-suited one is judged. Any other only has its work stored.
+    pub fn observe(&mut self, live @ Live { laps, sweeps, residual, .. }: Live, target: f64, can_be_replaced: bool) {
+        if laps < FIRST_LAP {
+            return;
+        }
+        let before = *self.mark.get_or_insert(live);
+        if laps < before.laps + WINDOW {
+            return;
+        }
+        let gain = before.residual / residual;
+        let sweeps_to_go = (sweeps - before.sweeps) * (residual / target).ln() / gain.ln().max(0.0);
+        let is_slow = gain < LEAST_GAIN && sweeps_to_go > WORTH_CHANGING;
+        (self.mark, self.slow_windows) = (Some(live), if is_slow { self.slow_windows + 1 } else { 0 });
+
+        // The method may be about to diverge, and then only a stored vector keeps what it has gained.
+        let has_gained = self.kept_at.is_none_or(|kept_at| residual < WORTH_KEEPING * kept_at);
+        if is_slow && has_gained || can_be_replaced && self.slow_windows == SLOW_WINDOWS {
+            (self.wants_vector, self.kept_at) = (true, Some(residual));
+        }
+    }
+
+    pub fn wants_vector(&self) -> bool {
+        self.wants_vector
+    }
+
+    pub fn handle_call(&mut self, is_to_be_stored: bool) {
+        self.is_condemned = is_to_be_stored && self.slow_windows >= SLOW_WINDOWS;
+        self.wants_vector &= !is_to_be_stored;
+    }
+
+    /// What was seen before a fault, or during one, is not held against the method.
+    pub fn handle_upset(&mut self) {
+        *self = Self { kept_at: self.kept_at, ..Self::default() };
+    }
+
+    pub fn is_condemned(&self) -> bool {
+        self.is_condemned
+    }
+}

@@ -1,0 +1,62 @@
+//! What the live residual alone can show of a multilevel method.
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_strategy::{Live, Next, Purpose};
+
+use crate::job::{Job, residual};
+
+/// Follows a run whose residual is a function of the lap, each of two sweeps, with a snapshot only when the strategy asks for one.
+/// Returns the lap at which it was ended, unless it reached the tolerance or 200 laps.
+fn follow(job: &mut Job, norm: impl Fn(i32) -> f64, is_upset: impl Fn(i32) -> bool) -> Option<i32> {
+    (1..200).take_while(|&lap| norm(lap) > 1e-8).find(|&lap| {
+        job.strategy.observe(Live {
+            laps: lap as u64,
+            sweeps: 2.0 * f64::from(lap),
+            residual: norm(lap),
+            rhs: 1.0,
+            scale: 1.0,
+            ..Live::default()
+        });
+        if is_upset(lap) {
+            job.strategy.handle_upset();
+        }
+        job.strategy.wants_checkpoint() && job.shows(residual(norm(lap)), Purpose::Checkpoint) != Next::CarryOn
+    })
+}
+
+fn job() -> Job {
+    Job::new("basin:side=100", Tolerance::relative(1e-8))
+}
+
+/// Three digits at once, and then next to nothing.
+fn crawl(lap: i32) -> f64 {
+    0.1_f64.powi(lap).max(1e-3 * 0.99_f64.powi(lap))
+}
+
+#[test]
+fn a_grid_method_that_crawls_is_replaced_within_a_dozen_laps_and_its_work_is_kept() {
+    let mut job = job();
+    assert_eq!((follow(&mut job, crawl, |_| false), job.method()), (Some(11), Method::Tiers));
+    assert_eq!((job.snapshots, job.strategy.guess()), (2, Some(2)));
+    assert!(job.has_said("converged too slowly"));
+}
+
+#[test]
+fn a_method_that_gains_steadily_or_is_nearly_done_costs_no_snapshot() {
+    for norm in [|lap| 0.75_f64.powi(lap), |lap| 0.1_f64.powi(3 * lap).max(1e-7 * 0.95_f64.powi(lap))] {
+        let mut job = job();
+        assert_eq!((follow(&mut job, norm, |_| false), job.snapshots), (None, 0));
+    }
+}
+
+#[test]
+fn a_crawl_among_faults_is_not_held_against_the_method() {
+    assert_eq!(follow(&mut job(), crawl, |lap| lap % 7 == 0), None);
+}
+
+#[test]
+fn the_algebraic_method_may_crawl_and_has_its_work_stored_only_as_it_gains() {
+    let mut job = Job::new("mesh:side=40", Tolerance::relative(1e-8));
+    assert_eq!((job.method(), follow(&mut job, crawl, |_| false), job.snapshots), (Method::Tiers, None, 1));
+}
