@@ -27,6 +27,7 @@ mod dominance;
 mod enclosure;
 mod flows;
 mod frozen;
+mod lanes;
 mod norm;
 mod ownership;
 mod residual;
