@@ -12,7 +12,7 @@
 use freewheel_model::{Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Equations, lanes::BATCH, norm::SumOfSquares, sums::raise};
+use crate::{Equations, norm::SumOfSquares, sums::raise};
 
 /// Norms of the cells' outer flows, with one vector's heads.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,7 +32,6 @@ impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
         let (mut sums, mut level, mut rows) = (Self::default(), Vec::new(), patch.cursor());
-        let mut batch = [0.0; BATCH];
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
             let (_, entries) = rows.row(point);
             let flow = match patch.nonlinear_row(point) {
@@ -43,10 +42,8 @@ impl FlowSums {
                     Rounded::exact(rhs) - kind.outer_loss(row, &level)
                 }
             };
-            batch[point % BATCH] = flow.least_size();
-            if (point + 1) % BATCH == 0 || point + 1 == heads.len() {
-                raise(&mut sums.largest, sums.squares.include(&batch[..=point % BATCH]));
-            }
+            sums.squares.include(flow.least_size());
+            raise(&mut sums.largest, flow.least_size());
         }
         sums
     }

@@ -27,7 +27,6 @@ mod dominance;
 mod enclosure;
 mod flows;
 mod frozen;
-mod lanes;
 mod norm;
 mod ownership;
 mod residual;

@@ -4,8 +4,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::lanes;
-
 const fn power_of_two(exponent: i64) -> f64 {
     f64::from_bits(((1023 + exponent) as u64) << 52)
 }
@@ -23,20 +21,15 @@ pub(crate) struct SumOfSquares {
 }
 
 impl SumOfSquares {
-    /// Adds a batch of values, and returns the largest size among them.
-    ///
-    /// The whole batch goes in the range of its largest value. A square that underflows there loses less than 2⁻¹¹⁴
-    /// of that value's square, which is far less than adding it does.
-    #[inline(always)]
-    pub fn include(&mut self, values: &[f64]) -> f64 {
-        let largest = lanes::greatest(values, f64::abs).max(0.0);
-        let (sum, scale) = match largest {
-            ..SMALL => (&mut self.small, SCALE),
-            ..=LARGE => (&mut self.middling, 1.0),
-            _ => (&mut self.large, 1.0 / SCALE),
-        };
-        *sum += lanes::sum(values, |value| (value * scale).powi(2));
-        largest
+    #[inline]
+    pub fn include(&mut self, value: f64) {
+        if value.abs() > LARGE {
+            self.large += (value / SCALE).powi(2);
+        } else if value.abs() < SMALL {
+            self.small += (value * SCALE).powi(2);
+        } else {
+            self.middling += value * value; // NaN ends up here
+        }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -58,8 +51,8 @@ mod tests {
     fn three_four_five_holds_at_every_scale() {
         for scale in [1e-300, 1e-170, 1e-145, 1.0, 1e144, 1e170, 1e300] {
             let mut sum = SumOfSquares::default();
-            sum.include(&[3.0 * scale, 1e-20 * scale]);
-            sum.include(&[-4.0 * scale]);
+            sum.include(3.0 * scale);
+            sum.include(-4.0 * scale);
             assert!((sum.root() / scale - 5.0).abs() < 1e-14, "at {scale:e}");
         }
     }

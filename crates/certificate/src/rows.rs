@@ -23,14 +23,19 @@ impl<'a> Rows<'a> {
     }
 
     pub fn sums(&self) -> Sums {
+        let (mut sums, mut near, rows) = (Sums::default(), Vec::new(), 0..self.own.len());
         // Apart, so that the loop which a linear job's end waits for calls nothing.
         if self.patch.terms.is_none() {
             let mut cursor = self.patch.cursor();
-            Sums::of(self.own.len(), |row| self.linear(row, cursor.row(row)))
+            for row in rows {
+                sums.include(self.linear(row, cursor.row(row)));
+            }
         } else {
-            let mut near = Vec::new();
-            Sums::of(self.own.len(), |row| self.any(row, &mut near))
+            for row in rows {
+                sums.include(self.any(row, &mut near));
+            }
         }
+        sums
     }
 
     /// `near` is room to work in.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{lanes::{self, BATCH}, norm::SumOfSquares};
+use crate::norm::SumOfSquares;
 
 /// One row of `b − A x`.
 #[derive(Clone, Copy, Debug)]
@@ -62,54 +62,23 @@ impl Default for Sums {
     }
 }
 
-/// The figures of up to [`BATCH`] rows, each kind in a list of its own.
-struct Batch {
-    ids: [u64; BATCH],
-    rhs: [f64; BATCH],
-    values: [f64; BATCH],
-    diagonals: [f64; BATCH],
-    residuals: [f64; BATCH],
-    roundings: [f64; BATCH],
-}
-
 impl Sums {
     #[inline(always)]
-    pub fn of(rows: usize, mut row: impl FnMut(usize) -> Row) -> Self {
-        let (mut sums, zeros) = (Self::default(), [0.0; BATCH]);
-        let mut batch =
-            Batch { ids: [0; BATCH], rhs: zeros, values: zeros, diagonals: zeros, residuals: zeros, roundings: zeros };
-        for first in (0..rows).step_by(BATCH) {
-            let count = BATCH.min(rows - first);
-            for at in 0..count {
-                let Row { id, rhs, value, diagonal, residual, rounding } = row(first + at);
-                (batch.ids[at], batch.rhs[at], batch.values[at]) = (id, rhs, value);
-                (batch.diagonals[at], batch.residuals[at], batch.roundings[at]) = (diagonal, residual, rounding);
-            }
-            sums.include(&batch, count);
-        }
-        sums
-    }
-
-    fn include(&mut self, batch: &Batch, count: usize) {
-        let [rhs, values, residuals, roundings] =
-            [&batch.rhs, &batch.values, &batch.residuals, &batch.roundings].map(|list| &list[..count]);
-        let largest_scaled = |list: &[f64; BATCH]| {
-            let scaled: [f64; BATCH] = std::array::from_fn(|at| list[at] / batch.diagonals[at]);
-            lanes::greatest(&scaled[..count], f64::abs)
-        };
-        self.rows += count as u64;
-        raise(&mut self.largest_rhs, self.rhs.include(rhs));
-        raise(&mut self.largest_rounding, self.rounding.include(roundings));
-        if self.residual.include(residuals) > self.worst_residual.abs() {
-            batch.ids.iter().zip(residuals).for_each(|(&id, &residual)| self.consider_worst(id, residual));
-        }
-        self.imbalance += lanes::sum(residuals, |residual| residual);
-        raise(&mut self.scaled.computed, largest_scaled(&batch.residuals));
-        raise(&mut self.scaled.rounding, largest_scaled(&batch.roundings));
-        self.total.computed += lanes::sum(residuals, f64::abs);
-        self.total.rounding += lanes::sum(roundings, |rounding| rounding);
-        lower(&mut self.least_value, -lanes::greatest(values, |value| -value));
-        raise(&mut self.greatest_value, lanes::greatest(values, |value| value));
+    pub fn include(&mut self, Row { id, rhs, value, diagonal, residual, rounding }: Row) {
+        self.rows += 1;
+        self.rhs.include(rhs);
+        self.residual.include(residual);
+        self.rounding.include(rounding);
+        self.imbalance += residual;
+        self.consider_worst(id, residual);
+        raise(&mut self.largest_rhs, rhs.abs());
+        raise(&mut self.largest_rounding, rounding);
+        raise(&mut self.scaled.computed, (residual / diagonal).abs());
+        raise(&mut self.scaled.rounding, (rounding / diagonal).abs());
+        self.total.computed += residual.abs();
+        self.total.rounding += rounding;
+        lower(&mut self.least_value, value);
+        raise(&mut self.greatest_value, value);
     }
 
     pub fn merge(&mut self, other: Self) {
