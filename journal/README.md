@@ -43,6 +43,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [ownership.md](ownership.md) | Showing that each row has one owner, when nobody holds them all |
 | [timing-snapshots.md](timing-snapshots.md) | When to call one, freezing on one set of coarse values, and supervision |
 | [strategy.md](strategy.md) | Taking the outer loops out of the coordinator |
+| [the-end-of-a-job.md](the-end-of-a-job.md) | From "good enough" to the answer: an earlier call, and a faster tally that was not kept |
+| [a-method-that-crawls.md](a-method-that-crawls.md) | Stepping down after a dozen laps, from the live residual |
 | [error-bounds.md](error-bounds.md) | From a residual to metres, and the test in exact arithmetic |
 | [outer-flows.md](outer-flows.md) | One meaning of `rtol` for groundwater, whatever the datum |
 | [fences.md](fences.md) | Bounding the error of drains, rivers and a water table |

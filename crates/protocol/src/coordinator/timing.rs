@@ -4,6 +4,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use freewheel_iteration::Method;
 use freewheel_strategy::Purpose;
 
 use crate::{
@@ -37,6 +38,8 @@ const BIAS: std::ops::Range<f64> = 0.05..300.0;
 /// What to expect before any snapshot has shown it, with up to so many blocks. With more it has been larger, and a miss
 /// costs more digits' worth of time, so it grows with the root of their number.
 const USUAL_BIAS: f64 = 5.0;
+/// On a grid the estimates are truer, and scatter much less.
+const GRID_BIAS: f64 = 2.0;
 const USUAL_BLOCKS: f64 = 100.0;
 /// A live residual that falls by less than this over its trend has levelled off.
 const LEVELLED: f64 = 0.7;
@@ -64,8 +67,9 @@ pub(super) struct Timing {
 }
 
 impl Timing {
-    pub fn new(now: Time, learnt_bias: Option<f64>, blocks: usize) -> Self {
-        let bias = learnt_bias.unwrap_or(USUAL_BIAS * (blocks as f64 / USUAL_BLOCKS).max(1.0).sqrt());
+    pub fn new(now: Time, learnt_bias: Option<f64>, method: Method, blocks: usize) -> Self {
+        let usual = if method == Method::GridTiers { GRID_BIAS } else { USUAL_BIAS };
+        let bias = learnt_bias.unwrap_or(usual * (blocks as f64 / USUAL_BLOCKS).max(1.0).sqrt());
         let (estimates, least_estimate, predicted) = (VecDeque::new(), f64::INFINITY, f64::NAN);
         let (began, last_ended, last_checkpoint) = (now, now, now);
         Self {

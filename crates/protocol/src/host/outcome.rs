@@ -44,7 +44,8 @@ impl Host {
                 if resident.is_catching_up() {
                     self.rest.handle_successor_step(now, took);
                 } else if resident.id.block().is_some() {
-                    self.rest.handle_sweep(now, took, self.residents.len());
+                    let frozen = self.residents.values().filter_map(|it| Some(it.cut.as_ref()?.snapshot)).max();
+                    self.rest.handle_sweep(now, took, self.residents.len(), frozen);
                 }
             }
             (Done::Gauged(unit, flows_squared), Some(resident)) => {

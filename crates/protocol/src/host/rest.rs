@@ -3,6 +3,9 @@
 //! Sweeps made then are probably wasted. They take the processor from tallying, sending and syncing, here and in whatever
 //! shares the machine, and each is in the way of an answer that a successor is about to get. Rests are short and few, so
 //! whatever hangs holds up nobody.
+//!
+//! Until its first block is frozen a worker does not rest for a snapshot. It is waiting for the accord to cross the slow
+//! link, and whatever it gains meanwhile is in the frozen vector.
 
 use std::time::Duration;
 
@@ -31,8 +34,9 @@ impl Rest {
         }
     }
 
-    pub fn handle_sweep(&mut self, now: Time, took: Duration, units: usize) {
-        if self.cause.is_some() && self.taken < MOST_RESTS * units {
+    /// `frozen` is the latest snapshot for which any of the worker's blocks has been frozen.
+    pub fn handle_sweep(&mut self, now: Time, took: Duration, units: usize, frozen: Option<SnapshotNumber>) {
+        if self.cause.is_some() && self.cause == frozen && self.taken < MOST_RESTS * units {
             (self.taken, self.until) = (self.taken + 1, now + LONGEST_REST.min(took * REST_PER_SWEEP));
         }
     }

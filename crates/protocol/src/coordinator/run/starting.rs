@@ -93,7 +93,7 @@ impl Coordinator {
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) -> &mut Run {
         let bias = self.learnt_bias.filter(|(setup, _)| *setup == order.setup).map(|(_, bias)| bias);
         let (progress, timing, vigil) =
-            (Progress::of(order.run), Timing::new(now, bias, layout.blocks.len()), Vigil::new(now));
+            (Progress::of(order.run), Timing::new(now, bias, order.method, layout.blocks.len()), Vigil::new(now));
         tracing::debug!(target: "timeline", "ordered run {}", order.run);
         self.latest_run = Some(order);
         self.run.insert(Run { order, layout, progress, snapshot: None, timing, vigil, gaps: Some(Vec::new()), job })
