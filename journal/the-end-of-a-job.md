@@ -46,7 +46,7 @@ a worker, which only just passed, and 11 to 60 with sixteen, where the first sna
 
 We guessed that the tally's thirteen running sums were its cost, and reduced rows in batches of 256 that the compiler could vectorise. A block of 221,000 rows
 went from 4.4 ms to 3.6, and with outer flows from 7.0 to 5.2. The rest is the product with the matrix. Four blocks a worker would gain 3 to 7 ms, on a path that waits for the disks
-in any case, and the certificate's code would have been harder to audit. It is in the commit "Reduce a tally's rows in batches".
+in any case, and the certificate's code would have been harder to audit. It is in `3740266`, "Reduce a tally's rows in batches".
 
 ## What is left
 
