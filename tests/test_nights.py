@@ -50,8 +50,12 @@ def test_a_night_has_the_very_equations_of_a_load_and_needs_no_aquifer(connected
     xr.testing.assert_allclose(night.window(), loaded.window(), atol=1e-3)
     xr.testing.assert_allclose(night.budget, loaded.budget, rtol=1e-4)
 
-    whole = layered.night(name, tmp_path / "whole.zarr", connected)
-    assert whole.certificate.rhs_hash == loaded.certificate.rhs_hash
+    whole = connected.watch(connected.submit(name, stresses=tmp_path / "whole.zarr", key=name))
+    assert whole.certified().rhs_hash == loaded.certificate.rhs_hash
+    # A new coordinator submits a simulation's step again in just this way.
+    assert connected.submit(name, stresses=tmp_path / "whole.zarr", key=name).id == whole.id
+    with pytest.raises(BadInput, match="other data|something else"):
+        connected.submit(name, stresses=tmp_path / "first.zarr", key=name)
 
 
 def test_a_night_may_be_written_over_the_last_in_a_sealed_store_and_be_edited(connected, tmp_path):
@@ -83,6 +87,7 @@ def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
         (stresses.assign(evaporation=1e-4), "not supported: the variables evaporation"),
         (stresses.drop_vars("recharge").assign_coords(model.coords), "the model has recharge, but"),
         (stresses.assign_coords(y=model.y + 1), "other coordinates"),
+        (stresses.assign_coords(layer=[3, 4, 5]), "other coordinates"),
         (stresses.assign(recharge=model.recharge.expand_dims(time=[1, 2])), "recharge varies along time"),
         (stresses.assign(well_x=30, well_y=0, well_layer=1), "has a well, but is inactive"),
         (stresses.assign(well_rate=("well", [np.inf, 1])), "finite wells"),

@@ -167,6 +167,9 @@ def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_ed
     write(model.assign(k=2 * model.k), tmp_path / "windows.zarr", mode="w")
     with pytest.raises(BadInput, match="it has changed"):
         connected._run("budget", state.job.id)
+    write(model.isel(y=slice(None, None, -1)), tmp_path / "windows.zarr", mode="w")
+    with pytest.raises(BadInput, match="grid has changed"):
+        state.at_wells(**wells)
 
 
 @pytest.mark.parametrize("datum", [-25.0, 0.0, 3000.0])
@@ -218,3 +221,17 @@ def test_time_steps_on_a_cluster_store_what_the_boundaries_bring_and_are_taken_u
 def test_every_way_that_xarray_writes_a_model_gives_the_same_heads(tmp_path, options):
     model = plain(24).assign_coords(well=["south", "north"], spatial_ref=0)
     assert imbalance(model, layered.solve(write(model, tmp_path / "m.zarr", **options))["head"]) <= 1.001e-8
+
+
+def test_a_variable_counts_even_if_it_is_held_as_a_coordinate():
+    model = plain(24).assign_coords(well=["south", "north"], spatial_ref=0)
+    assert imbalance(model, layered.solve(model.set_coords(["active", "recharge"]))["head"]) <= 1.001e-8
+
+
+def test_attributes_that_xarray_would_decode_are_honoured_or_refused(tmp_path):
+    model, path = plain(24), tmp_path / "m.zarr"
+    lake = (2 * model.general_head).fillna(-9999).assign_attrs(missing_value=[-8888, -9999], scale_factor=[0.5])
+    assert imbalance(model, layered.solve(model.assign(general_head=lake))["head"]) <= 1.001e-8
+    write(model.assign(top=xr.DataArray(np.int8(100), attrs={"_Unsigned": "true"})), path)
+    with pytest.raises(BadInput, match="_Unsigned of top"):
+        layered.solve(path)

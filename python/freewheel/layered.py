@@ -224,7 +224,8 @@ def _opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterat
             except (OSError, ValueError) as error:
                 raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
         if not is_zarr:
-            labels = set(dataset.coords) - {*AXES, "dx", "dy", "time"}
+            # A coordinate that holds numbers may be one of the model's variables, as a mask often is.
+            labels = {name for name, it in dataset.coords.items() if it.dtype.kind not in "biuf"} - {*AXES, "time"}
             dataset.drop_vars(labels).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
             seal(scratch / "model.zarr")
         yield dataset, str(model if is_zarr else scratch / "model.zarr")

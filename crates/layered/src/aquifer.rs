@@ -119,10 +119,14 @@ impl Aquifer {
         if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
         }
-        let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, origin.layers.clone());
+        let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
+        let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
+        let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
         let stresses = Self { store, y, x, layers, times: Vec::new(), formulation: Formulation::default() };
-        if stresses.plan() != origin.plan {
-            return Err(invalid!("{path} has other coordinates y and x than the model, or other widths dy and dx"));
+        if !stresses.has_grid_of(origin) {
+            return Err(invalid!(
+                "{path} has other coordinates y, x or layer than the model, or other widths dy or dx"
+            ));
         }
         Ok(stresses)
     }
@@ -187,8 +191,13 @@ impl Aquifer {
         self.store.variables().map(|variable| (variable.name.clone(), hash(&variable.name))).collect()
     }
 
+    /// Whether its coordinates name the same cells as those of the model with this origin.
+    pub fn has_grid_of(&self, origin: &Origin) -> bool {
+        self.plan() == origin.plan && self.layers == origin.layers
+    }
+
     /// The hash of the cells' centres and widths.
-    pub(crate) fn plan(&self) -> Hash {
+    fn plan(&self) -> Hash {
         let lists = [&self.y.centres, &self.y.widths, &self.x.centres, &self.x.widths];
         Hash::of_list(&lists.map(|list| Hash::of(Slab::from(list.clone()).bytes())))
     }

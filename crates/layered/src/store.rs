@@ -203,6 +203,9 @@ impl Variable {
                 }
             )+};
         }
+        if self.attribute("_Unsigned").is_some() {
+            return Err(invalid!("not supported: the attribute _Unsigned of {}; store it in its own type", self.name));
+        }
         read_as!(float64: f64, float32: f32, int8: i8, int16: i16, int32: i32, int64: i64);
         read_as!(bool: u8, uint8: u8, uint16: u16, uint32: u32, uint64: u64);
         Err(invalid!("{} must hold plain numbers", self.name))
@@ -224,7 +227,7 @@ impl Variable {
             let markers = [marker, f64::from(marker as f32)];
             values.iter_mut().filter(|value| markers.contains(value)).for_each(|value| *value = f64::NAN);
         }
-        let [scale, offset] = ["scale_factor", "add_offset"].map(|name| self.attribute(name).and_then(Value::as_f64));
+        let [scale, offset] = ["scale_factor", "add_offset"].map(|name| self.listed(name).find_map(Value::as_f64));
         if scale.or(offset).is_some() {
             values.iter_mut().for_each(|value| *value = *value * scale.unwrap_or(1.0) + offset.unwrap_or(0.0));
         }
@@ -235,13 +238,19 @@ impl Variable {
     fn missing(&self) -> Vec<f64> {
         let fill = match self.array.metadata() {
             ArrayMetadata::V2(metadata) => serde_json::to_value(&metadata.fill_value).ok(),
-            ArrayMetadata::V3(_) => self.attribute("_FillValue").cloned(),
+            ArrayMetadata::V3(_) => None,
         };
         let number = |marker: &Value| match marker.as_str() {
             Some(text) => Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?)),
             None => marker.as_f64(),
         };
-        fill.iter().chain(self.attribute("missing_value")).filter_map(number).collect()
+        fill.iter().chain(self.listed("_FillValue")).chain(self.listed("missing_value")).filter_map(number).collect()
+    }
+
+    /// The values of an attribute, which may be a list of them or a single one.
+    fn listed(&self, name: &str) -> impl Iterator<Item = &Value> + use<'_> {
+        let values = self.attribute(name).map(|it| it.as_array().map_or(std::slice::from_ref(it), Vec::as_slice));
+        values.into_iter().flatten()
     }
 }
 

@@ -33,7 +33,7 @@ impl Stresses {
         store.check_origin(origin, true)?;
         let rows_of_step = store.rows_of_step();
         let [wanted, own] = [Some(step), origin.step].map(|step| rows_of_step.get(step? as usize));
-        if wanted.is_none() || wanted != own || store.plan() != origin.plan {
+        if wanted.is_none() || wanted != own || !store.has_grid_of(origin) {
             return Err(invalid!(
                 "step {step} does not fit the model's rows; has its store changed since it was loaded?"
             ));

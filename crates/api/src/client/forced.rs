@@ -63,15 +63,25 @@ impl Client {
             self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), &recipe, approval.clone()))
                 .await
         };
+        // By the key, since the same path may hold another night's stresses tomorrow.
+        let name = derived_name(&model, &json!(submission.key));
         // A copy that is stale explains more than whatever it made go wrong.
         let (approved, job) = tokio::join!(approval.clone(), on(model.id));
         match approved.and(job) {
             Err(error) if error == Recipe::needs_repumping() => {}
+            // The key's job is on a model that was made for it, so that is where a repeat must be compared with it.
+            Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&name).await? => {}
             outcome => return outcome,
         }
-        // By the key, since the same path may hold another night's stresses tomorrow.
-        let (name, recipe) = (derived_name(&model, &json!(submission.key)), Recipe::Repumped(forced(model.id)));
+        let recipe = Recipe::Repumped(forced(model.id));
         on(self.store_made(&name, (*layout).clone(), &recipe, &Progress::default()).await?.id).await
+    }
+
+    async fn has_model(&self, name: &str) -> Result<bool> {
+        match self.model(name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
     }
 
     /// The model that has a time step's rows, which is made if need be. To be called where the store can be read.

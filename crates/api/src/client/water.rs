@@ -67,8 +67,9 @@ impl Reader {
 
     /// To be called where the store can be read.
     pub(crate) async fn heads(&self, selection: Selection) -> Result<Heads> {
-        let aquifer = open(&origin(&self.layout)?.store).await?;
-        if self.layout.grid != Some(aquifer.grid()) {
+        let origin = origin(&self.layout)?;
+        let aquifer = open(&origin.store).await?;
+        if !aquifer.has_grid_of(origin) {
             return Err(Error::conflict("the model's grid has changed since it was loaded"));
         }
         let windows = selection.windows(&aquifer)?;
