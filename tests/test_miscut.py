@@ -23,6 +23,7 @@ def stored_form(block, own, halo, sends):
     arrays = [
         ("<u4", [block, 1 - block][: 1 + is_adjacent]),
         ("<u4", [rows, len(points)]),
+        *[("u1", [])] * 2,  # It has no cells of a grid, and no stencils.
         ("<u8", points),
         ("<u4", [0, *range(len(first), len(first) + rows)]),
         ("<u4", [*first, *range(1, rows)]),
@@ -37,7 +38,8 @@ def stored_form(block, own, halo, sends):
 def solve(cluster, name, blocks):
     """Loads two blocks, each given as its own rows, its halo and the rows that it sends. Returns the ended job."""
     unknowns = sum(len(own) for own, _, _ in blocks)
-    layout = dict.fromkeys(["symmetric", "closed", "advective", "has_dense_rows"], False) | {
+    traits = ["symmetric", "closed", "advective", "non_diffusive", "has_lenses", "has_dense_rows", "is_aquifer"]
+    layout = dict.fromkeys(traits, False) | {
         "unknowns": unknowns,
         "nonzeros": 2 * unknowns,
         "overlap": 0,
