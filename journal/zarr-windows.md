@@ -62,8 +62,15 @@ A profile of the province's load, 27 million active cells on 24 workers, showed 
 
 Meanwhile the load has gained work: a census, a comparison of [the sites' copies](sealing.md), and twice the overlap. The first two run side by side, on the quicker workers.
 
-Before the smaller tiles, one pair of runs in turn took 8.3 s and 43 processor seconds, against 11.0 s and 52 for `55860e6`, at a load of over 100.
-**The mark of half the time has not been shown**, and needs a quiet machine.
+Three pairs in turn, on seed 5, unsealed, with the workers' disks in memory, at a load of about 50 on 32 cores:
+
+| | Seconds | The workers' processor seconds | Their peak memory, GB | Stored, GB |
+| --- | --- | --- | --- | --- |
+| `55860e6` | 9.5, 6.8, 6.4 | 63, 62, 59 | 10.2 | 7.4 |
+| Now | 4.8, 5.0, 3.3 | 30, 31, 31 | 7.0 | 3.2 |
+
+The work is halved, and much of that is the smaller tiles': before them it was 43 processor seconds against 52. The time is halved in two pairs of the three, but its
+median is 0.71 of before. **So the mark of half the time has yet to be shown**, on a quiet machine with real disks.
 
 ## What went wrong
 
