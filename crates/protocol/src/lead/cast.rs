@@ -58,7 +58,7 @@ impl Lead {
         (self.cast.setup, self.cast.parts) = (run.setup, BTreeMap::new());
         let placement = self.placements.get_mut(&run.model).expect("the run's model is placed");
         let mut claims = Vec::new();
-        for (&worker, member) in &self.members.alive {
+        for (&worker, member) in self.members.alive.iter().filter(|(id, _)| !self.members.is_unfit_to_host(**id)) {
             if member.profile.run.is_some_and(|theirs| theirs.setup == run.setup) {
                 claims.extend(member.profile.units.iter().map(|&(unit, tenure)| (tenure, unit, worker)));
             }
@@ -75,7 +75,10 @@ impl Lead {
     /// A worker that was wrongly suspected still has its units. It gets back those whose successors have yet to sweep.
     pub(super) fn reinstate(&mut self, worker: WorkerId, post: &Post) -> Option<()> {
         let (run, profile) = (self.planned.as_ref()?.work.run?, self.members.usable_profile(worker)?);
-        let placement = self.placements.get_mut(&run.model).filter(|_| profile.run == Some(run))?;
+        let placement = self
+            .placements
+            .get_mut(&run.model)
+            .filter(|_| profile.run == Some(run) && !self.members.is_unfit_to_host(worker))?;
         let swept_by = |host| {
             let pulse = post.heard(host).and_then(|heard| heard.pulse.as_ref());
             let blocks = pulse.iter().flat_map(|pulse| &pulse.blocks).map(|view| UnitId::from(view.block));

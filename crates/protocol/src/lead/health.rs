@@ -20,7 +20,7 @@ const DISK_SLACK: f64 = 4.0;
 /// ...and for longer than a sound one hesitates.
 const LEAST_STALL_S: f64 = 0.4;
 /// Units that are under way need no disk, and others store their snapshots. But those pile up behind one that hangs.
-const LONGEST_STALL_S: f64 = 2.0;
+const LONGEST_STALL_S: f64 = 6.0;
 /// A disk that has hung for this long may never be read again, so what it holds is copied once more.
 const HUNG_FOR_GOOD_S: f64 = 20.0;
 /// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
@@ -46,6 +46,11 @@ impl Lead {
         ailments.into_iter().for_each(|(worker, ailment)| self.quarantine.note(now, worker, ailment));
         let has_news = !self.lateness.stragglers.is_subset(&former_stragglers) || self.hung_disks != former_hung_disks;
         self.set_aside(now) || some_are_stranded || has_news
+    }
+
+    /// A lead that crawls may be deposed before it has managed to say so, and would then keep its units for a while longer.
+    pub fn distrust(&mut self, now: Time, former_lead: WorkerId) {
+        self.quarantine.note(now, former_lead, Ailment::Unresponsive);
     }
 
     /// Returns whether that has changed.

@@ -87,6 +87,11 @@ impl Members {
         self.usable().filter(|(id, _)| !self.aside.contains_key(id))
     }
 
+    /// Whether it is set aside for its processor, so that the units that it still has are better given to others.
+    pub fn is_unfit_to_host(&self, id: WorkerId) -> bool {
+        self.aside.get(&id).is_some_and(|ailment| !ailment.is_of_the_disk())
+    }
+
     pub fn usable_profile(&self, id: WorkerId) -> Option<&Profile> {
         self.alive.get(&id).map(|member| &*member.profile).filter(|profile| !profile.draining)
     }

@@ -26,6 +26,8 @@ pub(crate) enum Ailment {
     /// Too slow even to relay, so it gives up its seats as well.
     Crawling,
     Slow,
+    /// It was deposed for its silence in the middle of a job.
+    Unresponsive,
 }
 
 impl Ailment {
@@ -46,6 +48,7 @@ impl fmt::Display for Ailment {
             Self::StalledDisk => "its disk hangs, or takes far longer than the others'",
             Self::Crawling => "it has almost stopped computing, though it has work",
             Self::Slow => "it computes at under half of its usual speed",
+            Self::Unresponsive => "it stopped answering while it led the site",
         })
     }
 }

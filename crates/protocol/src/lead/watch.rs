@@ -18,14 +18,15 @@ impl Lead {
             self.cast.lose(worker);
             self.lately_lost = Some(worker);
         }
+        if changed {
+            self.set_aside(now);
+        }
         for worker in arrived {
             self.reinstate(worker, post);
         }
         if beat.is_some() {
             self.plan_is_stale |= self.examine(now, post);
             self.note_what_is_awaited(now, post);
-        } else if changed {
-            self.set_aside(now);
         }
         self.muster(now, post);
         self.plan_is_stale |= changed;

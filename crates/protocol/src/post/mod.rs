@@ -247,6 +247,11 @@ impl Post {
         id != self.me && self.peers.get(&id).is_some_and(|peer| silent(&peer.link))
     }
 
+    /// Whether a peer is silent, and yet is not known to be gone.
+    pub fn is_unresponsive(&self, now: Time, id: WorkerId) -> bool {
+        self.is_silent(now, id, 1) && self.peers.get(&id).is_some_and(|peer| !peer.link.is_broken())
+    }
+
     /// Whether several peers of this site have all owed an answer for long enough to suspect what they have in common.
     pub fn are_silent_in_unison(&self, now: Time, ids: &[WorkerId]) -> bool {
         let timeout = self.suspicion.timeout_in_unison(now);

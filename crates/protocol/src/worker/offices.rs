@@ -123,7 +123,11 @@ impl Running {
             self.post.tell(heir, Notice::Greeting(self.directory.clone()));
         }
         let in_office = holder.is_some_and(|Holder { term, worker }| {
-            self.post.office_of(worker).coordinator == Some(term) && !self.post.is_silent(now, worker, self.patience())
+            // A coordinator that no longer leads its site has lost this seat too, however long it takes to find that out.
+            let still_leads = self.directory.leads.values().any(|lead| lead.worker == worker);
+            still_leads
+                && self.post.office_of(worker).coordinator == Some(term)
+                && !self.post.is_silent(now, worker, self.patience())
         });
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
@@ -154,7 +158,10 @@ impl Running {
                 tracing::info!(term = outcome.revision, "leading site {}", self.config.site);
                 let former = before.lead(&self.config.site).map(|lead| lead.worker);
                 let (term, bulletin) = (Term(outcome.revision), self.bulletin.as_deref());
-                self.lead = Some(Lead::new(now, &self.config, term, bulletin, former));
+                let lead = self.lead.insert(Lead::new(now, &self.config, term, bulletin, former));
+                if let Some(former) = former.filter(|&it| self.host.is_busy() && self.post.is_unresponsive(now, it)) {
+                    lead.distrust(now, former);
+                }
                 self.next_seat_check = now + SEAT_CHECK;
             }
         } else if self.coordinator_seat.settle(now, id) {

@@ -261,6 +261,10 @@ impl Link {
         self.give_up_on_flights();
     }
 
+    pub fn is_broken(&self) -> bool {
+        self.broken
+    }
+
     pub fn route(&self) -> Route {
         self.route
     }
