@@ -11,6 +11,7 @@ use freewheel_node::Handle;
 use freewheel_protocol::{
     BlobName, Catalog, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
 };
+use futures::future::Either;
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, Semaphore};
 
@@ -147,12 +148,11 @@ impl Gateway {
         self.intakes.get_or_insert_async(&rows.hash, read).await
     }
 
-    /// A blob from this worker's disk, or else from another at its site.
+    /// A blob from this worker's disk, or from another at its site if that fails or is slow.
     pub(super) async fn blob(&self, name: BlobName) -> Result<Bytes> {
-        if let Ok(bytes) = self.handle.load(name).await {
-            return Ok(bytes);
-        }
-        self.blob_at(&self.handle.config().site, name).await
+        let own = async { Ok(self.handle.load(name).await?) };
+        let anothers = self.blob_at(&self.handle.config().site, name);
+        hedge::first_success(vec![Either::Left(own), Either::Right(anothers)]).await
     }
 
     pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {

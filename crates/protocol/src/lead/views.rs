@@ -52,13 +52,13 @@ impl Lead {
         let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();
         let manifest = is_filed.then(|| (Dataset::MANIFEST, Default::default()));
         let locations = blocks.chain(manifest).map(|(block, place)| {
-            // A reader that turned to a sick worker would only have to turn away again.
-            let versions = self.census.versions(dataset, block);
-            let is_aside = |holder| self.members.aside.contains_key(holder);
-            let is_held_better = |name| versions.iter().any(|(other, holder)| other == name && !is_aside(holder));
-            let copies = versions.iter().filter(|(name, holder)| !is_aside(holder) || !is_held_better(name));
-            let copies =
-                copies.filter_map(|&(name, holder)| Some((name.hash, self.members.contact(holder)?))).collect();
+            // Those who are set aside come last. They must be named, since the others may be the next to fall sick.
+            let mut copies = self.census.versions(dataset, block).to_vec();
+            copies.sort_by_key(|(_, holder)| self.members.aside.contains_key(holder));
+            let copies = copies
+                .into_iter()
+                .filter_map(|(name, holder)| Some((name.hash, self.members.contact(holder)?)))
+                .collect();
             // A worker that its peers cannot all reach may be out of a client's reach too.
             let has_detours = |worker| self.members.usable_profile(worker).is_some_and(|it| !it.detours.is_empty());
             let goes_round = place.home.is_some_and(has_detours) && place.mirror.is_some_and(|it| !has_detours(it));
