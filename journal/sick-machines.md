@@ -35,7 +35,31 @@ worker covers pairs, leads and sites alike, under the link's own acknowledgement
 
 ## Measurements
 
-MEASUREMENTS
+`bench/nightly --sicken KIND --fault-at 1.5` on the basin at side 1732, answers checked, one run each. **The machine was shared, at a load of 80 to 145 on 32 cores**, with the lab's
+control groups weighted above the rest. So these show the pattern, and differences of a few tenths of a second are noise. The marks are 2 s more for the job, and 1.3 times for the next.
+
+| Seed 82 | Job, s | Next job, s |
+| --- | --- | --- |
+| Undisturbed | 2.88 | 1.94 |
+| Full disk; read-only disk | 3.32; 3.34 | 2.02; 2.34 |
+| Two workers cut apart, both ways; one way | 3.07; 3.27 | 2.14; 2.32 |
+| A lead loses its route out | 3.74 | 2.07 |
+| Two sites cut apart | 3.24 | **2.69** |
+| A worker 20 times slower; from the start | 4.53; 3.32 | 2.29; 2.17 |
+| A lead 20 times slower (struck late, at 2.6 s) | 3.58 | 2.36 |
+| Two workers 5 times slower | **4.40** | 2.43 |
+
+A hung `fsync` and a crawling coordinator missed on that seed, and were mended as told below. Afterwards:
+
+| Seeds 83 and 84 | Job, s | Next job, s |
+| --- | --- | --- |
+| Undisturbed (84's run was lost to a full disk of our own) | 2.31 | 1.56 |
+| A hung `fsync` | 2.89, 2.72 | 1.87, **2.13** |
+| The coordinator 20 times slower | **4.31**, 3.69 | **2.20, 2.06** |
+| Two workers 5 times slower | **3.32, 3.30** | 1.77, 1.87 |
+
+Two slowed workers cost 1.44 to 1.53 times, so **the mark of 1.4 is still missed**, though they are now noticed in 0.2 to 0.4 s. The rest is the successors' settling. A next job is slower partly because blocks that have
+moved must be set up again, and the site has one worker fewer. In the review's own trial, the coordinator that is 100 times slower now makes a job of 1.5 s take 2.4.
 
 ## What failed
 
@@ -57,12 +81,12 @@ The change in timing also made an old scene fail, and rightly. A refinement whos
 
 Four of six long runs had changed a lead with no fault. In one run of ours, the protocol's threads of eleven workers stood still for 0.2 to 0.37 s as the job began. They were blocked, not waiting for a
 processor, and we did not find on what. Silence was allowed 0.24 s until sweeps had been timed. It is now also allowed twice the longest task and a tenth of the job's age, up to 1.5 s, and 0.8 s with no job.
-The main job is too short for either to matter. BUSY
+The main job is too short for either to matter. The twenty long runs that would show whether this is enough have not been made.
 
 ## Three old seeds
 
-2056370, 1200530 and 1376280 pass, with their checks unchanged, but nothing was aimed at them. In the first, `plain` finds no witness in peace either, and the retrial now sees that. In the others, Krylov's job
-took 42 and 53 simulated seconds against a user's patience of 60. A change in timing could fail them again.
+2056370, 1200530 and 1376280 pass, with their checks unchanged, but nothing was aimed at them. In the first, `plain` is marginal for that witness: on one commit it stalled in peace too, and on a later one it certified in 45 s. In the others, Krylov's job
+took some 40 to 55 simulated seconds against a user's patience of 60. A change in timing could fail them again.
 
 ## Not done
 
