@@ -143,7 +143,7 @@ def _ground(random, shape, units, formulation):
     storage = Storage(random.uniform(1e-6, 1e-3, count), convertible, random.uniform(0.01, 0.3, count))
     conductivities = k, k * random.choice([1, 0.3]), k * random.choice([1, 0.1, 0.001])
     ground = active, top, bottom, plan.area.repeat(layers), conductivities, convertible
-    return Aquifer(*ground, plan.faces(top - bottom), str, storage, formulation)
+    return Aquifer(*ground, plan.faces(top - bottom, np.zeros(top.size, bool)), str, storage, formulation)
 
 
 def _stresses(random, ground, layers, units):

@@ -51,7 +51,8 @@ def setting(random):
     bottom = 20 - thickness.reshape(-1, layers).cumsum(axis=1).ravel()
     k, convertible = units * random.lognormal(0, spread, count), random.random(count) < random.choice([0, 0.5, 1])
     storage = Storage(random.uniform(0, 1e-3, count), convertible, random.uniform(0, 0.3, count))
-    faces, formulation = plan.faces(thickness), "perched" if random.random() < 0.3 else "standard"
+    faces = plan.faces(thickness, np.zeros(thickness.size, bool))
+    formulation = "perched" if random.random() < 0.3 else "standard"
     cells = np.ones(count, bool), bottom + thickness, bottom, area, (k, k, k / 10), convertible
     ground = Aquifer(*cells, faces, str, storage, formulation)
 

@@ -10,6 +10,7 @@ import pytest
 from basin import Basin
 from lab.build import ROOT
 from local_cluster import LocalCluster
+from test_zarr import plain, write
 
 SIDE = 40
 DESCRIPTION = json.loads((ROOT / "docs/openapi.json").read_text())
@@ -42,11 +43,14 @@ def test_any_worker_gives_the_certified_values(cluster, job):
     assert cluster.call("GET", f"/v1/jobs/{job['id']}/values?start=5&end=9000")[1] == heads[5:9000].tobytes()
 
 
-def test_answers_have_the_shapes_that_the_description_gives(cluster, job):
+def test_answers_have_the_shapes_that_the_description_gives(cluster, job, tmp_path):
+    years = plain(24).assign_coords(time=[1.0]).assign(initial_head=25.0, specific_storage=1e-4)
+    assert cluster.run("simulate", write(years, tmp_path / "years.zarr")).status == 0
     assert cluster.ask("GET", "/v1/openapi.json") == DESCRIPTION
     checked = []
     for path, operations in DESCRIPTION["paths"].items():
-        url = path.replace("{job}", str(job["id"])).replace("{model}", str(job["model"]))
+        model = "years" if path.startswith("/v1/simulations") else str(job["model"])
+        url = path.replace("{job}", str(job["id"])).replace("{model}", model)
         url = url.replace("{dataset}", str(job["snapshot"])).replace("{site}", "site1")
         method = "post" if path.endswith(("verify", "cancel")) else "get"
         content = operations.get(method, {}).get("responses", {}).get("200", {}).get("content", {})

@@ -235,3 +235,15 @@ def test_attributes_that_xarray_would_decode_are_honoured_or_refused(tmp_path):
     write(model.assign(top=xr.DataArray(np.int8(100), attrs={"_Unsigned": "true"})), path)
     with pytest.raises(BadInput, match="_Unsigned of top"):
         layered.solve(path)
+
+
+@pytest.mark.parametrize("conductance", [1e12, 1e15])
+def test_the_rounding_of_a_lake_that_is_held_fast_excuses_no_other_cell(connected, tmp_path, conductance):
+    model = plain(200)
+    model = model.assign({name: model[name] + 1000 for name in ("top", "bottom", "general_head")})
+    model, name = model.assign(general_head_conductance=conductance), f"lake-{conductance:.0f}"
+    (first,) = layered.simulate(write(model, tmp_path / f"{name}.zarr"), connected)
+    wetter = model.assign(recharge=1.5 * model.recharge)
+    night = layered.night(name, write(wetter, tmp_path / "night.zarr"), connected, start=first)
+    fixed = wetter.drop_vars(["general_head", "general_head_conductance"]).assign(fixed_head=model.general_head)
+    assert np.nanmax(abs(night.window().values - layered.solve(fixed)["head"].values)) < 1e-5

@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Amplification, Enclosure, Norm, Residual, Size, Tolerance};
 
+/// The worst of many rows is far further from its floor than their norm is. At a head of 1,000 m this is 0.02 micrometres.
+const ROUNDINGS_A_ROW: f64 = 1e4;
+
 /// A tolerance, and what has been proved so far that bears on it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Criterion {
@@ -33,6 +36,8 @@ pub struct Demand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Quantity {
     Residual(Norm),
+    /// Each row's residual over its diagonal, where the tolerance has given way to rounding.
+    Scaled,
     Error,
     /// The residual of a witness, or of a fence.
     Witness,
@@ -56,7 +61,9 @@ impl Criterion {
         let limit = tolerance.limit(residual.scale(norm), self.start.unwrap_or(0.0));
         let on_residual = Demand { on: Quantity::Residual(norm), size: residual.size(norm), limit };
         let on_error = max_error.map(|limit| Demand { on: Quantity::Error, size: self.error(residual), limit });
-        tolerance.limits_residual().then_some(on_residual).into_iter().chain(on_error)
+        // The floor is one norm over all rows, and the rounding of a few huge ones must not excuse the others.
+        let on_each_row = (tolerance.absolute > self.tolerance.absolute).then(|| residual.at_its_own_floor());
+        tolerance.limits_residual().then_some(on_residual).into_iter().chain(on_each_row).chain(on_error)
     }
 
     /// No unknown is further than this from the exact solution.
@@ -74,6 +81,12 @@ impl Criterion {
 }
 
 impl Residual {
+    /// Asks that every unknown be within so many roundings of the value that would satisfy its own row.
+    fn at_its_own_floor(&self) -> Demand {
+        let rounding = self.scaled.rounding.max(f64::EPSILON * self.least_value.abs().max(self.greatest_value.abs()));
+        Demand { on: Quantity::Scaled, size: self.scaled, limit: ROUNDINGS_A_ROW * rounding }
+    }
+
     pub fn meets(&self, demand: Demand) -> bool {
         self.is_finite() && self.at_most(demand.size) <= demand.limit
     }

@@ -57,7 +57,7 @@ impl Diagnosis {
             let least = match demand.on {
                 Quantity::Residual(Norm::Two) => surplus / rows.sqrt(),
                 Quantity::Residual(Norm::Max) => surplus / rows,
-                Quantity::Error | Quantity::Witness => return None,
+                Quantity::Scaled | Quantity::Error | Quantity::Witness => return None,
             };
             (least > demand.limit).then(|| {
                 format!(
