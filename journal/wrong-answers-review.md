@@ -28,6 +28,7 @@ Each left a test that failed before.
 | Numbered the layers of a night's store from 0, and the model's from 1 | The wells pumped from another layer | Only `y` and `x` were compared. |
 | Wrote the model over its store with `y` the other way up, and asked an old job for a well's head | The head of another cell | Only the grid's size was compared. |
 | Repeated, under its key, a night that changes a well in a water table | Refused as another job. So **a simulation with such wells failed when its coordinator died** | The first job is on a model made for its key, and the repeat was compared on the original. |
+| Edited a fixed head with `set` | 26 gave 1.625 | That row is scaled by a power of two. Knowing the scale would not do, since the neighbours' equations hold the old head as a constant. The edit is now refused. |
 
 ## Found and still open
 
@@ -47,8 +48,6 @@ did not reach: with 1e15 the job stepped down for three minutes and ended not ce
 
 **A night's budget reads its store as it is now.** Once tomorrow's stresses are written there, the old job's budget has tomorrow's recharge (18,184 for
 7,274) and the difference as `edits`, even if the store is sealed. The job should record the hashes of its stresses, which are already computed when it is submitted.
-
-**`set` on a fixed head no longer sets the head,** since that row is now scaled by a power of two: 26 gave 1.625. Edits should pass over fixed heads, or know the scale.
 
 **An island that nothing holds, and that gets no water, has heads of 0** in a layered model, with no warning. Any level balances it. On an unstructured grid it keeps its initial heads.
 

@@ -78,6 +78,18 @@ def test_a_night_may_be_written_over_the_last_in_a_sealed_store_and_be_edited(co
         connected.submit("overwritten", stresses=store, key="edited")
 
 
+@pytest.mark.parametrize("physics", ["linear", "table"])
+def test_an_edit_cannot_set_a_fixed_head(connected, tmp_path, physics):
+    name, fixed = f"set-{physics}", {"row": 55, "column": 20, "layer": 0}
+    store = write(varied(physics), tmp_path / "model.zarr")
+    (first,) = layered.simulate(store, connected, name=name)
+    assert first.window().isel(y=55, x=20, layer=0) == pytest.approx(24)
+    for stresses in [None, store]:
+        with pytest.raises(BadInput, match=f"unknown {(55 * 60 + 20) * 3}, which is a fixed head"):
+            connected.submit(name, stresses=stresses, edits=[fixed | {"set": 26}])
+    connected.watch(connected.submit(name, edits=[fixed | {"column": 22, "set": 0}])).certified()
+
+
 def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
     model, path = plain(60), tmp_path / "night.zarr"
     layered.simulate(write(model, tmp_path / "refusing.zarr"), connected)

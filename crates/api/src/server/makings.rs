@@ -129,6 +129,15 @@ impl Edited {
         Ok(Editor::new(&self.layout, &self.edits, self.step.as_ref())?)
     }
 
+    /// Most edits to `b` need no rows, so these are read only if they must be.
+    async fn spare_fixed_heads(self: Arc<Self>, block: BlockId) -> Result<()> {
+        if !self.editor()?.may_set_fixed_heads(block) {
+            return Ok(());
+        }
+        let rows = self.gateway.blob(self.rows.blob(block)).await?;
+        blocking(move || Ok(self.editor()?.spare_fixed_heads(&Patch::decode(rows)?)?)).await
+    }
+
     async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
         let (rows, rhs) =
             tokio::try_join!(self.gateway.blob(self.rows.blob(block)), self.gateway.blob(self.rhs.blob(block)))?;
@@ -140,6 +149,7 @@ impl Edited {
     }
 
     async fn rhs(self: Arc<Self>, block: BlockId, night: Option<Gallery>, past: Option<&Reader>) -> Result<Vec<Bytes>> {
+        self.clone().spare_fixed_heads(block).await?;
         let layout = self.layout.clone();
         let outline = match blocking(move || Ok(Outline::of_tile(&layout, block))).await? {
             Some(outline) => outline,
@@ -192,6 +202,7 @@ impl Forcer {
         } else if edited.edits.is_empty() {
             return Ok(vec![night.rhs.bytes().clone()]);
         }
+        edited.clone().spare_fixed_heads(block).await?;
         let outline = edited.gateway.outline(edited.rows.blob(block)).await?;
         blocking(move || Ok(vec![edited.editor()?.rhs(block, &outline.ids, &night.rhs, None)?.bytes().clone()])).await
     }

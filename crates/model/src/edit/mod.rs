@@ -134,6 +134,28 @@ impl<'a> Editor<'a> {
         Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
     }
 
+    /// Whether an edit may `set` a fixed head in this block, whose rows must then pass [`Self::spare_fixed_heads`].
+    pub fn may_set_fixed_heads(&self, block: BlockId) -> bool {
+        let has_fixed_heads = self.layout.is_aquifer || self.layout.origin.is_some();
+        has_fixed_heads && self.near(block).iter().any(|(_, change)| matches!(change, Change::Set(_)))
+    }
+
+    /// Refuses to `set` a row of an aquifer that has only its diagonal, as a fixed head's has.
+    ///
+    /// The assembler scales that row, and writes the head into the neighbours' equations. So no `b` moves a fixed head.
+    pub fn spare_fixed_heads(&self, patch: &Patch) -> Result<()> {
+        let mut sets = self.near(patch.block);
+        sets.retain(|(_, change)| matches!(change, Change::Set(_)));
+        for (&id, ends) in patch.ids.iter().zip(patch.sparse().starts.windows(2)) {
+            ensure!(
+                ends[1] - ends[0] > 1 || !sets.iter().any(|(bounds, _)| bounds.contains(id)),
+                "`set` reaches unknown {id}, which is a fixed head or has no free neighbour; \
+                 leave it out of the zone, or load the model again with the head that you want"
+            );
+        }
+        Ok(())
+    }
+
     /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values before a time step.
     pub fn rhs(&self, block: BlockId, ids: &[u64], rhs: &[f64], past: Option<&[f64]>) -> Result<Slab<f64>> {
         ensure!(rhs.len() == ids.len(), "block {block}'s right-hand side does not fit its rows");
