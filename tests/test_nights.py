@@ -90,6 +90,24 @@ def test_an_edit_cannot_set_a_fixed_head(connected, tmp_path, physics):
     connected.watch(connected.submit(name, edits=[fixed | {"column": 22, "set": 0}])).certified()
 
 
+@pytest.mark.parametrize("finish", [layered.seal, lambda store: None], ids=["sealed", "unsealed"])
+def test_a_budget_is_refused_while_its_store_holds_another_night(connected, tmp_path, finish):
+    model, name, store = plain(30), tmp_path.name, tmp_path / "tonight.zarr"
+    layered.simulate(write(model, tmp_path / "model.zarr"), connected, name=name)
+
+    def rain(factor):
+        finish(write_stresses(model.assign(recharge=factor * model.recharge), store, mode="w"))
+
+    rain(2)
+    job = layered.night(name, store, connected).job
+    budget = connected._run("budget", job.id)
+    rain(5)
+    with pytest.raises(BadInput, match="tonight.zarr have changed since job"):
+        connected._run("budget", job.id)
+    rain(2)
+    assert connected._run("budget", job.id) == budget
+
+
 def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
     model, path = plain(60), tmp_path / "night.zarr"
     layered.simulate(write(model, tmp_path / "refusing.zarr"), connected)

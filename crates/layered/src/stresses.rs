@@ -21,7 +21,7 @@ pub struct Stresses {
 impl Stresses {
     pub fn open(layout: &Layout, forcing: &Forcing) -> Result<Self> {
         let (store, step) = match forcing {
-            Forcing::Stresses(path) => (Self::of_night(layout, path)?, 0),
+            Forcing::Stresses(path, _) => (Self::of_night(layout, path)?, 0),
             &Forcing::TimeStep(step) => (Self::of_step(layout, step)?, step),
         };
         Ok(Self { wells: store.wells(step)?, store, step })
@@ -62,6 +62,12 @@ impl Stresses {
                  wells can change; leave it out of the store, or load the store as a new model"
             ))
         })
+    }
+
+    /// One hash for the recharge and the wells among a store's variables.
+    pub fn hash(found: &BTreeMap<String, Hash>) -> Hash {
+        let stresses = found.iter().filter(|(name, _)| is_stress(name));
+        Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
     }
 
     /// The volume that falls on each place of a tile, if any.

@@ -114,8 +114,8 @@ impl BlockInfo {
 /// What a job on a layered model takes from Zarr, in place of what was loaded with the model.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Forcing {
-    /// The recharge and the wells of another store.
-    Stresses(String),
+    /// The recharge and the wells of another store, and their hash once the sites have compared their copies.
+    Stresses(String, Option<Box<Hash>>),
     /// Those of this time step of its own store, and the water that was in storage before that.
     TimeStep(u32),
 }

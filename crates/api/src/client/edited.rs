@@ -58,16 +58,17 @@ impl Client {
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {
         let Some(recipe) = rhs else { return self.ask(Call::post("/v1/jobs", &submission)).await };
-        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe, future::ok(()))).await
+        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe, future::ok(None))).await
     }
 
     /// The job is not submitted before `approval` has come, which may take as long as making the right-hand side.
+    /// It gives the hash of the stresses that the job takes from a store, if any.
     pub(super) async fn submit_made(
         &self,
         mut submission: Submission,
         layout: Arc<Layout>,
         recipe: &Recipe,
-        approval: impl Future<Output = Result<()>> + Clone,
+        approval: impl Future<Output = Result<Option<Hash>>> + Clone,
     ) -> Result<Job> {
         let begin = BeginUpload { model: submission.model.clone(), key: submission.key.clone().unwrap_or_default() };
         let call = Call::post("/v1/uploads", &begin);
@@ -76,7 +77,7 @@ impl Client {
         let (mut commission, mut patience) = (Commission::new(&reservation, recipe, [uploading.rhs]), None);
         loop {
             [submission.rhs] = commission.fulfil(&Progress::default()).await?.map(Some);
-            approval.clone().await?;
+            submission.stresses_hash = approval.clone().await?;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,

@@ -35,7 +35,7 @@ impl Client {
             ));
         }
         let (model, after) = match (&forcing, submission.from_job) {
-            (Forcing::Stresses(_), _) => (original.clone(), None),
+            (Forcing::Stresses(..), _) => (original.clone(), None),
             _ if !edits.is_empty() => return Err(Error::invalid("a time step from Zarr takes no edits")),
             (Forcing::TimeStep(0), _) => {
                 let first = Submission {
@@ -53,8 +53,10 @@ impl Client {
         let origin = origin(&layout)?;
         // The copies of the model's own store were compared when it was loaded.
         let approval = async {
-            let Forcing::Stresses(store) = &forcing else { return Ok(()) };
-            Ok(Stresses::check_aquifer(origin, &self.compare_copies(&layout, store).await?)?)
+            let Forcing::Stresses(store, _) = &forcing else { return Ok(None) };
+            let found = self.compare_copies(&layout, store).await?;
+            Stresses::check_aquifer(origin, &found)?;
+            Ok(Some(Stresses::hash(&found)))
         };
         let (approval, forced) = (approval.boxed().shared(), |model| Forced { model, forcing: forcing.clone(), after });
         let on = async |model: u64| {

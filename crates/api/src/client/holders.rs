@@ -17,7 +17,7 @@ use crate::{
 };
 
 pub(super) struct Holders {
-    client: Client,
+    pub(super) client: Client,
     layout: Arc<Layout>,
     pinned: Pinned,
     /// Where each site's blocks lie. A site is asked only when one of them is wanted, so one that is cut off spoils no other's.

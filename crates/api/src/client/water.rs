@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_layered::Window;
+use freewheel_layered::{Stresses, Window};
 use freewheel_model::groundwater::Budget;
 use freewheel_model::{BlockId, Hash, Slab, Span, Zone};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -46,7 +46,22 @@ impl Reader {
             done += 1;
             progress.0(done, self.layout.blocks.len());
         }
+        // Last, so that it also catches a store that was written over while it was being read.
+        self.check_stresses().await?;
         Ok(budget)
+    }
+
+    /// A night's budget is read from the store of its stresses, which may hold another night's by now.
+    async fn check_stresses(&self) -> Result<()> {
+        let Some((store, hash)) = self.job.stresses.as_ref().zip(self.job.stresses_hash) else { return Ok(()) };
+        if Stresses::hash(&self.rows.client.compare_copies(&self.layout, store).await?) != hash {
+            return Err(Error::conflict(format!(
+                "the recharge or the wells in {store} have changed since job {} took them; \
+                 put them back to read its budget",
+                self.job.id
+            )));
+        }
+        Ok(())
     }
 
     pub(crate) async fn block_budget(&self, assembly: Arc<Assembly>, block: BlockId) -> Result<Budget> {

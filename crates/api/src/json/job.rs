@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{Criterion, Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::Forcing;
+use freewheel_model::{Forcing, Hash};
 use freewheel_protocol::{self as protocol, JobRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -19,6 +19,9 @@ pub struct Job {
     pub model: u64,
     /// The store that its recharge and wells came from, if they are not the model's own.
     pub stresses: Option<String>,
+    /// The hash of that recharge and those wells. Its budget is refused once the store has others.
+    #[schema(value_type = Option<String>)]
+    pub stresses_hash: Option<Hash>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.
     pub time_step: Option<u32>,
     pub state: JobState,
@@ -175,7 +178,12 @@ impl From<&JobRecord> for Job {
             version: record.version,
             key: record.key.clone(),
             model: record.model.0,
-            stresses: if let Some(Forcing::Stresses(store)) = &record.forcing { Some(store.clone()) } else { None },
+            stresses: if let Some(Forcing::Stresses(store, _)) = &record.forcing { Some(store.clone()) } else { None },
+            stresses_hash: if let Some(Forcing::Stresses(_, Some(hash))) = &record.forcing {
+                Some(**hash)
+            } else {
+                None
+            },
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             state: record.state.into(),
             certified: record.certificate.is_some(),

@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Forcing, Gallery, TimeStep};
+use freewheel_model::{Edit, Forcing, Gallery, Hash, TimeStep};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -23,6 +23,9 @@ pub struct Submission {
     pub gallery: Option<String>,
     /// For a steady model from Zarr: take the recharge and the wells of this store, which the workers read.
     pub stresses: Option<String>,
+    /// The hash of that recharge and those wells. The cluster fills it in.
+    #[schema(value_type = Option<String>)]
+    pub stresses_hash: Option<Hash>,
     /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`.
     pub time_step: Option<u32>,
     /// Take a right-hand side that was uploaded under the same key.
@@ -74,7 +77,8 @@ impl Submission {
             (Some(store), None) if store.len() > 1024 => {
                 Err(Error::invalid("a store's path must be 1,024 bytes at most"))
             }
-            (store, step) => Ok(store.clone().map(Forcing::Stresses).or(step.map(Forcing::TimeStep))),
+            (Some(store), None) => Ok(Some(Forcing::Stresses(store.clone(), self.stresses_hash.map(Box::new)))),
+            (None, step) => Ok(step.map(Forcing::TimeStep)),
         }
     }
 
