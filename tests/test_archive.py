@@ -95,7 +95,8 @@ def test_an_archived_result_that_rots_is_reported_as_lost_and_deleting_it_frees_
         path.write_bytes(with_rotten_values(path.read_bytes()))
     with pytest.raises(CommandFailed, match="is lost"):
         assert_fetches(cluster, folder, job, 7)
-    assert 5 in wait_until(lambda: cluster.client("status", job["id"]).get("loss"), "the loss to be told")["blocks"]
+    loss = wait_until(lambda: cluster.client("status", job["id"], "--live").get("loss"), "the loss to be told")
+    assert 5 in loss["blocks"]
     cluster.client("delete", "--job", job["id"])
     wait_until(lambda: not files_of(job, cluster.workers), "its files to go")
     assert job["id"] not in [listed["id"] for listed in cluster.client("jobs")]

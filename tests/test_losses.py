@@ -34,13 +34,14 @@ def test_a_result_with_every_copy_rotten_is_reported_as_lost(tmp_path):
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
         cluster.run("load", save_system(tmp_path / "aquifer", A, B), "--blocks", 2).json()
         job = cluster.run("submit", "aquifer", "--wait").json()
-        assert "loss" not in cluster.run("status", job["id"]).json()
+        assert "loss" not in cluster.run("status", job["id"], "--live").json()
         for path in cluster.folder.glob(f"worker*/data/blobs/{job['snapshot']}-1-*"):
             path.write_bytes(with_rotten_values(path.read_bytes()))
 
         status, answer = cluster.call("GET", f"/v1/jobs/{job['id']}/values")
         assert status == 507 and b"is lost" in answer
-        loss = wait_until(lambda: cluster.run("status", job["id"]).json().get("loss"), "the loss to be told")
+        loss = wait_until(lambda: cluster.run("status", job["id"], "--live").json().get("loss"), "the loss to be told")
+        assert cluster.run("status", job["id"]).json() == cluster.ask("GET", f"/v1/jobs/{job['id']}")
         assert loss["for_good"] and 1 in loss["blocks"]
         problems = [problem for finding in cluster.run("doctor").json(1) for problem in finding["problems"]]
         assert any(f"the result of job {job['id']} is lost" in problem for problem in problems)

@@ -33,7 +33,8 @@ def test_a_job_names_the_disk_that_it_waits_for_and_the_doctor_answers_while_tha
     sick.sicken_disk("hung")
     job, behind = (cluster.client("submit", "basin")["id"] for _ in range(2))
     wait_until(lambda: sick.name in (cluster.client("status", job)["message"] or ""), "the job to name the disk")
-    assert cluster.client("status", behind)["behind"] == job
+    assert cluster.client("status", behind, "--live")["behind"] == job
+    assert "behind" not in cluster.client("status", behind)
     said = doctor(cluster)
     assert re.search(f"{sick.name} .* has not answered", said) and spare.name not in said
     sick.sicken_disk(None)

@@ -188,9 +188,9 @@ class Cluster:
             job = self.watch(job, progress=progress)
             return Result(self.fetch(job), job.certified(), job)
 
-    def status(self, job: Job | int) -> Job:
-        """The job as it is now."""
-        return Job.from_json(self._run("status", _number(job)))
+    def status(self, job: Job | int, *, live: bool = False) -> Job:
+        """The job as it is now. With `live`, its `loss` also says whether its result has been lost."""
+        return Job.from_json(self._run("status", _number(job), live=live))
 
     def cancel(self, job: Job | int) -> Job:
         """Ends a job that is queued, running or paused."""

@@ -106,7 +106,7 @@ class Job:
     """That of the latest snapshot, if there has been one."""
     certificate: Certificate | None = field(repr=False)
     loss: str | None
-    """From `Cluster.status`, if some block of a certified result has no copy: which, and what to do."""
+    """From `Cluster.status` with `live`, if some block of a certified result has no copy: which, and what to do."""
     json: dict[str, Any] = field(repr=False, compare=False)
     """Every field of the API's answer, such as `history` and `events`."""
 

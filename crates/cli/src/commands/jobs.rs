@@ -110,20 +110,26 @@ impl Submit {
 pub struct Status {
     /// The job's number
     job: u64,
-    /// Add an estimate from live values
+    /// Add an estimate from live values and, with --json, the job ahead of this one and any loss of its result
     #[arg(long)]
     live: bool,
     #[command(flatten)]
     connection: Connection,
 }
 
+/// One version of a job is one record, whoever prints it. What can change while the version stays the same is therefore
+/// printed as JSON only if `--live` asks for it.
 #[derive(Serialize)]
 struct JobNow<'a> {
     #[serde(flatten)]
     job: &'a Job,
-    /// Present if it was asked for, though it may be null.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    estimate: Option<Option<Estimate>>,
+    #[serde(flatten)]
+    live: Option<Live<'a>>,
+}
+
+#[derive(Serialize)]
+struct Live<'a> {
+    estimate: Option<Estimate>,
     #[serde(skip_serializing_if = "Option::is_none")]
     loss: Option<&'a Loss>,
     /// The job at work, if this one is queued.
@@ -146,14 +152,12 @@ impl Status {
         };
         let ahead = unended.iter().find(|other| other.state != JobState::Queued && other.id != job.id);
         let estimate = match self.live {
-            true => Some(client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id)),
+            true => client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id),
             false => None,
         };
-        output.result(&JobNow { job: &job, estimate, loss, behind: ahead.map(|ahead| ahead.id) }, || {
-            display::status(&job, None)
-                + &display::ahead(ahead)
-                + &display::estimate(estimate.flatten())
-                + &display::loss(loss)
+        let live = self.live.then(|| Live { estimate, loss, behind: ahead.map(|ahead| ahead.id) });
+        output.result(&JobNow { job: &job, live }, || {
+            display::status(&job, None) + &display::ahead(ahead) + &display::estimate(estimate) + &display::loss(loss)
         });
         Ok(Exit::Done)
     }
