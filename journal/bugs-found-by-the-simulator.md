@@ -84,6 +84,12 @@ The checks are unchanged, but they no longer see a polishing, as the job's metho
 
 Staging that showed something that we did not mend. On a wet basin of side 8, the grid's tiers are at times too slow at finding a witness, and the job steps down in peace.
 
+**49910 again**, at `fe3e530`: "krylov stalled, but never in peace". A few commits later it passed, by luck of timing alone. The faults were not the cause. On this wet basin the tiers find a
+witness of size 3e9 to within their rounding in half a second, but they leave that rounding on the weakest rows, at a roughness of about 100 where 0.75 would do. So they stall, in peace too.
+A witness always started from zero, so the step down threw that vector away. Plain relaxation then failed, and Krylov took from 4 to 43 simulated seconds or diverged; with faults, the user's minute ran out.
+Now a troubled search for a tailored witness stores its best attempt, as a search for a solution does, and the next run starts from it. Plain relaxation finishes that witness in 0.4 s,
+and the job ends after 16 s for 43 (7 s for 21 in peace). Left undone: the tiers still take 6 s or more to be found stalled, and a witness that is not tailored still starts from zero.
+
 **Time steps** (`simulate --series`) found nothing in 6,000 seeds: models that are cut alike, each job from the last one's result, which may be deleted meanwhile.
 
 ## In the methods

@@ -36,7 +36,7 @@ impl Tailored {
         });
         let rhs =
             residuals.zip(patch.diagonals()).map(|(r, diagonal)| diagonal + (r / unit).copysign(diagonal)).collect();
-        self.block.begin(Start { rhs: Some(rhs), guess: None, late: start.late });
+        self.block.begin(Start { rhs: Some(rhs), ..start });
         centre.others().for_each(|update| self.block.receive(update));
     }
 }

@@ -140,8 +140,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.reconsider()
     }
 
-    fn enclosing(&mut self) -> &mut Enclosing<V> {
-        self.findings.enclosing.as_mut().expect("only a job that has a centre seeks fences")
+    pub(crate) fn enclosing(&mut self) -> &mut Enclosing<V> {
+        self.findings.enclosing.as_mut().expect("only a job that has a centre encloses it")
     }
 }
 

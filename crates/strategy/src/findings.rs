@@ -30,7 +30,7 @@ pub struct Checkpoint<V> {
 pub struct Enclosing<V> {
     /// The fences' shift, or the tailored witness's unit.
     pub shift: f64,
-    /// The latest stored step towards a fence.
+    /// The latest stored step towards a fence, or the best stored attempt at the witness.
     pub origin: Option<Checkpoint<V>>,
     pub above: Option<Clearance>,
     pub enclosure: Option<Enclosure>,
@@ -48,10 +48,5 @@ impl<V: Copy> Findings<V> {
     pub fn criterion(&self, tolerance: Tolerance) -> Criterion {
         let enclosure = self.enclosing.and_then(|enclosing| enclosing.enclosure);
         Criterion { tolerance, start: self.start, amplification: self.amplification, enclosure }
-    }
-
-    /// The stored vector that is nearest to what the job is now solving for.
-    pub fn origin(&self) -> Option<Checkpoint<V>> {
-        self.enclosing.and_then(|enclosing| enclosing.origin).or(self.checkpoint)
     }
 }

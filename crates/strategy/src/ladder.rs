@@ -124,7 +124,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Iterative refinement: the same method starts again from its best vector, if that is far better than its last start.
     fn refine(&mut self) -> Option<Next> {
         let to_beat = self.chances.refined_from.unwrap_or(f64::INFINITY).min(REFINED_BELOW * self.live.rhs);
-        let origin = self.findings.origin().filter(|_| !self.stage.aim.is_witness())?;
+        let origin = self.origin().filter(|_| !self.stage.aim.is_witness())?;
         (origin.residual_norm < REFINEMENT_GAIN * to_beat).then(|| {
             let method = self.stage.method;
             self.chances.refined_from = Some(origin.residual_norm);

@@ -50,7 +50,7 @@ pub(crate) struct Newton {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the run is a step that should end now. To be called only with estimates from every block.
     pub fn has_stepped(&mut self) -> bool {
-        let origin_norm = self.findings.origin().map_or(self.live.rhs, |origin| origin.residual_norm);
+        let origin_norm = self.origin().map_or(self.live.rhs, |origin| origin.residual_norm);
         self.is_linearised() && self.newton.has_stepped(self.live, origin_norm)
     }
 

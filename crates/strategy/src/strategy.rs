@@ -7,7 +7,7 @@ use freewheel_iteration::Method;
 use freewheel_model::{Hash, Layout};
 
 use crate::{
-    Aim, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
+    Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
     diagnosis::Diagnosis,
     hopeless,
     ladder::Chances,
@@ -83,10 +83,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
         &self.findings
     }
 
-    /// Where a new run starts. Without one it starts from zero, as a witness always does.
+    /// Where a new run starts. Without one it starts from zero.
     pub fn guess(&self) -> Option<V> {
-        let given = self.findings.guess.filter(|_| !self.needs_exact_zero());
-        self.findings.origin().map(|origin| origin.vector).or(given).filter(|_| !self.stage.aim.is_witness())
+        let given = self.findings.guess.filter(|_| !self.needs_exact_zero() && !self.stage.aim.is_witness());
+        self.origin().map(|origin| origin.vector).or(given)
+    }
+
+    /// The stored vector that is nearest to what the run is solving for. A solution is no guess at a witness.
+    pub fn origin(&self) -> Option<Checkpoint<V>> {
+        let on_the_way = self.findings.enclosing.and_then(|enclosing| enclosing.origin);
+        on_the_way.or(self.findings.checkpoint.filter(|_| !self.stage.aim.is_witness()))
     }
 
     /// What has been decided since the last call, in sentences for the user.
@@ -173,7 +179,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         match self.stage.aim {
             _ if sighting.is_of_solution => self.role_of(sighting).worth(),
             Aim::Fence { .. } => keep_if(self.is_origin_of_fence(sighting)),
-            _ => keep_if(self.amplification_by(&sighting.residual).is_some()),
+            _ => keep_if(self.amplification_by(&sighting.residual).is_some() || self.is_origin_of_witness(sighting)),
         }
     }
 

@@ -7,7 +7,9 @@
 use freewheel_certificate::{Amplification, Dominance, Residual};
 use freewheel_model::inspection::Island;
 
-use crate::{Aim, Next, Sighting, Strategy, diagnosis::Diagnosis, solving::from_scratch, supervisor::Verdict};
+use crate::{
+    Aim, Checkpoint, Next, Sighting, Strategy, diagnosis::Diagnosis, solving::from_scratch, supervisor::Verdict,
+};
 
 pub(crate) const SEEKING_WITNESS: &str =
     "began to solve for a witness, which bounds the error of every job on this model";
@@ -50,6 +52,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
+    /// Whether the next run starts from this attempt at a tailored witness. A method that is in trouble has often left
+    /// only a few weak rows rough, and the slower one that follows should not have to find the rest again.
+    pub(crate) fn is_origin_of_witness(&self, Sighting { residual: trial, .. }: &Sighting) -> bool {
+        let to_beat = self.origin().map_or(trial.rhs_norm, |origin| origin.residual_norm);
+        self.findings.enclosing.is_some() && self.is_troubled() && trial.norm < to_beat
+    }
+
     /// A witness is stored, so that anybody can check it later.
     pub(crate) fn judge_witness(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let trial = &sighting.residual;
@@ -57,6 +66,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.news.push(format!("found a witness in {:.0} sweeps", self.live.sweeps));
             (self.findings.amplification, self.findings.witness) = (Some(amplification), Some(stored()));
             return self.handle_witness(sighting.enclosure);
+        }
+        if self.is_origin_of_witness(sighting) {
+            self.enclosing().origin = Some(Checkpoint { vector: stored(), residual_norm: trial.norm });
         }
         let demand = Amplification::demand_on_witness(trial);
         let verdict = self.supervise(trial, &[demand], from_scratch(trial));

@@ -24,7 +24,7 @@ impl Posed {
         late: bool,
     ) -> Result<Self, String> {
         let (patch, centre) = (equations.patch.clone(), centre.ok_or("its centre has the wrong length"));
-        // A checkpoint is no guess at a witness.
+        // Only of a tailored witness are attempts stored, so no other has a guess.
         let (patch, rhs, guess, aside) = match aim {
             Aim::Solution => (patch, equations.rhs.clone(), guess, None),
             Aim::Witness => (patch, equations.patch.diagonals().collect(), None, Some(equations.comparison())),
@@ -38,7 +38,7 @@ impl Posed {
                 )
             }
             Aim::TailoredWitness { unit, .. } => {
-                (patch, equations.rhs.clone(), None, Some(equations.tailored(centre?, unit)))
+                (patch, equations.rhs.clone(), guess, Some(equations.tailored(centre?, unit)))
             }
             Aim::Fence { fence, .. } => {
                 let (centre, side) = (centre?, fence.side);

@@ -73,6 +73,21 @@ fn a_tailored_witness_ends_in_a_snapshot_of_the_centre_only_if_it_bounds_that_cl
 }
 
 #[test]
+fn a_method_that_stalls_short_of_a_tailored_witness_leaves_its_best_attempt_to_the_next() {
+    let mut job = tailoring();
+    let first = job.method();
+    assert_eq!(job.strategy.guess(), None);
+    assert_eq!(job.runs(std::iter::repeat_n(0.5, 100)), AGAIN);
+    assert!(job.method() != first && job.has_said("stalled"));
+    let attempt = job.strategy.guess().expect("an attempt was kept");
+    assert!(attempt > 2, "the centre is no guess at its witness");
+
+    // A worse attempt does not displace it, and it is no guess at the solution.
+    assert_eq!((job.runs([0.9]), job.strategy.guess()), (Next::CarryOn, Some(attempt)));
+    assert_eq!((job.sights(witness_of_radius(1e-2)), job.strategy.guess()), (AGAIN, Some(2)));
+}
+
+#[test]
 fn a_lost_centre_is_found_again() {
     let mut job = tailoring();
     assert_eq!((job.strategy.abandon_centre(), job.strategy.stage().aim), (AGAIN, Aim::Solution));

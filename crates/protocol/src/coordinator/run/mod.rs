@@ -63,9 +63,7 @@ impl Run {
     pub fn guessing(&self) -> Guessing {
         match self.is_linearised() {
             true => Guessing::Strict { gaps: self.gaps.clone().unwrap_or_default() },
-            false => {
-                Guessing::Loose { checkpoint: self.job.strategy.findings().origin().map(|origin| origin.vector.id) }
-            }
+            false => Guessing::Loose { checkpoint: self.job.strategy.origin().map(|origin| origin.vector.id) },
         }
     }
 
