@@ -121,3 +121,9 @@ Each of these flagged a run in which no promise was broken.
 - The rest check went on after the pause, and counted a worker that had since given its block away and held only a top (209320). Such a worker is now judged
   only during the pause.
 - A job that its user gave up on after a minute did not count as "stalled", which it was in all 12 retrials (9238).
+
+## An archived result was lost by draining its last holder
+
+An independent review found it, with `--switches` and seed 8060013. One worker lost its disk. The other, which was draining, was out of the new lead's sight, came back, and was
+released with nothing copied. The lead looks through the archive when its roll of workers changes, and that roll left out those that drain, so this one's arrival changed nothing.
+Now the roll has every living worker, and none is released before it has been on it.

@@ -79,3 +79,9 @@ fn the_seeds_that_once_found_bugs_are_clean() {
         simulate(seed).unwrap_or_else(|breach| panic!("seed {seed}: {breach}"));
     }
 }
+
+/// The only copy of an archived result is on a worker that comes back already draining.
+#[test]
+fn a_worker_is_not_released_before_the_archive_has_been_seen_with_it() {
+    simulate_switches(8060013).unwrap_or_else(|breach| panic!("{breach}"));
+}

@@ -6,7 +6,7 @@ use freewheel_api::{Client, Cut, Source, Vectors, json::Which};
 use freewheel_model::{VectorWriter, default_blocks};
 
 use super::{
-    blocking, cores,
+    cores,
     following::{Follower, TimedJob},
     options::{InputOptions, JobOptions, open_vector},
 };
@@ -67,8 +67,7 @@ impl Solve {
             Ok((client.run(submission, &vectors, live, |news| follower.hear(news)).await?, loaded_s))
         };
         // Reserving the file takes a while, so it is done meanwhile. A wrong path still ends the command at once.
-        let out = self.out.clone();
-        let create = blocking(move || Ok(out.map(|path| VectorWriter::create(path, unknowns)).transpose()?));
+        let create = reserve(self.out.clone(), unknowns);
         let (file, (job, loaded_s)) = tokio::try_join!(create, solve)?;
         let solved_s = started.elapsed().as_secs_f64();
 
@@ -107,4 +106,18 @@ struct Solved {
     cut_s: f64,
     solve_s: f64,
     write_s: f64,
+}
+
+/// Creates the file on another thread. If this is dropped it waits for that thread, or Ctrl-C could leave the file behind.
+async fn reserve(path: Option<PathBuf>, length: u64) -> Result<Option<VectorWriter>> {
+    struct Joined(Option<std::thread::JoinHandle<()>>);
+    impl Drop for Joined {
+        fn drop(&mut self) {
+            self.0.take().map(|thread| thread.join());
+        }
+    }
+    let Some(path) = path else { return Ok(None) };
+    let (sender, created) = tokio::sync::oneshot::channel();
+    let _thread = Joined(Some(std::thread::spawn(move || drop(sender.send(VectorWriter::create(path, length))))));
+    Ok(Some(created.await.expect("a panic ends the process")?))
 }

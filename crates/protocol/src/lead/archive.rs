@@ -34,8 +34,10 @@ impl Lead {
         if let Some(archive) = told.filter(|it| it.edition.0 == orders.term && it.edition <= orders.archive_edition) {
             self.curator.handle_archive(archive);
         }
-        let standing = |(id, _)| Some((id, (post.incarnation_of(id)?, holdings_of(id, post)?.surprises)));
-        self.curator.handle_roll(now, self.members.usable().filter_map(standing).collect::<Roll>());
+        let roll = self.members.alive.iter().filter_map(|(&id, member)| {
+            Some((id, (post.incarnation_of(id)?, holdings_of(id, post)?.surprises, member.profile.draining)))
+        });
+        self.curator.handle_roll(now, roll.collect::<Roll>());
         let blocks_of = |model| self.placements.get(&model).map_or(0, Placement::blocks);
         self.curator.aim(now, orders.work.running, LEAST_WINDOW.max(self.census.len() / 4), blocks_of);
     }

@@ -30,8 +30,9 @@ const MOST_WANTED: usize = 64;
 /// The coordinator hears of the missing blocks of so many datasets.
 const MOST_REPORTED: usize = 256;
 
-/// Each usable worker's start, and how many surprises its disk has had.
-pub(super) type Roll = BTreeMap<WorkerId, (Incarnation, u64)>;
+/// Each living worker's start, how many surprises its disk has had, and whether it is draining. One that arrives
+/// already draining counts too, since it may hold the last copy of something.
+pub(super) type Roll = BTreeMap<WorkerId, (Incarnation, u64, bool)>;
 
 #[derive(Default)]
 pub(super) struct Curator {
@@ -162,6 +163,11 @@ impl Curator {
     /// Whether everything has been seen since it last changed.
     pub fn is_settled(&self) -> bool {
         self.due.is_empty() && self.review.window.is_empty()
+    }
+
+    /// Whether that takes in what a worker holds.
+    pub fn is_settled_with(&self, worker: WorkerId) -> bool {
+        self.is_settled() && self.roll.as_ref().is_some_and(|roll| roll.contains_key(&worker))
     }
 
     pub fn needs_attention(&self) -> bool {

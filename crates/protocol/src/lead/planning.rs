@@ -44,7 +44,7 @@ impl Lead {
                 && own.duties.is_empty()
                 && self.storage.short_of_copies == 0
                 && !self.awaits_roll_call
-                && self.curator.is_settled()
+                && self.curator.is_settled_with(worker)
                 && self.curator.archive.edition >= orders.archive_edition
                 && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
             let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
