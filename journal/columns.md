@@ -78,6 +78,9 @@ So the cycle is linear again, every level is treated alike, and it makes half th
 The compiler turns the arrays into vector instructions, shuffles included. On a quiet machine the first version's finest level took 104 ns a column, which is 4 GB/s a core, so it waited for memory. With it the basin took 2.7 to 2.9 s in turns with
 2.1 to 2.6 for the stencils, and the province 3.6 to 5.0. Every array that a pass reads is now prefetched a fixed 8 kB ahead, which replaced a queue of address ranges.
 
+With that and the W-cycle a sweep of the province takes 10 ms a block, and the basin is [level with the stencils](../docs/results.md#real-aquifers), not ahead of them as we had hoped.
+Set-up is what holds it back: about 75 ms a block on the lab's fleet, so that the first sweep comes at 0.7 s. The two Galerkin products are its largest part, then choosing the weights, then reading the rows.
+
 ## What is left
 
 - **Thin channels of gravel in clay, with faults** (contrast 1e8 in all), converge in one block, in 43 to 52 sweeps, but stall in several. We did not find why. Taking the residual afresh at every sweep, an exact top and more
