@@ -5,7 +5,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -13,6 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::exit::{Context, Result};
 
+const START_LIMIT: Duration = Duration::from_secs(10);
 const END_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone)]
@@ -36,7 +37,14 @@ impl Process {
             let mut command = Command::new(program);
             // In a group of its own, it does not hear the terminal's Ctrl-C.
             command.args(arguments).process_group(0).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
-            fs::write(self.folder.join("pid"), format!("{}\n", command.spawn()?.id()))
+            let mut child = command.spawn()?;
+            fs::write(self.folder.join("pid"), format!("{}\n", child.id()))?;
+            // The kernel lets us go on a moment before the child has its command line. Until then it would pass for dead.
+            let started = Instant::now();
+            while !self.is_running() && child.try_wait()?.is_none() && started.elapsed() < START_LIMIT {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            Ok(())
         };
         start().trying_to(format_args!("start {} in {}", program.display(), self.folder.display()))
     }
