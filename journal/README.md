@@ -25,6 +25,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [runaways.md](runaways.md) | Why the tiers diverged, twice, and the brake |
 | [upper-tiers.md](upper-tiers.md) | Middle blocks and tops |
 | [successors-guesses-and-rounding.md](successors-guesses-and-rounding.md) | Joining a run late, warm starts, and the floor |
+| [the-floor.md](the-floor.md) | Rounding that makes water, and why the dead band went |
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |

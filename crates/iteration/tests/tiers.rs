@@ -234,6 +234,17 @@ fn sites_come_to_agree_although_each_rounds_in_its_own_way() {
     }
 }
 
+/// Rounding that makes water is magnified by each body of gravel. It once kept the residual between 2e-11 and 2e-7.
+#[test]
+fn gravel_in_clay_comes_down_to_the_limit_of_double_precision_and_stays_there() {
+    let gallery: Gallery = "channels:side=128,seed=2".parse().unwrap();
+    let parts = gallery.parts(&gallery.layout(&SiteShare::equal(["a", "b", "c"]), Some(6)).unwrap());
+    let mut rehearsal = Rehearsal::new(&parts, Method::Tiers, Fleet { row_s: Some(5e-7), ..FLEET });
+    let outcome = rehearsal.solve(1e-12, 3.0);
+    assert!(outcome.residual <= 1e-12, "{outcome:?}");
+    assert!(rehearsal.worst_residual_over(1.0) <= 2e-12);
+}
+
 /// The tops' sketches of this cut were once thinned until they were too soft, and the residual grew without bound.
 #[test]
 fn both_algebraic_hierarchies_converge_on_a_cut_where_one_once_ran_away() {

@@ -194,6 +194,19 @@ impl<T: Real> CsrView<'_, T> {
         self.entries(i).fold(0.0, |sum, (j, value)| sum + value.into() * x[j])
     }
 
+    /// `(A x)[i]` as a water balance: the row's sum times `x[i]`, and each entry times a difference of `x`.
+    ///
+    /// [`dot`](Self::dot) rounds in proportion to the heads, and differently whenever they move. Each such error is water from
+    /// nowhere, which a body of gravel in clay magnifies a millionfold. This form rounds in proportion to the flows.
+    #[inline(always)]
+    pub fn outflow(self, i: usize, x: &[f64]) -> f64 {
+        let add = |(leak, flow): (f64, f64), (j, value): (usize, T)| {
+            (leak + value.into(), flow + value.into() * (x[j] - x[i]))
+        };
+        let (leak, flow) = self.entries(i).fold((0.0, 0.0), add);
+        leak * x[i] + flow
+    }
+
     /// `y = A x`.
     pub fn multiply(self, x: &[f64], y: &mut [f64]) {
         assert_eq!(y.len(), self.height());

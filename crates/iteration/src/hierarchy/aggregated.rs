@@ -14,7 +14,7 @@ use bytes::Bytes;
 use freewheel_model::{Layout, Patch, Slab};
 use freewheel_numerics::{Csr, CsrView, aggregation::Aggregation};
 
-use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp, rows::Rows};
+use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp, Staged, rows::Rows};
 
 /// The tier above gets the points three levels down the patch's cycle, about one for 64 rows. Over more than this many
 /// blocks it would fall behind them, and gets those of the fourth.
@@ -42,18 +42,17 @@ enum Stage {
     Over,
 }
 
-impl SetUp for Stage {
-    fn advance(&mut self, heard: &[Bytes]) -> Progress {
-        let next = match std::mem::replace(self, Self::Over) {
+impl Staged for Stage {
+    const OVER: Self = Self::Over;
+
+    fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)> {
+        match self {
             Self::Start { patch, depth } => aggregate(Rows::new(patch), depth),
             Self::Naming(rows, cycle, roots) => Sweeper::new(rows, cycle, &roots, heard)
                 .map(|(sweeper, part)| (Self::Finishing(Box::new(sweeper)), Progress::Coarse(part))),
             Self::Finishing(sweeper) => Some((Self::Over, Progress::Done(sweeper))),
             Self::Over => None,
-        };
-        let progress;
-        (*self, progress) = next.unwrap_or((Self::Over, Progress::Failed));
-        progress
+        }
     }
 }
 

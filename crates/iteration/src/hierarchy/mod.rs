@@ -23,15 +23,26 @@ use serde::{Deserialize, Serialize};
 /// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
 /// the very same `P` from messages that the neighbours have kept.
 pub trait SetUp: Send {
-    /// The points that the [`CoarsePart`] will have, if they are known before any work is done. The tiers above can then
-    /// agree on who uses what while the blocks set up, and save a crossing of the slow link.
-    fn foreseen_points(&self) -> Option<Vec<CoarsePoint>> {
-        None
-    }
-
     /// Does the next piece of work. After a [`Progress::Exchange`], `heard` is what each of the patch's neighbours said
     /// in the same exchange, in their order. Otherwise it is empty.
     fn advance(&mut self, heard: &[Bytes]) -> Progress;
+}
+
+/// A [`SetUp`] that is a chain of stages, each of which uses up the one before.
+trait Staged: Sized + Send {
+    /// What is left once it has ended, well or badly.
+    const OVER: Self;
+
+    /// `None` if it has failed.
+    fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)>;
+}
+
+impl<S: Staged> SetUp for S {
+    fn advance(&mut self, heard: &[Bytes]) -> Progress {
+        let progress;
+        (*self, progress) = std::mem::replace(self, S::OVER).next(heard).unwrap_or((S::OVER, Progress::Failed));
+        progress
+    }
 }
 
 pub enum Progress {

@@ -7,6 +7,7 @@ mod format;
 mod grown;
 mod outline;
 mod ranged;
+mod stencil_columns;
 mod stencil_cursor;
 mod stencils;
 mod tiled;
@@ -15,6 +16,7 @@ pub use entries::{Cursor, Entries, Sparse};
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;
+pub use stencil_columns::{StencilColumn, StencilColumns};
 pub use tiled::TilePoints;
 
 use crate::{BlockId, Remedy, Slab, kind::Terms};

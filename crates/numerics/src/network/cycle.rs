@@ -75,7 +75,7 @@ impl Cycle {
     pub fn set_residual(&mut self, a: CsrView, b: &[f64], x: &[f64], own: usize) -> f64 {
         let mut squared = 0.0;
         for (i, (&slot, b)) in self.slots.iter().zip(b).enumerate() {
-            let r = b - a.dot(i, x);
+            let r = b - a.outflow(i, x);
             self.finest.rhs[slot as usize] = r;
             squared += if i < own { r * r } else { 0.0 };
         }

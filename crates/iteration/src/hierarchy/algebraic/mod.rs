@@ -19,7 +19,7 @@ use freewheel_model::{DEFAULT_OVERLAP, Layout, Patch};
 
 use self::{border::Border, finest::Finest, sweep::Sweeper};
 use super::{
-    Progress, SetUp,
+    Progress, SetUp, Staged,
     descent::{self, Descent, Matrices, Start},
     rows::Rows,
 };
@@ -43,16 +43,9 @@ enum Stage {
     Over,
 }
 
-impl SetUp for Stage {
-    fn advance(&mut self, heard: &[Bytes]) -> Progress {
-        let next = std::mem::replace(self, Self::Over).next(heard);
-        let progress;
-        (*self, progress) = next.unwrap_or((Self::Over, Progress::Failed));
-        progress
-    }
-}
+impl Staged for Stage {
+    const OVER: Self = Self::Over;
 
-impl Stage {
     fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)> {
         Some(match self {
             Self::Start { patch, ratio, is_symmetric } => {
@@ -77,7 +70,9 @@ impl Stage {
             Self::Over => return None,
         })
     }
+}
 
+impl Stage {
     fn speak(mut descent: Descent, finest: Finest) -> (Self, Progress) {
         if descent.exchanges_left > 0 {
             let choices = descent.choose();

@@ -1,11 +1,13 @@
-//! Reading a patch's sparse rows as the cells of a frame.
+//! Reading a patch's rows as the cells of a frame.
 //!
 //! A frame takes conductances, so the signs of MODFLOW's negative definite matrices are turned here. A row with nothing
 //! but a diagonal, such as a fixed head's, is left out of the frame and solved here.
+//!
+//! A tile that is stored as stencils is read a column at a time, which takes a third as long as reading its rows.
 
 use std::sync::Arc;
 
-use freewheel_model::{Cursor, Grid, Patch};
+use freewheel_model::{Cursor, Grid, Patch, Stencil, StencilColumn, StencilColumns};
 use freewheel_numerics::grid::{Cell, Frame, Plan, Shape};
 
 const NONE: u32 = u32::MAX;
@@ -19,6 +21,8 @@ pub(super) struct Cells {
     pub grid: Grid,
     /// The frame's slot for each stored row, if it has one.
     slots: Vec<u32>,
+    /// The first slot of each of the patch's [columns of stencils](Patch::stencil_columns), if it has any in the frame.
+    first_slots: Vec<u32>,
     /// That of the diagonals.
     pub sign: f64,
 }
@@ -28,6 +32,8 @@ pub(super) struct Reader<'a> {
     cells: &'a Cells,
     cursor: Cursor<'a>,
     rows: Vec<u32>,
+    /// The patch's columns of stencils, and which of them each of the frame's columns is.
+    stencils: Option<(StencilColumns<'a>, Vec<u32>)>,
     width: usize,
     /// Whether all that was read had positive conductances.
     pub is_network: bool,
@@ -40,14 +46,13 @@ impl Cells {
         let (mut slots, mut has_cells, mut layers) =
             (Vec::with_capacity(patch.stored_rows()), vec![false; shape.area()], 1);
         let (mut column, mut index, mut sign) = (0..0, None, 0.0);
-        let mut rows = patch.cursor();
-        for (point, &id) in patch.cells()[..patch.stored_rows()].iter().enumerate() {
+        for (point, (&id, is_coupled)) in patch.cells().iter().zip(coupled_rows(&patch)).enumerate() {
             if !column.contains(&id) {
                 let (row, across, layer) = grid.cell(id);
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
                 index = shape.index([row, across]);
             }
-            let Some(index) = index.filter(|_| rows.row(point).0.len() > 1 || has_terms(&patch, point)) else {
+            let Some(index) = index.filter(|_| is_coupled || has_terms(&patch, point)) else {
                 slots.push(NONE);
                 continue;
             };
@@ -66,14 +71,26 @@ impl Cells {
         for slot in slots.iter_mut().filter(|slot| **slot != NONE) {
             *slot = first_slots[*slot as usize / Frame::MOST_LAYERS] + *slot % Frame::MOST_LAYERS as u32;
         }
-        (Self { patch, grid, slots, sign }, plan, layers)
+        let first_slot = |column: StencilColumn| {
+            slots[column.points()].iter().find(|&&slot| slot != NONE).map_or(NONE, |slot| slot - slot % width)
+        };
+        let first_slots =
+            patch.stencil_columns().map_or(Vec::new(), |columns| columns.iter().map(first_slot).collect());
+        (Self { patch, grid, slots, first_slots, sign }, plan, layers)
     }
 
     pub fn reader(&self, plan: &Plan, layers: usize) -> Reader<'_> {
         let width = Frame::width(layers);
         let mut rows = vec![NONE; plan.places.len() * width];
         self.placed().for_each(|(point, slot)| rows[slot] = point as u32);
-        Reader { cells: self, cursor: self.patch.cursor(), rows, width, is_network: true }
+        let stencils = self.patch.stencil_columns().map(|columns| {
+            let mut numbers = vec![0; plan.places.len()];
+            for (number, &first) in (0..).zip(&self.first_slots).filter(|&(_, &first)| first != NONE) {
+                numbers[first as usize / width] = number;
+            }
+            (columns, numbers)
+        });
+        Reader { cells: self, cursor: self.patch.cursor(), rows, stencils, width, is_network: true }
     }
 
     /// The rows that are in the frame, and their slots.
@@ -101,15 +118,59 @@ impl Cells {
     }
 
     /// `r = b − A x` in double precision, for vectors in the frame's slots. A ring's rows reach beyond those.
+    ///
+    /// Each row is taken as a [water balance](freewheel_numerics::CsrView::outflow), so that rounding makes no water.
     pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
+        let Some(columns) = self.patch.stencil_columns() else { return self.residual_of_rows(b, x, r) };
+        for (column, &own) in columns.iter().zip(&self.first_slots).filter(|&(_, &own)| own != NONE) {
+            let first_slot = |number: usize| self.first_slots.get(number).copied().filter(|&first| first != NONE);
+            let [north, west, east, south] = column.beside().map(|number| first_slot(number).unwrap_or(own) as usize);
+            column.for_each_cell(|point, layers, stencil| {
+                if self.slots[point] != NONE {
+                    let ([above, slot, below], layer) = (layers.map(|layer| own as usize + layer), layers[1]);
+                    let head = |slot: usize| x.get(slot).copied().unwrap_or(0.0);
+                    let here = x[slot];
+                    let [to_north, to_west, to_above, _, to_below, to_east, to_south] = stencil;
+                    let flow = |entry: f64, other: usize| entry * (head(other) - here);
+                    let sideways = (flow(to_north, north + layer) + flow(to_west, west + layer))
+                        + (flow(to_east, east + layer) + flow(to_south, south + layer));
+                    let upright = flow(to_above, above) + flow(to_below, below);
+                    r[slot] = (self.sign * ((b[point] - leak(stencil) * here) - (sideways + upright))) as f32;
+                }
+            });
+        }
+    }
+
+    fn residual_of_rows(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
         let value = |j: u32| self.slots.get(j as usize).and_then(|&slot| x.get(slot as usize)).copied().unwrap_or(0.0);
         let mut rows = self.patch.cursor();
-        for (point, (&b, &slot)) in b.iter().zip(&self.slots).enumerate() {
-            if let Some(r) = r.get_mut(slot as usize) {
-                let (columns, entries) = rows.row(point);
-                *r = (self.sign * columns.iter().zip(entries).fold(b, |r, (&j, entry)| r - entry * value(j))) as f32;
-            }
+        for (point, slot) in self.placed() {
+            let (columns, entries) = rows.row(point);
+            let flows = columns.iter().zip(entries).map(|(&j, entry)| entry * (value(j) - x[slot]));
+            r[slot] = (self.sign * ((b[point] - entries.iter().sum::<f64>() * x[slot]) - flows.sum::<f64>())) as f32;
         }
+    }
+
+    /// Makes a row into the first of some `cells`, the rest of which only pass its water down. Returns whether its
+    /// conductances are all positive.
+    #[inline(always)]
+    fn convert(&self, point: usize, stencil: Stencil, cells: &mut [Cell]) -> bool {
+        let stencil @ [north, west, above, diagonal, below, east, south] = stencil.map(|entry| -self.sign * entry);
+        // The coarse points must not depend on which switches are on.
+        let ground = if has_terms(&self.patch, point) { 0.0 } else { -leak(stencil) };
+        cells[0] = Cell {
+            ground: if ground > 0.0 { ground as f32 } else { 0.0 },
+            below: below as f32,
+            east: east as f32,
+            south: south as f32,
+            sideways: (north + west + east + south) as f32,
+            is_unknown: true,
+        };
+        if let layers @ 2.. = cells.len() {
+            cells.iter_mut().zip(passage(below, layers)).for_each(|(cell, below)| cell.below = below);
+        }
+        let are_positive = [north, west, above, below, east, south].iter().fold(true, |all, &it| all & (it >= 0.0));
+        are_positive & (ground >= ROUNDING * diagonal)
     }
 
     /// Sets the own rows that are not in the frame.
@@ -127,44 +188,59 @@ impl Reader<'_> {
 
     /// Sets the cells of one of the plan's columns.
     pub fn read(&mut self, column: usize, cells: &mut [Cell]) {
-        let Cells { patch, grid, sign, .. } = self.cells;
-        let (ids, layers) = (&**patch.cells(), i64::from(grid.layers));
-        for (layer, &point) in self.rows[column * self.width..][..self.width].iter().enumerate() {
-            if point == NONE {
-                continue;
+        let Some((columns, numbers)) = &self.stencils else { return self.read_rows(column, cells) };
+        let (of_patch, mut is_network) = (self.cells, true);
+        columns.get(numbers[column] as usize).for_each_cell(|point, [_, layer, below], stencil| {
+            if of_patch.slots[point] != NONE {
+                let [.., to_below, _, _] = stencil;
+                let end = if to_below == 0.0 { layer + 1 } else { below.max(layer + 1) };
+                is_network &= of_patch.convert(point, stencil, &mut cells[layer..end]);
             }
-            let (columns, entries) = self.cursor.row(point as usize);
-            let (id, mut sum, mut sideways, mut least) = (ids[point as usize], 0.0, 0.0, 0.0_f64);
-            let (mut diagonal, mut below, mut east, mut south, mut drop) = (0.0, 0.0, 0.0, 0.0, 1);
+        });
+        self.is_network &= is_network;
+    }
+
+    fn read_rows(&mut self, column: usize, cells: &mut [Cell]) {
+        let (ids, layers) = (&**self.cells.patch.cells(), i64::from(self.cells.grid.layers));
+        let rows = self.rows[column * self.width..][..self.width].iter().enumerate();
+        for (layer, &point) in rows.filter(|&(_, &point)| point != NONE) {
+            let ((columns, entries), mut stencil, mut drop) = (self.cursor.row(point as usize), [0.0; 7], 1);
             for (&j, &entry) in columns.iter().zip(entries) {
-                let (step, conductance) = (ids[j as usize].wrapping_sub(id) as i64, -sign * entry);
-                sum -= conductance;
-                if step == 0 {
-                    diagonal = -conductance;
-                    continue;
-                }
-                least = least.min(conductance);
-                match step {
-                    _ if step > layers => (south, sideways) = (conductance, sideways + conductance),
-                    _ if step == layers => (east, sideways) = (conductance, sideways + conductance),
-                    1.. => (below, drop) = (conductance, step as usize),
-                    _ if step <= -layers => sideways += conductance,
-                    _ => {}
-                }
+                let step = ids[j as usize].wrapping_sub(ids[point as usize]) as i64;
+                stencil[face_of(step, layers)] += entry;
+                drop = if (1..layers).contains(&step) { step as usize } else { drop };
             }
-            // The coarse points must not depend on which switches are on.
-            sum = if has_terms(patch, point as usize) { 0.0 } else { sum };
-            self.is_network &= least >= 0.0 && sum >= -ROUNDING * diagonal;
-            let [ground, below_32, east, south, sideways] =
-                [sum.max(0.0), below, east, south, sideways].map(|it| it as f32);
-            cells[layer] = Cell { ground, below: below_32, east, south, sideways, is_unknown: true };
-            if drop > 1 {
-                cells[layer..].iter_mut().zip(passage(below, drop)).for_each(|(cell, below)| cell.below = below);
-            }
+            self.is_network &= self.cells.convert(point as usize, stencil, &mut cells[layer..layer + drop]);
         }
     }
 }
 
+/// The place in a [`Stencil`] of the entry for a cell whose number is greater by `step`.
+fn face_of(step: i64, layers: i64) -> usize {
+    [-layers, 1 - layers, 0, 1, layers, layers + 1].into_iter().filter(|&first| step >= first).count()
+}
+
+/// Whether each stored row has any entry but its diagonal.
+fn coupled_rows(patch: &Patch) -> Vec<bool> {
+    let Some(columns) = patch.stencil_columns() else {
+        return patch.rows().map(|(columns, _)| columns.len() > 1).collect();
+    };
+    let mut are_coupled = vec![true; patch.stored_rows()];
+    for column in columns.iter() {
+        column.for_each_cell(|point, _, [north, west, above, _, below, east, south]| {
+            are_coupled[point] = [east, south, below, north, west, above].iter().any(|&entry| entry != 0.0);
+        });
+    }
+    are_coupled
+}
+
+/// The sum of a row.
+#[inline(always)]
+fn leak([north, west, above, diagonal, below, east, south]: Stencil) -> f64 {
+    diagonal + (((north + west) + (east + south)) + (above + below))
+}
+
+#[inline(always)]
 fn has_terms(patch: &Patch, point: usize) -> bool {
     patch.terms.as_ref().is_some_and(|terms| !terms.of(point).is_empty())
 }

@@ -118,7 +118,7 @@ impl Border {
             gains[rows[1]] += conductance * (here - middle);
         }
         self.p.view().add_transposed(&gains, share);
-        share.iter_mut().enumerate().for_each(|(i, share)| *share += self.matrix.view().dot(i, coarse));
+        share.iter_mut().enumerate().for_each(|(i, share)| *share += self.matrix.view().outflow(i, coarse));
     }
 }
 

@@ -25,7 +25,7 @@ use self::{
     sweep::Sweeper,
 };
 use super::{
-    Progress, SetUp,
+    Progress, SetUp, Staged,
     descent::{self, Descent, Matrices, Start},
     rows::Rows,
 };
@@ -74,16 +74,9 @@ struct Merged {
     coarse: Network,
 }
 
-impl SetUp for Stage {
-    fn advance(&mut self, heard: &[Bytes]) -> Progress {
-        let next = std::mem::replace(self, Self::Over).next(heard);
-        let progress;
-        (*self, progress) = next.unwrap_or((Self::Over, Progress::Failed));
-        progress
-    }
-}
+impl Staged for Stage {
+    const OVER: Self = Self::Over;
 
-impl Stage {
     fn next(self, heard: &[Bytes]) -> Option<(Self, Progress)> {
         Some(match self {
             Self::Start { patch, ratio } => {
@@ -105,7 +98,9 @@ impl Stage {
             Self::Over => return None,
         })
     }
+}
 
+impl Stage {
     fn speak(mut descent: Descent, merged: Merged) -> (Self, Progress) {
         if descent.exchanges_left > 0 {
             let choices = descent.choose();

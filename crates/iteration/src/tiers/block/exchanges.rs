@@ -7,12 +7,11 @@ use freewheel_model::Patch;
 
 use crate::{
     Channel, Payload, Update,
-    hierarchy::{CoarsePoint, Progress, SetUp},
+    hierarchy::{Progress, SetUp},
 };
 
 pub(super) struct Exchanges {
     set_up: Box<dyn SetUp>,
-    is_new: bool,
     neighbours: usize,
     /// How many exchanges the block has opened, and whether it awaits the answers to the last.
     opened: u16,
@@ -23,25 +22,13 @@ pub(super) struct Exchanges {
 
 impl Exchanges {
     pub fn new(set_up: Box<dyn SetUp>, patch: &Patch) -> Self {
-        Self {
-            set_up,
-            is_new: true,
-            neighbours: patch.neighbours.len(),
-            opened: 0,
-            is_awaiting: false,
-            heard: BTreeMap::new(),
-        }
+        Self { set_up, neighbours: patch.neighbours.len(), opened: 0, is_awaiting: false, heard: BTreeMap::new() }
     }
 
     pub fn receive(&mut self, exchange: u16, neighbour: usize, message: Bytes) {
         if exchange >= self.opened - u16::from(self.is_awaiting) {
             self.heard.entry(exchange).or_default().insert(neighbour, message);
         }
-    }
-
-    /// Yields them only once.
-    pub fn foreseen_points(&mut self) -> Option<Vec<CoarsePoint>> {
-        std::mem::take(&mut self.is_new).then(|| self.set_up.foreseen_points()).flatten()
     }
 
     pub fn can_advance(&self) -> bool {

@@ -14,7 +14,7 @@ use freewheel_numerics::Csr;
 use interim::Interim;
 
 use super::{
-    CLAIMS, PART,
+    PART,
     circle::{Circle, Contact},
     sketch::SketchedMatrix,
 };
@@ -116,12 +116,6 @@ impl TieredBlock {
         for (i, neighbour) in self.patch.neighbours.iter().enumerate() {
             let guess = guess_for(&self.patch, i, self.run.start.guess.as_deref());
             publish.push(Update::values(neighbour.block.into(), GUESS, guess));
-        }
-        if let Stage::SettingUp(exchanges) = &mut self.stage
-            && let Some(mut points) = exchanges.foreseen_points()
-        {
-            points.retain(|point| point.owner != self.patch.block);
-            publish.push(Update { peer: self.parent().unit, channel: CLAIMS, payload: Payload::encode(&points) });
         }
         self.run.has_opened = true;
     }

@@ -7,12 +7,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
+use freewheel_model::Layout;
 use freewheel_numerics::algebraic::thinned;
 
 use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Summit, union::Union};
 use crate::{
     Channel, Payload, UnitId, Update,
-    hierarchy::{CoarsePart, CoarsePoint},
+    hierarchy::{CoarsePart, CoarsePoint, network},
     tiers::{CLAIMS, PART, Tree, sketch::Sketch},
 };
 
@@ -21,6 +22,8 @@ pub(super) struct Assembly {
     tree: Tree,
     is_symmetric: bool,
     is_nonlinear: bool,
+    /// Whether the blocks' shares need a [dead band](super::dead_band).
+    is_noisy: bool,
     /// The children, and then the parent or the other tops.
     contacts: Vec<Source>,
     children: usize,
@@ -56,12 +59,23 @@ impl Assembly {
         id: UnitId,
         tree: Tree,
         contacts: impl Iterator<Item = UnitId>,
-        is_symmetric: bool,
+        layout: &Layout,
         is_nonlinear: bool,
     ) -> Self {
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
-        Self { id, tree, is_symmetric, is_nonlinear, contacts, children, post: Vec::new(), stage: Stage::Claiming }
+        let (is_symmetric, is_noisy) = (layout.symmetric, layout.nonlinear.is_some() || !network::suits(layout));
+        Self {
+            id,
+            tree,
+            is_symmetric,
+            is_nonlinear,
+            is_noisy,
+            contacts,
+            children,
+            post: Vec::new(),
+            stage: Stage::Claiming,
+        }
     }
 
     pub fn receive(&mut self, contact: usize, channel: Channel, message: Bytes) {
@@ -119,7 +133,7 @@ impl Assembly {
             };
             source.part =
                 part.filter(|part| part.entries.iter().all(|&(i, j, _)| (i.max(j) as usize) < part.points.len()));
-            // A block that could not foresee its claims makes them with its part.
+            // A block makes its claims with its part.
             if let (Some(block), Some(part), None) = (source.unit.block(), &source.part, &source.claims) {
                 source.claims = Some(part.points.iter().filter(|point| point.owner != block).copied().collect());
             }
@@ -172,7 +186,8 @@ impl Assembly {
         publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
         let sketch = sketch.expand();
         let is_top = self.tree.parent(self.id).is_none();
-        let solver = Solver::new(Parts::new(children, self.is_nonlinear), condensation, &sketch.entries, is_top);
+        let solver =
+            Solver::new(Parts::new(children, self.is_nonlinear), condensation, &sketch.entries, is_top, self.is_noisy);
         if is_top {
             self.stage = Stage::Summing(sketch);
         }

@@ -7,6 +7,9 @@
 //! How large the rounding is depends on rows that only the blocks see, so the band follows the share's own jitter. While
 //! the share is held, whatever was not noise dies away, and the band narrows to the noise alone. It is held whole or not
 //! at all: holding one end of a flow and not the other would itself be water from nowhere.
+//!
+//! Blocks that take their residuals as [water balances](freewheel_numerics::CsrView::outflow) have no such noise, and get no
+//! band. It would hold a share that is still improving, and so be their floor itself.
 
 use freewheel_model::Slab;
 

@@ -79,8 +79,7 @@ impl UpperUnit {
             tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
         let inbound = if parent.is_some() { Channel::Coarse } else { Channel::Share };
         contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
-        let assembly =
-            Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout.symmetric, is_nonlinear));
+        let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout, is_nonlinear));
         let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric, is_nonlinear));
         Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
     }

@@ -24,35 +24,45 @@ pub(super) struct Solver {
     interior: Option<Interior>,
     /// A value for each of the children's points.
     pub u: Vec<f64>,
-    dead_band: DeadBand,
+    dead_band: Option<DeadBand>,
     /// A band on the children's shares, for a top that is alone. Its free points magnify their rounding too, and two blocks
     /// that share a lens of gravel seldom hold the same draw.
     inner_band: Option<DeadBand>,
 }
 
 impl Solver {
-    pub fn new(children: Parts, mut condensation: Condensation, sketch: &Entries, is_top: bool) -> Self {
+    /// `is_noisy` says that the blocks' shares are rounded in proportion to their heads.
+    pub fn new(
+        children: Parts,
+        mut condensation: Condensation,
+        sketch: &Entries,
+        is_top: bool,
+        is_noisy: bool,
+    ) -> Self {
         let (points, kept) = (children.union.points.len(), condensation.kept().len());
         let sketch = Csr::from_triplets(kept, kept, sketch.iter().copied());
         let interior = (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept()));
         let sketch = Balance::new(sketch);
-        let dead_band = DeadBand::new(condensation.gathered_diagonals(points), FADING);
-        let inner_band = condensation.is_whole().then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
+        let dead_band = is_noisy.then(|| DeadBand::new(condensation.gathered_diagonals(points), FADING));
+        let inner_band =
+            (is_noisy && condensation.is_whole()).then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
         Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch, interior }
     }
 
     /// The solver for the children's revised parts, with the same `u`, and its sketch.
     pub fn revised(self) -> (Self, SketchedMatrix) {
-        let Self { children, mut condensation, interior, u, .. } = self;
+        let Self { children, mut condensation, interior, u, dead_band, .. } = self;
         let sketch = SketchedMatrix::new(&thinned(condensation.revise(children.matrix()).view()), true);
-        (Self { u, ..Self::new(children, condensation, &sketch.entries(), interior.is_none()) }, sketch)
+        (
+            Self { u, ..Self::new(children, condensation, &sketch.entries(), interior.is_none(), dead_band.is_some()) },
+            sketch,
+        )
     }
 
     pub fn begin(&mut self) {
         self.u.fill(0.0);
         self.children.begin();
-        self.dead_band.begin();
-        self.inner_band.iter_mut().for_each(DeadBand::begin);
+        self.dead_band.iter_mut().chain(&mut self.inner_band).for_each(DeadBand::begin);
     }
 
     /// Returns this unit's share, and the squared residual on its free points.
@@ -65,7 +75,8 @@ impl Solver {
         let kept = self.condensation.at_kept(&self.u);
         let whole = self.join(&residual, &kept);
         let share = if self.children.is_nonlinear() { [&residual[..], &kept].concat().into() } else { whole.clone() };
-        (self.dead_band.pass(whole, &kept, share), residual_squared)
+        let Some(band) = &mut self.dead_band else { return (share, residual_squared) };
+        (band.pass(whole, &kept, share), residual_squared)
     }
 
     fn join(&self, residual: &[f64], kept: &[f64]) -> Slab<f64> {

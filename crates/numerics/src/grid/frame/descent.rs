@@ -37,8 +37,14 @@ impl<const N: usize> Choices<N> {
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
         for depth in 0..shape.depth() {
             let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
-            let on_lines = Vec::from_iter(origins.iter().map(|&i| self.on_lines[i as usize]));
-            let keep = self.stays.get(depth).map_or(Keep::AtLeast(&on_lines), |stays| Keep::Only(stays));
+            let on_lines;
+            let keep = match self.stays.get(depth) {
+                Some(stays) => Keep::Only(stays),
+                None => {
+                    on_lines = Vec::from_iter(origins.iter().map(|&i| self.on_lines[i as usize]));
+                    Keep::AtLeast(&on_lines)
+                }
+            };
             let coarsening = coarsen(a, present, shape, keep);
             if self.stays.len() == depth {
                 self.stays.push(vec![false; a.len()]);
