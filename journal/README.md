@@ -30,6 +30,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
+| [several-solutions.md](several-solutions.md) | Cells that balance both wet and dry, and how the tiers end at the solution that MODFLOW finds |
 | [hard-aquifers.md](hard-aquifers.md) | 2,000 random aquifers, and a last resort that settles them |
 | [flows.md](flows.md) | Transport, on a coarse level of aggregates |
 | [pagerank.md](pagerank.md) | Graphs with no short cuts, against the power iteration |

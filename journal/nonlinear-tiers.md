@@ -81,9 +81,7 @@ centre at the floor gives 6e-5 m, and the rough one missed a millimetre. So the 
 
 ## Another solution of Freyberg
 
-With cells that dry, the standard formulation has several solutions. On Freyberg's model the tiers certified one that is 10 m from MODFLOW's in one place,
-and in which no fence can stand. We believe that an early cycle undershoots near a well, and the pointwise solve then dries its cell for good. Newton's steps come
-down from above and find MODFLOW's. So a grid of one block, which has no barrier to avoid, keeps them. On larger ones the risk remains, and upstream weighting removes it.
+The tiers first certified a solution of Freyberg's model with one well dry, 10 m from MODFLOW's. [Another page](several-solutions.md) has the cause and the cure.
 
 ## One block held still
 

@@ -92,9 +92,7 @@ impl Method {
         if is_large_flow || contracts(layout) {
             bolder.reverse();
         }
-        // One block has no barrier to avoid, and Newton's accurate steps are less likely to dry a cell that could stay wet.
-        let is_one_run = layout.nonlinear.is_some() && layout.blocks.len() > 1;
-        let nonlinear = grid.filter(|_| is_one_run).map(|_| Method::NonlinearTiers);
+        let nonlinear = grid.filter(|_| layout.nonlinear.is_some()).map(|_| Method::NonlinearTiers);
         [nonlinear, grid, flow]
             .into_iter()
             .chain(bolder)

@@ -7,7 +7,7 @@ use freewheel_model::{
     Gallery, Parts, SiteShare,
     kind::{Kind, Nonlinear, Rounded, Row, Terms},
 };
-use rehearsal::{Fleet, Rehearsal, basin, block};
+use rehearsal::{Fleet, Rehearsal, basin, block, survives_any_losses};
 
 const METHOD: Method = Method::NonlinearTiers;
 /// A sweep of a worker takes about a quarter of the delay between sites.
@@ -114,17 +114,7 @@ fn successors_do_not_throw_the_others_back() {
 
 #[test]
 fn any_units_may_be_lost_together_at_any_time() {
-    let parts = wetland(48, 6, 0);
-    let all: Vec<UnitId> = METHOD.roles(&parts.layout).iter().map(|role| role.unit).collect();
-    for trial in 0..24_u32 {
-        let chosen = if trial % 4 == 0 { u32::MAX } else { trial.wrapping_mul(0x9E37_79B9) >> 16 };
-        let lost: Vec<UnitId> = (0..).zip(&all).filter(|(i, _)| chosen >> i & 1 == 1).map(|(_, &id)| id).collect();
-        let mut rehearsal = Rehearsal::new(&parts, METHOD, FLEET);
-        rehearsal.run_for(0.03 * f64::from(trial));
-        rehearsal.lose(&lost, 0.1);
-        let outcome = rehearsal.solve(1e-6, 8.0);
-        assert!(outcome.residual <= 1e-6, "trial {trial}, losing {lost:?}: {outcome:?}");
-    }
+    survives_any_losses(&wetland(48, 6, 0), METHOD, FLEET, 24, 1e-6);
 }
 
 #[test]

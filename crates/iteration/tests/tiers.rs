@@ -4,7 +4,7 @@ mod rehearsal;
 
 use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
 use freewheel_model::{Gallery, Layout, Parts, SiteShare};
-use rehearsal::{Fleet, Rehearsal, basin, block, line};
+use rehearsal::{Fleet, Rehearsal, basin, block, line, survives_any_losses};
 
 const TIERED: [Method; 2] = [Method::GridTiers, Method::Tiers];
 /// A sweep of a worker takes about a quarter of the delay between sites, as it does in the nightly solve.
@@ -123,16 +123,7 @@ fn successors_do_not_throw_the_others_back() {
 fn any_units_may_be_lost_together_at_any_time() {
     let parts = basin(48, 6);
     for method in TIERED {
-        let all: Vec<UnitId> = method.roles(&parts.layout).iter().map(|role| role.unit).collect();
-        for trial in 0..16_u32 {
-            let chosen = if trial % 4 == 0 { u32::MAX } else { trial.wrapping_mul(0x9E37_79B9) >> 16 };
-            let lost: Vec<UnitId> = (0..).zip(&all).filter(|(i, _)| chosen >> i & 1 == 1).map(|(_, &id)| id).collect();
-            let mut rehearsal = Rehearsal::new(&parts, method, FLEET);
-            rehearsal.run_for(0.03 * f64::from(trial));
-            rehearsal.lose(&lost, 0.1);
-            let outcome = rehearsal.solve(1e-8, 8.0);
-            assert!(outcome.residual <= 1e-8, "{method}, trial {trial}, losing {lost:?}: {outcome:?}");
-        }
+        survives_any_losses(&parts, method, FLEET, 16, 1e-8);
     }
 }
 

@@ -7,6 +7,7 @@
 
 mod events;
 mod links;
+mod losses;
 mod member;
 mod outcome;
 mod systems;
@@ -17,6 +18,7 @@ use events::Event;
 use freewheel_iteration::{Channel, Method, Payload, Start, Unit, UnitId};
 use freewheel_model::{Layout, Parts, Patch, Slab};
 use links::{Edge, Links};
+pub use losses::survives_any_losses;
 pub use member::Member;
 pub use outcome::Outcome;
 pub use systems::{basin, block, line, transport};

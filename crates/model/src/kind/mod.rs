@@ -101,6 +101,12 @@ pub trait Kind: Sync {
         to
     }
 
+    /// For a row that may have several roots in its own unknown, of which the highest is wanted. If that unknown is where a
+    /// lower one would be, returns a value to try: if `fᵢ` falls short of `bᵢ` there, a higher root lies above it.
+    fn trial_for_higher_root(&self, _row: Row, _x: &[f64]) -> Option<f64> {
+        None
+    }
+
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.
     fn relax(&self, row: Row, rhs: f64, x: &[f64], room: &mut [f64]) -> (f64, f64) {
         let (from, residual) = (x[row.own], rhs - self.linearise(row, x, room));

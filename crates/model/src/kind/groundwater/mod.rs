@@ -8,6 +8,7 @@
 mod derivatives;
 mod leeway;
 mod term;
+mod wetting;
 
 use std::ops::Range;
 
@@ -276,6 +277,10 @@ impl Kind for Groundwater {
             Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } => f64::NEG_INFINITY,
         };
         Term::all(row).map(level).filter(|level| level.is_finite()).reduce(f64::max).unwrap_or(0.0)
+    }
+
+    fn trial_for_higher_root(&self, row: Row, x: &[f64]) -> Option<f64> {
+        wetting::trial_head(row, x)
     }
 
     fn restrain(&self, row: Row, from: f64, to: f64) -> f64 {

@@ -6,6 +6,7 @@
 //! This is close to truncated nonsmooth Newton multigrid (Gräser and Kornhuber, 2009).
 
 mod lag;
+mod roots;
 mod sites;
 mod staleness;
 mod tangents;

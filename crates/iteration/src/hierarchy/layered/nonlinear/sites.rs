@@ -215,6 +215,19 @@ impl Equations<'_> {
         self.kind.relax(row, self.b[site.point as usize], &site.unknowns(x)[..entries], &mut room[..entries]).0
     }
 
+    pub fn is_in_doubt(&self, site: &Site, x: &[f64]) -> bool {
+        let row = self.row(site);
+        self.kind.trial_for_higher_root(row, &site.unknowns(x)[..row.entries.len()]).is_some()
+    }
+
+    /// A value from which relaxing would take the row to a higher root, if it has one.
+    pub fn under_higher_root(&self, site: &Site, x: &[f64]) -> Option<f64> {
+        let (row, mut near) = (self.row(site), site.unknowns(x));
+        let near = &mut near[..row.entries.len()];
+        near[row.own] = self.kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
+        (self.kind.value(row, near).value() < self.b[site.point as usize]).then_some(near[row.own])
+    }
+
     pub fn restrain(&self, site: &Site, from: f64, to: f64) -> f64 {
         self.kind.restrain(self.row(site), from, to)
     }

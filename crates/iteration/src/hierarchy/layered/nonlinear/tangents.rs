@@ -9,6 +9,7 @@ use std::ops::Range;
 use freewheel_numerics::grid::Amendment;
 
 use super::{
+    roots::Doubts,
     sites::{Equations, Site, Sites, Slopes, Zone},
     staleness::Staleness,
 };
@@ -23,6 +24,7 @@ pub(super) struct Tangents {
     slopes: Vec<Slopes>,
     pub ground: Staleness,
     pub links: Staleness,
+    doubts: Doubts,
 }
 
 /// All that a sweep reads of a row that it leaves alone.
@@ -54,22 +56,31 @@ impl Tangents {
         let equations = sites.equations(&[]);
         let slopes = Vec::from_iter(sites.all.iter().map(|site| equations.at_set_up(site)));
         let (ground, links) = (staleness(&sites, &slopes, Slopes::hold), staleness(&sites, &slopes, |it| it.links));
-        Self { anchors: sites.all.iter().map(anchor).collect(), sites, slopes, ground, links }
+        Self {
+            anchors: sites.all.iter().map(anchor).collect(),
+            sites,
+            slopes,
+            ground,
+            links,
+            doubts: Doubts::default(),
+        }
     }
 
     fn pass<'a, 'b>(&'a mut self, b: &'a [f64], frame: &'a mut Amendment<'b>) -> Pass<'a, 'b> {
-        let Self { sites, anchors, slopes, ground, links } = self;
+        let Self { sites, anchors, slopes, ground, links, .. } = self;
         Pass { sites, equations: sites.equations(b), anchors, slopes, ground, links, frame }
     }
 
     /// Takes every row where it stands, with no regard to where it was.
     pub fn begin(&mut self, b: &[f64], frame: &mut Amendment) {
         self.anchors.iter_mut().for_each(|anchor| anchor.leeway = 0.0..0.0);
+        self.doubts = Doubts::default();
         self.take_all(b, frame);
     }
 
     /// Solves each row that has left its leeway against its neighbours, and notes which rows are then due.
     pub fn follow_switches(&mut self, b: &[f64], frame: &mut Amendment) {
+        let mut doubts = std::mem::take(&mut self.doubts);
         let (mut pass, mut strays) = (self.pass(b, frame), Vec::new());
         for (k, anchor) in pass.anchors.iter_mut().enumerate() {
             let has_strayed = !anchor.leeway.contains(&pass.frame.x[anchor.slot as usize]);
@@ -79,6 +90,10 @@ impl Tangents {
         }
         strays.iter().for_each(|&k| pass.restrain(k));
         strays.iter().for_each(|&k| pass.solve(k));
+        strays.retain(|&k| pass.equations.is_in_doubt(&pass.sites.all[k], pass.frame.x));
+        strays.iter().for_each(|&k| doubts.note(k));
+        doubts.retry(|k| pass.rise_to_higher_root(k));
+        self.doubts = doubts;
     }
 
     /// The norm of how far the unknowns of the rows that are not due have moved since those were taken.
@@ -166,6 +181,13 @@ impl Pass<'_, '_> {
                 break;
             }
         }
+    }
+
+    fn rise_to_higher_root(&mut self, k: usize) -> bool {
+        let Some(to) = self.equations.under_higher_root(&self.sites.all[k], self.frame.x) else { return false };
+        self.shift(k, to);
+        self.solve(k);
+        true
     }
 
     /// Moves one unknown. The linear rows beside it follow at once, and those with terms are then due.

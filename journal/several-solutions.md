@@ -1,0 +1,36 @@
+# A right certificate for the wrong solution
+
+On Freyberg's model `nonlinear-tiers` certified heads that were 10 m from MODFLOW's in one pumped cell. Both vectors solve the equations. Under the
+standard formulation a face's conductance is a harmonic mean of two wet thicknesses, so the inflow to a cell first rises as its head falls, and
+then drops to nothing. A pumped cell therefore has three balances: wet, dry with its well failed, and an unstable one between. MODFLOW comes
+down from above in accurate steps, and finds the first. We take one rough cycle for each linearisation. It can undershoot past the unstable balance, and the
+cell then dries for good. For a day, grids of one block were simply kept on Newton's steps, which mended nothing on larger ones.
+
+## A test that can fail
+
+One model was too little to go by. `tests/test_several_solutions.py` draws thin valleys with twelve wells, finds by bisection the most that they
+can pump with no cell dry, and takes the heads from a Picard iteration in SciPy. Ten valleys, each in 1, 4 and 9 blocks:
+
+| Part of the most that can be pumped | Newton's steps | The tiers, before | **The tiers, now** |
+| --- | --- | --- | --- |
+| 0.7 | 30 agree | 30 agree | **30 agree** |
+| 0.9 | 30 agree | 24 agree, 4 are drier, 2 stall | **30 agree** |
+| 0.98 | 30 agree | 10 agree, 15 are drier, 5 stall | **30 agree** |
+
+The median number of sweeps went from 37 to 43.
+
+## The options
+
+1. **Shorter steps, so that nothing undershoots.** At 0.98 the wet and the unstable balance are so close that no step is short enough, and every model would pay. Not built.
+2. **Hold cells wet until the block is calm.** A held cell keeps a residual, so the block is never calm. Not built.
+3. **Let the cell dry, and ask at every sweep whether it could be wet.** The kind names one head to try, where the inflow is greatest. If the cell
+   would still gain water there, it has a higher root, and moves to it. This does not depend on how bad the undershoot was, and costs nothing where no cell dries.
+
+We built the third. A well that has failed for good reason also passes that test, because its neighbours have recovered, and would start and stop for
+ever, as cells do under MODFLOW's rewetting. So a row has three chances in a run. Eight gave the same answers.
+
+## What is left
+
+When wells really ask too much, some must fail, and which of them is a matter of chance. Two blocks that overlap can then disagree about a cell, and the run stalls:
+in 30 of 60 runs at 1.5 and 4 times the most, against 25 before, and never in one block. The job then steps down to Newton's steps, whose origin all blocks share, and is certified.
+Upstream weighting has one solution, and none of this.
