@@ -29,9 +29,9 @@ type Files = Option<&'static [&'static str]>;
 fn save_terms(model: Gallery, changes: impl Iterator<Item = (usize, f64)>, folder: &Path) -> Files {
     let system = model.system(1).unwrap();
     let terms = system.terms().unwrap().clone();
-    let mut numbers = terms.numbers.to_vec();
-    changes.for_each(|(at, number)| numbers[at % terms.numbers.len()] = number);
-    system.with_terms(Terms { numbers: numbers.into(), ..terms }).ok()?.save(folder).unwrap();
+    let mut numbers = terms.listed().numbers.to_vec();
+    changes.for_each(|(at, number)| numbers[at % terms.listed().numbers.len()] = number);
+    system.with_terms(Terms::new(terms.kind, terms.listed().starts.clone(), numbers)).ok()?.save(folder).unwrap();
     Some(&["terms.npz"])
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{BlockId, Hash, Neighbour, Slab};
+use freewheel_model::{BlockId, Equation, Hash, Neighbour, Slab};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -75,11 +75,11 @@ impl Weighed {
     pub fn new(equations: Equations) -> Self {
         let patch = &equations.patch;
         let (mut of_rows, mut column_sums) = (Dominance::default(), vec![0.0; patch.within[1] as usize]);
-        let mut rows = patch.cursor();
+        let mut rows = patch.equations();
         for (row, diagonal) in patch.diagonals().take(patch.own_rows()).enumerate() {
-            let ((columns, entries), mut sum) = (rows.row(row), 0.0);
+            let (Equation { columns, entries, nonlinear }, mut sum) = (rows.at(row), 0.0);
             of_rows.diagonal_sum += diagonal.abs();
-            if let Some((kind, equation)) = patch.nonlinear_row(row) {
+            if let Some((kind, equation)) = nonlinear {
                 let margin = (kind.margin(equation).max(0.0) / diagonal.abs()).min(1.0);
                 raise(&mut of_rows.row_ratio, 1.0 - margin + 2.0 * f64::EPSILON);
                 of_rows.is_nonlinear = true;

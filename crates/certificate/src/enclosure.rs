@@ -127,14 +127,16 @@ impl Fencing {
         let (rows, sign, mut near) =
             (Rows::new(&equations.patch, &self.true_rhs, own, outside), self.side.sign(), Vec::new());
         let mut standing = Standing { failing_rows: 0, gap: 0.0, reach: f64::MAX, least_reaching_row: 0 };
+        let mut cursor = equations.patch.equations();
         for (point, centre) in self.centre.iter().enumerate() {
-            let row = rows.any(point, &mut near);
+            let equation = cursor.at(point);
+            let row = rows.any(point, equation, &mut near);
             // A difference has the right sign however it is rounded, and NaN fails both tests.
             let gap = sign * (row.value - centre);
             standing.merge(Standing {
                 failing_rows: u64::from(!(gap >= 0.0 && -sign * row.residual > row.rounding)),
                 gap: gap.next_up(),
-                reach: rows.reach(point, &mut near).max(0.0),
+                reach: rows.reach(point, equation, &mut near).max(0.0),
                 least_reaching_row: row.id,
             });
         }

@@ -9,7 +9,7 @@
 //!
 //! The flows set a limit, so each is counted at the least size that its rounding allows.
 
-use freewheel_model::{Patch, kind::Rounded};
+use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
 use crate::{Equations, norm::SumOfSquares, sums::raise};
@@ -31,10 +31,10 @@ pub(crate) struct FlowSums {
 impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
-        let (mut sums, mut level, mut rows) = (Self::default(), Vec::new(), patch.cursor());
+        let (mut sums, mut level, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
-            let (_, entries) = rows.row(point);
-            let flow = match patch.nonlinear_row(point) {
+            let Equation { entries, nonlinear, .. } = rows.at(point);
+            let flow = match nonlinear {
                 None => linear_flow(entries, rhs, head),
                 Some((kind, row)) => {
                     level.clear();

@@ -10,7 +10,7 @@ use crate::{
     enclosure::Fencing,
     flows::FlowSums,
     ownership::{Ownership, Territory},
-    rows::Rows,
+    rows::{Rows, residual_of_zero},
     tailoring::Tailoring,
 };
 
@@ -54,8 +54,12 @@ impl Equations {
 
     /// This block's part of `‖b − f(0)‖²`.
     pub fn rhs_squared(&self) -> f64 {
-        let (own, mut room) = (self.rhs[..self.patch.own_rows()].iter().enumerate(), Vec::new());
-        own.map(|(row, b)| (b - self.patch.value_at_zero(row, &mut room).value()).powi(2)).sum()
+        let (mut equations, mut room) = (self.patch.equations(), Vec::new());
+        let of_zero = |(row, &b): (usize, &f64)| {
+            let nonlinear = self.patch.has_terms(row).then(|| equations.at(row).nonlinear).flatten();
+            nonlinear.map_or(b, |nonlinear| residual_of_zero(b, nonlinear, &mut room).value())
+        };
+        self.rhs[..self.patch.own_rows()].iter().enumerate().map(of_zero).map(|residual| residual * residual).sum()
     }
 }
 

@@ -1,6 +1,9 @@
 //! The residual of each of a block's rows, with a bound on its rounding.
 
-use freewheel_model::{Patch, kind::Rounded};
+use freewheel_model::{
+    Equation, Patch,
+    kind::{self, Kind, Rounded},
+};
 
 use crate::sums::{Row, Sums};
 
@@ -31,22 +34,26 @@ impl<'a> Rows<'a> {
                 sums.include(self.linear(row, cursor.row(row)));
             }
         } else {
+            let mut equations = self.patch.equations();
             for row in rows {
-                sums.include(self.any(row, &mut near));
+                sums.include(self.any(row, equations.at(row), &mut near));
             }
         }
         sums
     }
 
     /// `near` is room to work in.
-    pub fn any(&self, row: usize, near: &mut Vec<f64>) -> Row {
-        self.nonlinear(row, near).unwrap_or_else(|| self.linear(row, self.patch.row(row)))
+    #[inline(always)]
+    pub fn any(&self, row: usize, equation: Equation, near: &mut Vec<f64>) -> Row {
+        match equation.nonlinear {
+            Some(nonlinear) => self.nonlinear(row, equation.columns, nonlinear, near),
+            None => self.linear(row, (equation.columns, equation.entries)),
+        }
     }
 
-    /// See [`Kind::reach`](freewheel_model::kind::Kind::reach).
-    pub fn reach(&self, row: usize, near: &mut Vec<f64>) -> f64 {
-        let (columns, entries) = self.patch.row(row);
-        let Some((kind, equation)) = self.patch.nonlinear_row(row) else {
+    /// See [`Kind::reach`].
+    pub fn reach(&self, row: usize, Equation { columns, entries, nonlinear }: Equation, near: &mut Vec<f64>) -> f64 {
+        let Some((kind, equation)) = nonlinear else {
             let never_rises = columns.iter().zip(entries).all(|(&j, &entry)| j as usize == row || entry <= 0.0);
             return if never_rises { f64::INFINITY } else { 0.0 };
         };
@@ -80,21 +87,33 @@ impl<'a> Rows<'a> {
     }
 
     /// It has `b − f(x)`, and the residual of zero in the place of `b`.
-    fn nonlinear(&self, row: usize, near: &mut Vec<f64>) -> Option<Row> {
-        let (kind, equation) = self.patch.nonlinear_row(row)?;
-        let of_zero = Rounded::exact(self.rhs[row]) - self.patch.value_at_zero(row, near);
+    fn nonlinear(
+        &self,
+        row: usize,
+        columns: &[u32],
+        (kind, equation): (&dyn Kind, kind::Row),
+        near: &mut Vec<f64>,
+    ) -> Row {
+        let of_zero = residual_of_zero(self.rhs[row], (kind, equation), near);
         near.clear();
-        near.extend(self.patch.row(row).0.iter().map(|&column| self.x(column)));
+        near.extend(columns.iter().map(|&column| self.x(column)));
         // A kind might overlook a NaN, as `max` does.
         let is_finite = near.iter().all(|value| value.is_finite());
         let residual = Rounded::exact(if is_finite { self.rhs[row] } else { f64::NAN }) - kind.value(equation, near);
-        Some(Row {
+        Row {
             id: self.ids[row],
             rhs: of_zero.least_size(),
             value: self.own[row],
             diagonal: equation.entries[equation.own],
             residual: residual.value(),
             rounding: residual.error(),
-        })
+        }
     }
+}
+
+/// `bᵢ − fᵢ(0)`, which takes the place of `bᵢ` in a report.
+pub(crate) fn residual_of_zero(rhs: f64, (kind, row): (&dyn Kind, kind::Row), room: &mut Vec<f64>) -> Rounded {
+    room.clear();
+    room.resize(row.entries.len(), 0.0);
+    Rounded::exact(rhs) - kind.value(row, room)
 }

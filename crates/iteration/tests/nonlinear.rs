@@ -47,6 +47,13 @@ fn switches_cost_less_than_twice_the_sweeps_of_a_linear_solve() {
 }
 
 #[test]
+fn they_expand_neither_a_tiles_stencils_nor_its_terms() {
+    let parts = wetland(64, 4, 0);
+    solved_to(1e-6, &parts);
+    assert!(!parts.patches.iter().any(|it| it.entries.is_expanded() || it.terms.as_ref().unwrap().is_expanded()));
+}
+
+#[test]
 fn another_night_needs_no_set_up_with_or_without_the_last_nights_heads() {
     let mut rehearsal = solved_to(1e-6, &wetland(96, 12, 0));
     let (heads, rhs) = (rehearsal.values(), wetland(96, 12, 1).rhs);

@@ -9,8 +9,8 @@ use freewheel_model::{
     BlockId, Layout, Patch, Result, Slab, Tile, TilePoints,
     groundwater::Reservoir,
     kind::{
-        Terms,
-        groundwater::{Extent, Term},
+        Folding,
+        groundwater::{Extent, Groundwater, Term},
     },
 };
 use serde::{Deserialize, Serialize};
@@ -142,20 +142,23 @@ impl Intake {
         let patch = Patch::decode(rows)?;
         let lone =
             || invalid!("a new well pumps from a water table one cell wide; load the model again with that well");
-        let (mut starts, mut numbers, mut pumps) = (vec![0], Vec::new(), night.pumps.iter().peekable());
+        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater));
+        let mut pumps = night.pumps.iter().peekable();
         for point in 0..patch.stored_rows() {
-            let terms = patch.nonlinear_row(point).into_iter().flat_map(|(_, row)| Term::all(row));
-            let mut has_extent = false;
-            for term in terms.filter(|term| !matches!(term, Term::Well { .. })) {
-                has_extent |= matches!(term, Term::Cell(_));
-                term.write(&mut numbers);
-            }
-            while let Some(&(_, rate)) = pumps.next_if(|&&(at, _)| at as usize == point) {
-                has_extent.then_some(Term::Well { rate }).ok_or_else(lone)?.write(&mut numbers);
-            }
-            starts.push(numbers.len() as u64);
+            let given = equations.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));
+            terms.push(|numbers| -> Result<()> {
+                let mut has_extent = false;
+                for term in given.filter(|term| !matches!(term, Term::Well { .. })) {
+                    has_extent |= matches!(term, Term::Cell(_));
+                    term.write(numbers);
+                }
+                while let Some(&(_, rate)) = pumps.next_if(|&&(at, _)| at as usize == point) {
+                    has_extent.then_some(Term::Well { rate }).ok_or_else(lone)?.write(numbers);
+                }
+                Ok(())
+            })?;
         }
-        let terms = patch.terms.as_ref().map(|it| Terms { starts: starts.into(), numbers: numbers.into(), ..*it });
+        let terms = patch.terms.is_some().then(|| terms.finish());
         Ok(Self { pumps: night.pumps.clone(), ..self.clone() }.stored_with(&Patch { terms, ..patch }))
     }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freewheel_model::{
     BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile, TilePoints,
     groundwater::Balance,
-    kind::{Terms, groundwater::Groundwater},
+    kind::{Folding, groundwater::Groundwater},
 };
 
 use crate::{Aquifer, Intake, active, ground::Ground, intake::Role, invalid, store::Field};
@@ -89,25 +89,21 @@ impl<'a> Window<'a> {
 
     fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Balance)) -> Result<(Patch, Slab<f64>)> {
         let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
-        let (mut rhs, mut starts, mut numbers) = (Vec::with_capacity(self.points.stored_rows()), vec![0], Vec::new());
+        let (mut rhs, mut terms) = (Vec::with_capacity(self.points.stored_rows()), Folding::new(&Groundwater));
         let patch = self.points.patch(|row, column, layer| {
             let mut stencil = [0.0; 7];
             if flaw.is_ok() {
                 flaw = self.balance([row, column, layer], &mut balance).map(|made| stencil = made);
             }
             tell([row, column, layer], rhs.len(), &balance);
-            rhs.push(balance.write(&mut numbers));
-            if self.layout.nonlinear.is_some() {
-                starts.push(numbers.len() as u64);
-            }
+            rhs.push(terms.push(|numbers| balance.write(numbers)));
             stencil
         });
         flaw?;
-        if self.layout.nonlinear.is_none() && !numbers.is_empty() {
+        if self.layout.nonlinear.is_none() && !terms.is_linear() {
             return Err(invalid!("the model has changed since it was loaded"));
         }
-        let terms = Terms { kind: &Groundwater, starts: starts.into(), numbers: numbers.into() };
-        Ok((Patch { terms: self.layout.nonlinear.is_some().then_some(terms), ..patch }, rhs.into()))
+        Ok((Patch { terms: self.layout.nonlinear.is_some().then(|| terms.finish()), ..patch }, rhs.into()))
     }
 
     fn role(&self, cell: Cell, balance: &Balance) -> Role {

@@ -52,7 +52,10 @@ pub use layout::{BlockId, BlockInfo, Forcing, Layout, Origin};
 pub use lenses::has_lenses;
 pub use packing::{Packed, Trimmer};
 pub use partition::{Census, Count, Cutting, DEFAULT_OVERLAP, SiteShare, default_blocks};
-pub use patch::{Cursor, Entries, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns, TilePoints};
+pub use patch::{
+    Cursor, Entries, Equation, EquationCursor, Neighbour, Outline, Patch, Sparse, StencilColumn, StencilColumns,
+    TilePoints,
+};
 pub use remedy::Remedy;
 pub use slab::Slab;
 pub use system::System;

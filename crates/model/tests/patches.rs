@@ -3,7 +3,11 @@
 mod common;
 
 use common::{assert_faithful, box_edges, graph_system, three_sites};
-use freewheel_model::{BlockId, Cutting, Entries, Gallery, Layout, Patch, Slab, Sparse, System};
+use freewheel_model::{
+    BlockId, Cutting, Entries, Gallery, Layout, Patch, Slab, Sparse, System,
+    kind::{Terms, groundwater::Groundwater},
+    mix,
+};
 use proptest::{collection::vec, prelude::*};
 
 /// Nonsymmetric, often disconnected, with repeated entries.
@@ -81,6 +85,56 @@ fn a_symmetric_tile_is_stored_in_under_half_the_bytes_and_read_back_without_bein
         let (mut cursor, rows) = (patch.cursor(), 0..patch.stored_rows());
         assert!(rows.clone().chain(rows.rev().step_by(5)).all(|point| cursor.row(point) == sparse.row(point)));
         assert!(!patch.entries.is_expanded() && patch == sparse);
+    }
+}
+
+#[test]
+fn a_water_tables_tile_is_stored_in_under_half_the_bytes_and_read_back_without_being_expanded() {
+    let model: Gallery = "wetland:side=60".parse().unwrap();
+    let layout = model.layout(&three_sites(), Some(4)).unwrap();
+    let sparse = model.patch(&Layout { symmetric: false, ..layout.clone() }, BlockId(1));
+    let listed = |terms: &Terms| Terms::new(terms.kind, terms.listed().starts.clone(), terms.listed().numbers.clone());
+    let plain = Patch { terms: sparse.terms.as_ref().map(listed), ..sparse };
+    let bytes = model.patch(&layout, BlockId(1)).encode();
+    assert!(2 * bytes.len() < plain.encode().len(), "{} of {}", bytes.len(), plain.encode().len());
+
+    let patch = Patch::decode(bytes).unwrap();
+    patch.fits(&layout).unwrap();
+    let (mut equations, rows) = (patch.equations(), 0..patch.stored_rows());
+    for point in rows.clone().chain(rows.rev().step_by(5)) {
+        let (read, given) = (equations.at(point), plain.nonlinear_row(point));
+        assert_eq!((read.columns, read.entries), plain.row(point));
+        assert_eq!(read.nonlinear.map(|(_, row)| (row.own, row.terms)), given.map(|(_, row)| (row.own, row.terms)));
+    }
+    assert!(!patch.entries.is_expanded() && !patch.terms.as_ref().unwrap().is_expanded());
+}
+
+#[test]
+fn folding_keeps_every_bit_of_any_terms() {
+    let awkward = [0.0, -0.0, 1.0, 9.0, 10.0, -1.0, 0.1, 5e-324, f64::INFINITY, f64::NEG_INFINITY];
+    let number = |dice: u64| *awkward.get(dice as usize % 16).unwrap_or(&((dice % 90) as f64 / 7.0));
+    let given = Terms::tabulate(&Groundwater, 2000, |row, numbers| {
+        let length = [0, 1, 2, 3, 200][mix(row as u64) as usize % 5];
+        numbers.extend((0..length).map(|at| number(mix((row * 1000 + at) as u64))));
+    });
+    let folded = given.folded();
+    assert!(!folded.is_expanded());
+    assert_eq!(folded.listed().starts, given.listed().starts);
+    assert_eq!(folded.listed().numbers.bytes(), given.listed().numbers.bytes());
+}
+
+#[test]
+fn whichever_byte_of_a_tiles_folded_terms_is_changed_it_is_refused_or_they_are_sound() {
+    let model: Gallery = "wetland:side=3".parse().unwrap();
+    let patch = model.patch(&model.layout(&three_sites()[..1], Some(1)).unwrap(), BlockId(0));
+    let (bytes, linear) = (patch.encode(), Patch { terms: None, ..patch }.encode());
+    for (at, flip) in (linear.len() - 8..bytes.len()).flat_map(|at| [(at, 1), (at, 0x10), (at, 0xff)]) {
+        let mut damaged = bytes.to_vec();
+        damaged[at] ^= flip;
+        let Ok(patch) = Patch::decode(damaged.into()) else { continue };
+        for (kind, row) in (0..patch.stored_rows()).filter_map(|point| patch.nonlinear_row(point)) {
+            kind.check(row).unwrap();
+        }
     }
 }
 

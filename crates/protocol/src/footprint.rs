@@ -8,9 +8,13 @@ use freewheel_model::{BlockId, Layout};
 /// A stored row has its number, its start and its right-hand side; an entry has a column and a value.
 const ROW_BYTES: f64 = 20.0;
 const ENTRY_BYTES: f64 = 12.0;
-/// A linear, symmetric tile is stored as four numbers a cell. Most methods expand that to rows in memory.
+/// A symmetric tile is stored as four numbers a cell. Most methods expand that to rows in memory.
 const STENCIL_BYTES: f64 = 50.0;
-/// The terms of a nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
+/// A tile's terms are folded. We reckon with one water table, which takes this much in each column of cells.
+const FOLDED_COLUMN_BYTES: f64 = 240.0;
+/// The nonlinear tiers keep this much more for each such column than the linear ones do, its terms included.
+const TANGENT_COLUMN_BYTES: f64 = 700.0;
+/// The terms of any other nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
 const TERM_BYTES: f64 = 24.0;
 /// A job may have its own right-hand side, a guess, a checkpoint and a result, all at once.
 const JOB_VECTORS: f64 = 4.0;
@@ -45,14 +49,23 @@ impl<'a> Footprint<'a> {
 
     /// The same for any unit that does as much work as so many rows.
     pub fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
-        (rows * (self.row_bytes() + self.entries_per_row * working_bytes(method))) as u64
+        let (kept, working) = match self.layout.any_grid().filter(|_| method == Method::NonlinearTiers) {
+            Some(grid) => (
+                self.linear_row_bytes() + TANGENT_COLUMN_BYTES / f64::from(grid.layers),
+                working_bytes(Method::GridTiers),
+            ),
+            None => (self.row_bytes(), working_bytes(method)),
+        };
+        (rows * (kept + self.entries_per_row * working)) as u64
     }
 
     /// One copy of a block's rows and right-hand side.
     pub fn model_on_disk(self, block: BlockId) -> u64 {
         let Layout { symmetric, nonlinear, .. } = self.layout;
-        let has_stencils = *symmetric && nonlinear.is_none() && self.layout.any_grid().is_some();
-        (self.stored_rows(block) * if has_stencils { STENCIL_BYTES } else { self.row_bytes() }) as u64
+        let terms = if nonlinear.is_some() { FOLDED_COLUMN_BYTES } else { 0.0 };
+        let tiled = self.layout.any_grid().filter(|_| *symmetric);
+        let row_bytes = tiled.map_or(self.row_bytes(), |grid| STENCIL_BYTES + terms / f64::from(grid.layers));
+        (self.stored_rows(block) * row_bytes) as u64
     }
 
     /// One copy of a block of each of a job's vectors.
@@ -62,7 +75,11 @@ impl<'a> Footprint<'a> {
 
     fn row_bytes(self) -> f64 {
         let terms = if self.layout.nonlinear.is_some() { TERM_BYTES } else { 0.0 };
-        ROW_BYTES + self.entries_per_row * (ENTRY_BYTES + terms)
+        self.linear_row_bytes() + self.entries_per_row * terms
+    }
+
+    fn linear_row_bytes(self) -> f64 {
+        ROW_BYTES + self.entries_per_row * ENTRY_BYTES
     }
 
     /// Its own rows and its overlap. A block that is no tile is taken for a square of eight layers.

@@ -16,7 +16,8 @@ use crate::{Start, patches::rows_of};
 
 /// The guess for the own rows, or else where their kind would have them start.
 pub(crate) fn first_values(patch: &Patch, start: &Start) -> Vec<f64> {
-    let unguessed = |point| patch.nonlinear_row(point).map_or(0.0, |(kind, row)| kind.start(row));
+    let mut equations = patch.equations();
+    let unguessed = |point| equations.at(point).nonlinear.map_or(0.0, |(kind, row)| kind.start(row));
     start.guess.as_deref().map_or_else(|| (0..patch.own_rows()).map(unguessed).collect(), <[f64]>::to_vec)
 }
 

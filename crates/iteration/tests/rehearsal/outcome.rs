@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freewheel_model::{Patch, Slab};
+use freewheel_model::{Equation, Patch, Slab};
 use rayon::prelude::*;
 
 use super::{Member, Rehearsal};
@@ -81,11 +81,11 @@ impl Rehearsal {
                     x[here as usize] = values[other][there as usize];
                 }
             }
-            let mut rows = patch.cursor();
+            let mut rows = patch.equations();
             let mut value = |i: usize| {
-                let (columns, entries) = rows.row(i);
+                let Equation { columns, entries, nonlinear } = rows.at(i);
                 let near = columns.iter().map(|&j| x[j as usize]);
-                match patch.nonlinear_row(i) {
+                match nonlinear {
                     Some((kind, row)) => kind.value(row, &Vec::from_iter(near)).value(),
                     None => near.zip(entries).map(|(x, a)| a * x).sum(),
                 }

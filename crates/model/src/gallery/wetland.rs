@@ -11,7 +11,7 @@ use crate::{
     BlockId, Layout, Patch, Result, SiteShare, Slab,
     error::ensure,
     groundwater::{Balance, Cell, Stress},
-    kind::{Kind, Nonlinear, Terms, groundwater::Groundwater},
+    kind::{Folding, Kind, Nonlinear, groundwater::Groundwater},
     patch::TilePoints,
 };
 
@@ -63,15 +63,14 @@ impl Source for Wetland {
             (conductance, stage) => Stress::River { stage, conductance, bottom: stage - RIVER_DEPTH },
         };
 
-        let (mut balance, mut starts, mut numbers) = (Balance::default(), vec![0], Vec::new());
+        let (mut balance, mut terms) = (Balance::default(), Folding::new(&Groundwater));
         let patch = points.patch(|row, column, layer| {
             let stress = (layer == 0).then(|| outlet(window.index(row, column)));
             let stencil = assemble(&mut balance, (grid, CELL_WIDTH), [row, column, layer], ground, stress);
-            balance.write(&mut numbers);
-            starts.push(numbers.len() as u64);
+            terms.push(|numbers| balance.write(numbers));
             stencil
         });
-        Patch { terms: Some(Terms { kind: &Groundwater, starts: starts.into(), numbers: numbers.into() }), ..patch }
+        Patch { terms: Some(terms.finish()), ..patch }
     }
 
     fn rhs(&self, layout: &Layout, block: BlockId) -> Slab<f64> {

@@ -91,7 +91,7 @@ impl Unstructured {
         if numbers.is_empty() {
             return Ok(system);
         }
-        system.with_terms(Terms { kind: &Groundwater, starts: term_starts.into(), numbers: numbers.into() })
+        system.with_terms(Terms::new(&Groundwater, term_starts, numbers))
     }
 
     pub fn account(&self, heads: &[f64]) -> Result<Account> {

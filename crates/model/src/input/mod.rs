@@ -59,6 +59,9 @@ impl Input {
     pub fn patch(&self, block: BlockId) -> Result<Patch> {
         let patch = self.rows(block)?;
         let terms = self.system.terms.as_deref().map(|(terms, _)| terms.gather(&patch.ids[..patch.stored_rows()]));
+        // The methods for grids read terms as they are folded, and all others would expand them again.
+        let is_of_a_grid = self.layout.symmetric && self.layout.any_grid().is_some();
+        let terms = terms.map(|terms| if is_of_a_grid { terms.folded() } else { terms });
         Ok(Patch { remedy: self.prescription.remedy(&patch), terms, ..patch })
     }
 

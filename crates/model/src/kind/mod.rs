@@ -8,15 +8,19 @@
 //! hashes that pin the rows pin them too.
 
 pub mod decision;
+mod folded;
 pub mod groundwater;
 mod rounded;
 mod terms;
 
 use std::{ops::Range, sync::RwLock};
 
+pub(crate) use folded::Folded;
+pub use folded::Folding;
 pub use rounded::Rounded;
 use serde::{Deserialize, Serialize};
-pub use terms::Terms;
+pub(crate) use terms::Numbers;
+pub use terms::{Listed, Terms, TermsCursor};
 
 use crate::{Result, error::invalid};
 

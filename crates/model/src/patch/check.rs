@@ -48,9 +48,10 @@ impl Patch {
     fn check_terms(&self) -> Result<()> {
         let Some(terms) = &self.terms else { return Ok(()) };
         terms.check_counts(self.stored_rows())?;
-        let mut rows =
-            (0..self.stored_rows()).filter_map(|point| Some((self.ids[point], self.nonlinear_row(point)?.1)));
-        rows.try_for_each(|(id, row)| terms.check_row(id, row))
+        let (mut equations, ids) = (self.equations(), &*self.ids);
+        (0..self.stored_rows()).filter(|&point| terms.are_in(point)).try_for_each(|point| {
+            equations.at(point).nonlinear.map_or(Ok(()), |(_, row)| terms.check_row(ids[point], row))
+        })
     }
 
     fn check_remedy(&self) -> Result<()> {

@@ -9,7 +9,7 @@ use crate::Slab;
 #[derive(Clone, Debug)]
 pub enum Entries {
     Sparse(Sparse),
-    /// For a linear, symmetric tile of a grid, in two fifths of the bytes.
+    /// For a symmetric tile of a grid, in two fifths of the bytes.
     Stencils(Arc<Stencils>),
 }
 

@@ -3,8 +3,8 @@
 //! After the magic and the version come arrays, each a 64-bit count and its little-endian elements, padded with zeros
 //! to a multiple of 8 bytes: the blocks (this one, then its neighbours), `within`, `cells` (empty if there are none), then
 //! the two arrays of [`Stencils`], from which the `ids` follow, or else an empty one, `ids` and the three of [`Sparse`] rows,
-//! then each neighbour's imports and exports, the name of the kind (empty if linear) and any terms' two arrays, and any
-//! remedy's three arrays. Equal patches have equal bytes.
+//! then each neighbour's imports and exports, the name of the kind (empty if linear), the two arrays of any [`Listed`]
+//! terms or else an empty one and the three of [`Folded`] terms, and any remedy's three arrays. Equal patches have equal bytes.
 //!
 //! A stored patch may begin with an *annex*: one more array, of bytes that whoever made the patch wants kept as safely as
 //! its rows. It is no part of the equations, and neither the iteration nor the certificate reads it.
@@ -16,7 +16,7 @@ use super::stencils::{Stack, Stencils};
 use crate::{
     BlockId, Entries, Error, Layout, Neighbour, Patch, Remedy, Result, Slab, Sparse,
     error::{ensure, invalid},
-    kind::{self, Terms},
+    kind::{self, Folded, Listed, Numbers, Terms},
 };
 
 const MAGIC: &[u8; 7] = b"FWPATCH";
@@ -46,8 +46,12 @@ impl Patch {
             arrays.extend(neighbour.imports.iter().chain(&neighbour.exports).map(|points| array(points)));
         }
         match &self.terms {
-            Some(Terms { kind, starts, numbers }) => {
+            Some(Terms { kind, numbers: Numbers::Listed(Listed { starts, numbers }) }) => {
                 arrays.extend([array(kind.name().as_bytes()), array(starts), array(numbers)]);
+            }
+            Some(Terms { kind, numbers: Numbers::Folded(folded) }) => {
+                arrays.extend([array(kind.name().as_bytes()), array::<u64>(&[])]);
+                arrays.extend([array(&folded.starts), array(&folded.values), array(&folded.forms)]);
             }
             None => arrays.push(array::<u8>(&[])),
         }
@@ -114,7 +118,10 @@ impl Arrays {
         let neighbours = others.iter().map(neighbour).collect::<Option<_>>()?;
         let name = self.next::<u8>()?;
         let terms = match (!name.is_empty()).then(|| kind::named(&String::from_utf8_lossy(&name))) {
-            Some(Ok(kind)) => Some(Terms { kind, starts: self.next()?, numbers: self.next()? }),
+            Some(Ok(kind)) => match self.numbers()? {
+                Ok(numbers) => Some(Terms { kind, numbers }),
+                Err(flaw) => return Some(Err(damaged(BlockId(block), flaw))),
+            },
             Some(Err(unknown)) => return Some(Err(unknown)),
             None => None,
         };
@@ -125,6 +132,14 @@ impl Arrays {
         let patch =
             Patch { block: BlockId(block), within: within.to_vec(), ids, cells, entries, neighbours, remedy, terms };
         self.0.is_empty().then_some(Ok(patch))
+    }
+
+    fn numbers(&mut self) -> Option<Result<Numbers>> {
+        let starts = self.next::<u64>()?;
+        Some(match starts.is_empty() {
+            true => Folded::open(self.next()?, self.next()?, self.next()?).map(|it| Numbers::Folded(it.into())),
+            false => Ok(Numbers::Listed(Listed { starts, numbers: self.next()? })),
+        })
     }
 
     fn next<T: Pod + Send>(&mut self) -> Option<Slab<T>> {

@@ -3,6 +3,7 @@
 mod check;
 mod embedded;
 mod entries;
+mod equations;
 mod format;
 mod grown;
 mod outline;
@@ -13,6 +14,7 @@ mod stencils;
 mod tiled;
 
 pub use entries::{Cursor, Entries, Sparse};
+pub use equations::{Equation, EquationCursor};
 pub(crate) use grown::{GrownPoints, Partitioned};
 pub use outline::Outline;
 pub(crate) use ranged::Ranges;

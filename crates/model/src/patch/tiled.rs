@@ -132,8 +132,7 @@ impl<'a> TilePoints<'a> {
     /// # Panics
     /// If a stencil leads to a cell that is inactive or outside the grid.
     pub fn patch(&self, mut stencil: impl FnMut(u32, u32, u32) -> Stencil) -> Patch {
-        // The terms of a nonlinear row refer to the entries of its sparse form.
-        if !self.layout.symmetric || self.layout.nonlinear.is_some() || self.grid.layers > Stack::MOST_LAYERS {
+        if !self.layout.symmetric || self.grid.layers > Stack::MOST_LAYERS {
             return self.with_entries(self.sparse(stencil));
         }
         let stencils = self.stored_cells().map(|(row, column, layer)| stencil(row, column, layer));

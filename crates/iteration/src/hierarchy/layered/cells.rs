@@ -52,7 +52,7 @@ impl Cells {
                 column = id - u64::from(layer)..id - u64::from(layer) + u64::from(grid.layers);
                 index = shape.index([row, across]);
             }
-            let Some(index) = index.filter(|_| is_coupled || has_terms(&patch, point)) else {
+            let Some(index) = index.filter(|_| is_coupled || patch.has_terms(point)) else {
                 slots.push(NONE);
                 continue;
             };
@@ -157,7 +157,7 @@ impl Cells {
     fn convert(&self, point: usize, stencil: Stencil, cells: &mut [Cell]) -> bool {
         let stencil @ [north, west, above, diagonal, below, east, south] = stencil.map(|entry| -self.sign * entry);
         // The coarse points must not depend on which switches are on.
-        let ground = if has_terms(&self.patch, point) { 0.0 } else { -leak(stencil) };
+        let ground = if self.patch.has_terms(point) { 0.0 } else { -leak(stencil) };
         cells[0] = Cell {
             ground: if ground > 0.0 { ground as f32 } else { 0.0 },
             below: below as f32,
@@ -238,11 +238,6 @@ fn coupled_rows(patch: &Patch) -> Vec<bool> {
 #[inline(always)]
 fn leak([north, west, above, diagonal, below, east, south]: Stencil) -> f64 {
     diagonal + (((north + west) + (east + south)) + (above + below))
-}
-
-#[inline(always)]
-fn has_terms(patch: &Patch, point: usize) -> bool {
-    patch.terms.as_ref().is_some_and(|terms| !terms.of(point).is_empty())
 }
 
 /// The conductances, one after the other, that make up one to a cell so many layers further down.

@@ -3,8 +3,8 @@
 use std::{ops::Range, sync::Arc};
 
 use freewheel_model::{
-    Patch,
-    kind::{Kind, Row},
+    Equation, Patch,
+    kind::{Kind, Row, TermsCursor},
 };
 use freewheel_numerics::grid::{Cell, Shape};
 
@@ -21,6 +21,8 @@ pub(super) struct Site {
     point: u32,
     /// The slot of each entry's unknown. Those beyond the frame, which only the ring has, get the row's own.
     slots: [u32; MOST_ENTRIES],
+    entries: [f64; MOST_ENTRIES],
+    length: u8,
     /// Its layer of its square of the coarsest level.
     pub square: u32,
     own: u8,
@@ -55,10 +57,7 @@ pub(in crate::hierarchy::layered) struct Sites {
 pub(super) struct Equations<'a> {
     kind: &'static dyn Kind,
     sign: f64,
-    starts: &'a [u32],
-    entries: &'a [f64],
-    term_starts: &'a [u64],
-    terms: &'a [f64],
+    terms: TermsCursor<'a>,
     b: &'a [f64],
 }
 
@@ -85,6 +84,10 @@ impl Site {
         self.slots[usize::from(self.own)] as usize
     }
 
+    fn entries(&self) -> &[f64] {
+        &self.entries[..self.length.into()]
+    }
+
     #[inline(always)]
     fn unknowns(&self, x: &[f64]) -> [f64; MOST_ENTRIES] {
         let mut near = [0.0; MOST_ENTRIES];
@@ -101,9 +104,12 @@ impl Sites {
         let lines = shape.reach().map(|reach| reach.start() / shape.spacing..reach.end() / shape.spacing + 1);
         let (ids, own_rows, layers) = (&**patch.cells(), patch.own_rows(), i64::from(grid.layers));
         let (mut all, mut of_slots) = (Vec::new(), vec![NONE; columns * width]);
-        for (point, slot) in cells.placed() {
-            let Some((_, row)) = patch.nonlinear_row(point) else { continue };
-            let ((down, across, layer), neighbours) = (grid.cell(ids[point]), patch.row(point).0);
+        let mut equations = patch.equations();
+        for (point, slot) in cells.placed().filter(|&(point, _)| patch.has_terms(point)) {
+            let Equation { columns: neighbours, nonlinear: Some((_, row)), .. } = equations.at(point) else { continue };
+            let (down, across, layer) = grid.cell(ids[point]);
+            let (entries, length) =
+                (std::array::from_fn(|at| *row.entries.get(at).unwrap_or(&0.0)), neighbours.len() as u8);
             let [first, second] =
                 [(down, &lines[0]), (across, &lines[1])].map(|(at, lines)| at / shape.spacing - lines.start);
             let zone = match neighbours.iter().any(|&j| ((j as usize) < own_rows) != (point < own_rows)) {
@@ -113,7 +119,8 @@ impl Sites {
             };
             let square = (first * lines[1].len() as u32 + second) * width as u32 + layer;
             let (slots, faces) = ([slot as u32; MOST_ENTRIES], [NO_ENTRY; 3]);
-            let mut site = Site { point: point as u32, slots, square, own: row.own as u8, faces, drop: 1, zone };
+            let mut site =
+                Site { point: point as u32, slots, entries, length, square, own: row.own as u8, faces, drop: 1, zone };
             for (entry, &j) in neighbours.iter().enumerate() {
                 site.slots[entry] = cells.slot_of(j).unwrap_or(slot as u32);
                 match ids[j as usize].wrapping_sub(ids[point]) as i64 {
@@ -132,16 +139,8 @@ impl Sites {
     }
 
     pub(super) fn equations<'a>(&'a self, b: &'a [f64]) -> Equations<'a> {
-        let (rows, terms) = (self.patch.sparse(), self.patch.terms.as_ref().expect("the system is nonlinear"));
-        Equations {
-            kind: terms.kind,
-            sign: self.sign,
-            starts: &rows.starts,
-            entries: &rows.values,
-            term_starts: &terms.starts,
-            terms: &terms.numbers,
-            b,
-        }
+        let terms = self.patch.terms.as_ref().expect("the system is nonlinear");
+        Equations { kind: terms.kind, sign: self.sign, terms: terms.cursor(), b }
     }
 
     pub(super) fn at(&self, slot: usize) -> Option<usize> {
@@ -150,9 +149,9 @@ impl Sites {
 
     /// Sets `x` to where the kind would have it start. A linear row starts where the last row with terms before it does.
     pub(super) fn start(&self, x: &mut [f64]) {
-        let equations = self.equations(&[]);
-        let start = |slot| self.at(slot).map(|k| equations.kind.start(equations.row(&self.all[k])));
-        let mut last = (0..x.len()).find_map(start).unwrap_or(0.0);
+        let mut equations = self.equations(&[]);
+        let mut start = |slot| self.at(slot).map(|k| equations.kind.start(equations.row(&self.all[k])));
+        let mut last = (0..x.len()).find_map(&mut start).unwrap_or(0.0);
         for (slot, x) in x.iter_mut().enumerate() {
             last = start(slot).unwrap_or(last);
             *x = last;
@@ -173,13 +172,8 @@ impl Sites {
 
 impl Equations<'_> {
     #[inline(always)]
-    fn row(&self, site: &Site) -> Row<'_> {
-        let i = site.point as usize;
-        Row {
-            entries: &self.entries[self.starts[i] as usize..self.starts[i + 1] as usize],
-            own: site.own.into(),
-            terms: &self.terms[self.term_starts[i] as usize..self.term_starts[i + 1] as usize],
-        }
+    fn row<'a>(&'a mut self, site: &'a Site) -> Row<'a> {
+        Row { entries: site.entries(), own: site.own.into(), terms: self.terms.of(site.point as usize) }
     }
 
     /// Slopes that no network could have count as zero.
@@ -194,50 +188,50 @@ impl Equations<'_> {
 
     /// The slopes that a frame is set up with: the row's stored entries, less its ground.
     pub fn at_set_up(&self, site: &Site) -> Slopes {
-        let (entries, mut slopes) = (self.row(site).entries, [0.0; MOST_ENTRIES + 1]);
+        let (entries, mut slopes) = (site.entries(), [0.0; MOST_ENTRIES + 1]);
         slopes[..entries.len()].copy_from_slice(entries);
         Slopes { ground: 0.0, ..self.conductances(site, slopes) }
     }
 
     /// A row's residual and its slopes, with the frame's sign.
     #[inline(always)]
-    pub fn linearise(&self, site: &Site, x: &[f64]) -> (f32, Slopes) {
-        let (row, mut slopes) = (self.row(site), [0.0; MOST_ENTRIES + 1]);
+    pub fn linearise(&mut self, site: &Site, x: &[f64]) -> (f32, Slopes) {
+        let (kind, row, mut slopes) = (self.kind, self.row(site), [0.0; MOST_ENTRIES + 1]);
         let entries = row.entries.len();
-        let value = self.kind.linearise(row, &site.unknowns(x)[..entries], &mut slopes[..entries]);
+        let value = kind.linearise(row, &site.unknowns(x)[..entries], &mut slopes[..entries]);
         ((self.sign * (self.b[site.point as usize] - value)) as f32, self.conductances(site, slopes))
     }
 
     /// The value that suits a row better, if its neighbours stay.
-    pub fn relax(&self, site: &Site, x: &[f64]) -> f64 {
-        let (row, mut room) = (self.row(site), [0.0; MOST_ENTRIES]);
+    pub fn relax(&mut self, site: &Site, x: &[f64]) -> f64 {
+        let (kind, b, row, mut room) = (self.kind, self.b[site.point as usize], self.row(site), [0.0; MOST_ENTRIES]);
         let entries = row.entries.len();
-        self.kind.relax(row, self.b[site.point as usize], &site.unknowns(x)[..entries], &mut room[..entries]).0
+        kind.relax(row, b, &site.unknowns(x)[..entries], &mut room[..entries]).0
     }
 
-    pub fn is_in_doubt(&self, site: &Site, x: &[f64]) -> bool {
-        let row = self.row(site);
-        self.kind.trial_for_higher_root(row, &site.unknowns(x)[..row.entries.len()]).is_some()
+    pub fn is_in_doubt(&mut self, site: &Site, x: &[f64]) -> bool {
+        let (kind, row) = (self.kind, self.row(site));
+        kind.trial_for_higher_root(row, &site.unknowns(x)[..row.entries.len()]).is_some()
     }
 
     /// A value from which relaxing would take the row to a higher root, if it has one.
-    pub fn under_higher_root(&self, site: &Site, x: &[f64]) -> Option<f64> {
-        let (row, mut near) = (self.row(site), site.unknowns(x));
+    pub fn under_higher_root(&mut self, site: &Site, x: &[f64]) -> Option<f64> {
+        let (kind, b, row, mut near) = (self.kind, self.b[site.point as usize], self.row(site), site.unknowns(x));
         let near = &mut near[..row.entries.len()];
-        near[row.own] = self.kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
-        (self.kind.value(row, near).value() < self.b[site.point as usize]).then_some(near[row.own])
+        near[row.own] = kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
+        (kind.value(row, near).value() < b).then_some(near[row.own])
     }
 
-    pub fn restrain(&self, site: &Site, from: f64, to: f64) -> f64 {
+    pub fn restrain(&mut self, site: &Site, from: f64, to: f64) -> f64 {
         self.kind.restrain(self.row(site), from, to)
     }
 
-    pub fn leeway(&self, site: &Site, x: f64) -> Range<f64> {
+    pub fn leeway(&mut self, site: &Site, x: f64) -> Range<f64> {
         self.kind.leeway(self.row(site), x)
     }
 
     /// The slots that a row involves, and by how much a linear row there falls short when this one's unknown rises by 1.
     pub fn couplings<'a>(&'a self, site: &'a Site) -> impl Iterator<Item = (usize, f64)> {
-        site.slots.iter().zip(self.row(site).entries).map(|(&slot, entry)| (slot as usize, self.sign * entry))
+        site.slots.iter().zip(site.entries()).map(|(&slot, entry)| (slot as usize, self.sign * entry))
     }
 }

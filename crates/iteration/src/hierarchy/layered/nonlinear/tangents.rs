@@ -124,7 +124,7 @@ impl Tangents {
 
     /// Sets the true residual of every row with terms.
     pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
-        let equations = self.sites.equations(b);
+        let mut equations = self.sites.equations(b);
         self.sites.all.iter().for_each(|site| r[site.slot()] = equations.linearise(site, x).0);
     }
 
@@ -167,7 +167,8 @@ impl Pass<'_, '_> {
 
     fn restrain(&mut self, k: usize) {
         let (site, from) = (&self.sites.all[k], self.anchors[k].x);
-        self.shift(k, self.equations.restrain(site, from, self.frame.x[site.slot()]));
+        let to = self.equations.restrain(site, from, self.frame.x[site.slot()]);
+        self.shift(k, to);
     }
 
     /// Newton's method on one row. A kind that gives no leeway cannot say when to stop, and gets one step.
