@@ -158,6 +158,7 @@ impl Cluster {
                     rhs: Rhs::Model,
                     guess: Guess::Zero,
                     options,
+                    member: None,
                 })
             }
             Ok(Reply::Job(job)) if job.state.has_ended() => return self.ended = true,

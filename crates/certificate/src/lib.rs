@@ -17,6 +17,9 @@
 //! [`value`](freewheel_model::kind::Kind::value). It cannot know whether those are the equations that the user meant:
 //! `docs/architecture.md` lists the code that lies between the user and it, on the way in and on the way out.
 //!
+//! In a time step the right-hand side is [made from the heads before it](Equations::after), whose hashes are then part of
+//! the pinned input.
+//!
 //! A bound on the error needs an [`Amplification`] too, which is proved once for a matrix by a snapshot of the same kind.
 //! An [`Enclosure`] bounds the error of one vector only: by two fences where the system is nonlinear, and by a witness that
 //! is tailored to it where it is not.
@@ -34,6 +37,7 @@ mod rows;
 mod sums;
 mod tailoring;
 mod tally;
+mod time_step;
 mod tolerance;
 mod verdict;
 

@@ -47,7 +47,8 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             method: None,
             audit: false,
         };
-        let mut figures = user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options })?;
+        let mut figures =
+            user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options, member: None })?;
         figures["night"] = night.into();
         user.say("a job has ended");
         report(figures);

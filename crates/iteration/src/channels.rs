@@ -17,6 +17,8 @@ pub(crate) const ACCORD: Channel = Channel::Start(5);
 /// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
 pub(crate) const REVISION: Channel = Channel::Start(6);
 
+/// A time step's right-hand side, on a neighbour's overlap.
+pub(crate) const RHS: Channel = Channel::Start(14);
 /// A stored vector that is being [spread](crate::spread) before the run proper.
 pub(crate) const SPREAD: Channel = Channel::Start(15);
 

@@ -5,6 +5,7 @@
 //! certificate decides whether an answer is good.
 
 mod channels;
+mod deferred;
 mod guess;
 pub mod hierarchy;
 mod krylov;
@@ -16,13 +17,12 @@ mod plain;
 mod remedied;
 mod rounds;
 mod spread;
-mod tailored;
 mod tiers;
 mod turns;
 mod unit;
 
+pub use deferred::{Deferred, Lacking};
 pub use method::{Method, Role};
-pub use tailored::Tailored;
 pub use tiers::PART;
 pub use turns::{Claim, next_turn};
 pub use unit::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update};

@@ -3,14 +3,14 @@
 use freewheel_model::{Patch, Slab};
 
 use crate::{
-    Payload, Update,
+    Channel, Payload, Update,
     channels::SPREAD,
     guess::{guess_for, is_guess, take_guess},
     patches::neighbour_index,
 };
 
-#[derive(Default)]
 pub(crate) struct Spread {
+    channel: Channel,
     pub own: Vec<f64>,
     has_spoken: bool,
     borders: Vec<Option<Slab<f64>>>,
@@ -18,9 +18,19 @@ pub(crate) struct Spread {
     others: Vec<Update>,
 }
 
+impl Default for Spread {
+    fn default() -> Self {
+        Self { channel: SPREAD, own: Vec::new(), has_spoken: false, borders: Vec::new(), others: Vec::new() }
+    }
+}
+
 impl Spread {
     pub fn new(patch: &Patch, own: Vec<f64>) -> Self {
-        Self { own, borders: vec![None; patch.neighbours.len()], ..Self::default() }
+        Self::on(SPREAD, patch, own)
+    }
+
+    pub fn on(channel: Channel, patch: &Patch, own: Vec<f64>) -> Self {
+        Self { channel, own, borders: vec![None; patch.neighbours.len()], ..Self::default() }
     }
 
     pub fn has_spoken(&self) -> bool {
@@ -30,12 +40,12 @@ impl Spread {
     pub fn speak(&mut self, patch: &Patch, publish: &mut Vec<Update>) {
         self.has_spoken = true;
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(neighbour.block.into(), SPREAD, guess_for(patch, i, Some(&self.own))));
+            publish.push(Update::values(neighbour.block.into(), self.channel, guess_for(patch, i, Some(&self.own))));
         }
     }
 
     pub fn receive(&mut self, patch: &Patch, update: Update) {
-        if update.channel != SPREAD {
+        if update.channel != self.channel {
             self.others.retain(|older| (older.peer, older.channel) != (update.peer, update.channel));
             self.others.push(update);
         } else if let (Some(i), Payload::Values(values)) = (neighbour_index(patch, update.peer), update.payload)

@@ -7,10 +7,10 @@
 use bytes::Bytes;
 use freewheel_model::{
     BlockId, Layout, Patch, Result, Slab, Tile, TilePoints,
-    groundwater::Reservoir,
+    groundwater::Reservoirs,
     kind::{
         Folding,
-        groundwater::{Extent, Groundwater, Term},
+        groundwater::{Groundwater, Term},
     },
 };
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,8 @@ use crate::{Stresses, invalid, window::Cell};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Intake {
+    /// Empty unless the model is transient. They come first, where [`Reservoirs::of`] looks for them.
+    pub reservoirs: Reservoirs,
     /// The block's stored cells.
     tile: Tile,
     layers: u32,
@@ -28,10 +30,6 @@ pub struct Intake {
     rest: Vec<(u32, f64)>,
     /// By stored row: what is withdrawn from a water table. That can fail, so it is a term of its row.
     pumps: Vec<(u32, f64)>,
-    /// In a transient model, the parts of each stored row's [`Reservoir`]. A water table's are its bottom, its
-    /// thickness and its pores.
-    elastic: Vec<f64>,
-    water_tables: Vec<(u32, [f64; 3])>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,7 +52,7 @@ pub struct Night {
 impl Intake {
     pub(crate) fn new(tile: Tile, layers: u32) -> Self {
         let roles = vec![Role::Inactive; tile.area() as usize * layers as usize];
-        Self { tile, layers, roles, rest: Vec::new(), pumps: Vec::new(), elastic: Vec::new(), water_tables: Vec::new() }
+        Self { reservoirs: Reservoirs::default(), tile, layers, roles, rest: Vec::new(), pumps: Vec::new() }
     }
 
     /// To be told of each stored row in turn.
@@ -64,14 +62,6 @@ impl Intake {
         self.roles[index] = role;
         self.rest.extend((rest != 0.0).then_some((point, rest)));
         self.pumps.extend(pumps.map(|rate| (point, rate)));
-    }
-
-    /// In a transient model, likewise.
-    pub(crate) fn record_reservoir(&mut self, point: u32, reservoir: Option<Reservoir>) {
-        self.elastic.push(reservoir.map_or(0.0, |reservoir| reservoir.elastic));
-        let water_table = reservoir.and_then(|reservoir| reservoir.water_table);
-        self.water_tables
-            .extend(water_table.map(|(Extent { bottom, thickness }, pores)| (point, [bottom, thickness, pores])));
     }
 
     /// Of a block's stored rows.
@@ -86,10 +76,10 @@ impl Intake {
         patch.encode_with_annex(&postcard::to_stdvec(self).expect("it is plain data"))
     }
 
-    /// For a time step, `past` has the head of each stored row before it.
-    pub fn night(&self, layout: &Layout, block: BlockId, stresses: &Stresses, past: &[f64]) -> Result<Night> {
+    /// For a time step this is its forcing, which lacks the water that was in storage.
+    pub fn night(&self, layout: &Layout, block: BlockId, stresses: &Stresses) -> Result<Night> {
         let stored = layout.tile(block).map(|(grid, own)| (grid.around(own, layout.overlap), grid.layers));
-        if stored != Some((self.tile.clone(), self.layers)) || past.len() != self.elastic.len() {
+        if stored != Some((self.tile.clone(), self.layers)) {
             return Err(invalid!("block {block} does not fit its layout; load the model again"));
         }
         let role = |cell @ [row, column, _]: Cell| match self.tile.contains(row, column) {
@@ -104,7 +94,6 @@ impl Intake {
         let points =
             TilePoints::of_active(layout, block, |row, column, layer| role([row, column, layer]) != Role::Inactive);
         let (mut rhs, mut pumps, mut rest) = (Vec::new(), Vec::new(), self.rest.iter().peekable());
-        let mut stored = self.reservoirs().zip(past).map(|(reservoir, &head)| reservoir.holds(head));
         for (point, cell @ [row, column, layer]) in (0..).zip(points.stored_cells().map(Cell::from)) {
             let (role, mut sources) = (role(cell), 0.0);
             if role != Role::Fixed {
@@ -124,7 +113,7 @@ impl Intake {
                     .refuse(cell, "gets or loses water, but is joined to nothing; make it inactive"));
             }
             let rest = rest.next_if(|&&(at, _)| at == point).map_or(0.0, |&(_, rest)| rest);
-            rhs.push(sources + (rest + stored.next().unwrap_or(0.0)));
+            rhs.push(sources + rest);
         }
         Ok(Night { rhs: rhs.into(), pumps })
     }
@@ -160,15 +149,6 @@ impl Intake {
         }
         let terms = patch.terms.is_some().then(|| terms.finish());
         Ok(Self { pumps: night.pumps.clone(), ..self.clone() }.stored_with(&Patch { terms, ..patch }))
-    }
-
-    fn reservoirs(&self) -> impl Iterator<Item = Reservoir> {
-        let mut water_tables = self.water_tables.iter().peekable();
-        (0..).zip(&self.elastic).map(move |(point, &elastic)| {
-            let water_table = water_tables.next_if(|&&(at, _)| at == point);
-            let water_table = water_table.map(|&(_, [bottom, thickness, pores])| (Extent { bottom, thickness }, pores));
-            Reservoir { elastic, water_table }
-        })
     }
 
     #[inline]

@@ -75,7 +75,7 @@ impl<'a> Window<'a> {
             if self.duration.is_some() {
                 let reservoir = balance.reservoir();
                 rest -= reservoir.map_or(0.0, |reservoir| reservoir.holds(self.at(&self.fields.initial_head, cell)));
-                intake.record_reservoir(point as u32, reservoir);
+                intake.reservoirs.push(reservoir.unwrap_or_default());
             }
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance.withdrawals());
         })?;

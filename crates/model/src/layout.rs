@@ -116,7 +116,7 @@ impl BlockInfo {
 pub enum Forcing {
     /// The recharge and the wells of another store, and their hash once the sites have compared their copies.
     Stresses(String, Option<Box<Hash>>),
-    /// Those of this time step of its own store, and the water that was in storage before that.
+    /// Those of this time step of its own store. The water that was in storage before it is added by the blocks.
     TimeStep(u32),
 }
 

@@ -9,7 +9,10 @@ use freewheel_iteration::{Method, UnitId};
 use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, Memo, ModelId, ModelRecord, WorkerId};
+use crate::{
+    Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, Membership, ModelId, ModelRecord, SeriesId,
+    SeriesRecord, SeriesSpec, SeriesState, WorkerId,
+};
 
 /// The most blocks that a model may have, so that its layout and hashes fit in one write to the store.
 pub const MAX_BLOCKS: usize = 12_000;
@@ -32,12 +35,6 @@ pub enum Request {
         uploaded: Option<(Manifest, Manifest)>,
     },
     DeleteModel(ModelId),
-    /// Replaces a model's memo if it is still the `old` one, and waits until that is committed: [`Reply::Done`].
-    ReplaceMemo {
-        model: ModelId,
-        old: Option<Memo>,
-        new: Memo,
-    },
     /// Reserves datasets for the vectors of the job with this key: [`Reply::Uploads`].
     BeginUpload {
         key: String,
@@ -53,6 +50,15 @@ pub enum Request {
     /// Waits until the job has ended, one way or another: [`Reply::Job`].
     Cancel(JobId),
     DeleteJob(JobId),
+    /// Waits until the series is recorded: [`Reply::Series`]. Its members are then to be submitted.
+    BeginSeries(SeriesSpec),
+    /// Ends an attempt at a series, which cancels its members, or only changes its note: [`Reply::Series`].
+    UpdateSeries {
+        series: SeriesId,
+        attempt: u32,
+        state: SeriesState,
+        note: Option<String>,
+    },
     /// [`Reply::Cluster`].
     Cluster,
     /// [`Reply::Losses`].
@@ -76,6 +82,8 @@ pub struct JobSpec {
     pub rhs: Rhs,
     pub guess: Guess,
     pub options: JobOptions,
+    /// Its place in a series, if it has one.
+    pub member: Option<Membership>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,8 +105,15 @@ pub enum Rhs {
     /// That of another gallery model with the same matrix, such as another night's.
     Gallery(Gallery),
     Uploaded(Upload),
-    /// The same, with what it was made from, which is only kept on record.
+    /// The same, with what it was made from. A time step's lacks the water that was in storage, which the blocks add
+    /// from the result that the job starts from.
     Forced(Upload, Forcing),
+}
+
+impl Rhs {
+    pub fn is_of_a_time_step(&self) -> bool {
+        matches!(self, Self::Forced(_, Forcing::TimeStep(_)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +126,8 @@ pub enum Guess {
         manifest: Option<Manifest>,
     },
     Uploaded(Upload),
+    /// The result of the member before it in a chain, for which the job waits if need be.
+    Predecessor,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -126,6 +143,7 @@ pub enum Reply {
     Model(ModelRecord),
     Uploads { rhs: DatasetId, guess: DatasetId },
     Job(Box<JobRecord>),
+    Series(Arc<SeriesRecord>),
     Cluster(ClusterView),
     Losses(Vec<Loss>),
     Workers(Vec<WorkerView>, Vec<LinkView>),

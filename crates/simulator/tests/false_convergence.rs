@@ -33,7 +33,14 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
     let tolerance = Tolerance::relative(TOLERANCE);
     let options =
         JobOptions { tolerance, time_limit_s: None, status_share: None, method: Some(Method::Plain), audit: true };
-    let order = Rc::new(Order { key: "trap".into(), problem, rhs: Source::Default, guess: Source::Default, options });
+    let order = Rc::new(Order {
+        key: "trap".into(),
+        problem,
+        rhs: Source::Default,
+        guess: Source::Default,
+        options,
+        member: None,
+    });
 
     let ending = Simulation::run(&fleet, dice.fork(), async move |simulation| {
         let client = Client::new(&simulation, dice);

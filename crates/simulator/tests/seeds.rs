@@ -1,7 +1,7 @@
 //! A slice of the search that `simulate` makes.
 
 use freewheel_simulator::{
-    Breach, Statistics, VARIED_EVERY, simulate, simulate_series, simulate_sickness, simulate_switches,
+    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -44,6 +44,16 @@ fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
 fn and_so_do_time_steps() {
     let having = ["steps from a result on another model", "steps discarded", "jobs paused"];
     assert_clean(simulate_series, (0..80).collect(), &having);
+}
+
+#[test]
+fn and_so_do_transient_runs() {
+    let having = ["steps acknowledged ahead of their past", "transient runs taken up again", "steps discarded"];
+    assert_clean(
+        simulate_chain,
+        (0..60).chain([1659]).collect(),
+        &[&having[..], &["jobs certified by nonlinear-tiers"]].concat(),
+    );
 }
 
 #[test]

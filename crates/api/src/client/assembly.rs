@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Intake, Stresses, Window};
-use freewheel_model::{BlockId, Forcing, Layout, Origin};
+use freewheel_model::{BlockId, Forcing, Layout, Origin, Slab, groundwater::Reservoirs};
 
 use super::{Client, Reader};
 use crate::{Error, Result, blocking, json::Job};
@@ -55,8 +55,9 @@ impl Assembly {
         let heads = past.on_patch(block, &outline).await?;
         blocking(move || {
             let (_, stresses) = self.past.as_ref().expect("it was just there");
-            let step = Intake::of(&rows)?.night(&self.layout, block, stresses, &heads)?;
-            Ok([rows, step.rhs.bytes().clone()])
+            let forcing = Intake::of(&rows)?.night(&self.layout, block, stresses)?.rhs;
+            let rhs = rhs_of_step(&rows, &forcing, &heads)?;
+            Ok([rows, rhs.bytes().clone()])
         })
         .await
     }
@@ -68,6 +69,12 @@ impl Assembly {
     ) -> Result<T> {
         blocking(move || work(Window::read(&self.aquifer, &self.layout, block)?)).await
     }
+}
+
+/// A time step's right-hand side on a block's stored rows, as far as there are heads for it.
+pub(super) fn rhs_of_step(rows: &Bytes, forcing: &[f64], past: &[f64]) -> Result<Slab<f64>> {
+    let rhs = Reservoirs::of(rows).and_then(|reservoirs| reservoirs.rhs_after(forcing, past));
+    rhs.ok_or_else(|| Error::conflict("the heads before this step do not fit its model; load the model again"))
 }
 
 pub(super) async fn open(store: &str) -> Result<Aquifer> {

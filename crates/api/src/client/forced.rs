@@ -34,19 +34,17 @@ impl Client {
                 "stresses cannot go with `step`, a night of the gallery or edits to the matrix",
             ));
         }
-        let (model, after) = match (&forcing, submission.from_job) {
-            (Forcing::Stresses(..), _) => (original.clone(), None),
+        let model = match forcing {
+            Forcing::Stresses(..) => original.clone(),
             _ if !edits.is_empty() => return Err(Error::invalid("a time step from Zarr takes no edits")),
-            (Forcing::TimeStep(0), _) => {
-                let first = Submission {
-                    model: self.model_of_step(original, 0).await?.id.to_string(),
-                    time_step: None,
-                    ..submission
-                };
-                return self.submit_stored(&first).await;
+            Forcing::TimeStep(0) => {
+                let model = self.model_of_step(original, 0).await?.id.to_string();
+                return self.submit_stored(&Submission { model, time_step: None, ..submission }).await;
             }
-            (&Forcing::TimeStep(step), Some(job)) => (self.model_of_step(original, step).await?, Some(job)),
-            _ => return Err(Error::invalid("a time step needs `from_job`, whose result is the state before it")),
+            _ if submission.from_job.is_none() && submission.member.is_none() => {
+                return Err(Error::invalid("a time step needs `from_job`, whose result is the state before it"));
+            }
+            Forcing::TimeStep(step) => self.model_of_step(original, step).await?,
         };
 
         let layout = self.layout(model.id).await?;
@@ -58,7 +56,7 @@ impl Client {
             Stresses::check_aquifer(origin, &found)?;
             Ok(Some(Stresses::hash(&found)))
         };
-        let (approval, forced) = (approval.boxed().shared(), |model| Forced { model, forcing: forcing.clone(), after });
+        let (approval, forced) = (approval.boxed().shared(), |model| Forced { model, forcing: forcing.clone() });
         let on = async |model: u64| {
             let recipe = Recipe::Forced(forced(model), edits.clone());
             let submission = Submission { model: model.to_string(), ..submission.clone() };

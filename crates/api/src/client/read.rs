@@ -22,6 +22,8 @@ pub struct Reader {
     pub(super) values: Holders,
     pub(super) rows: Holders,
     pub(super) rhs: Holders,
+    /// In a time step, the heads before it.
+    pub(super) past: Option<Holders>,
 }
 
 /// Takes positions within the range that is being read, and their values.
@@ -29,7 +31,7 @@ type Sink = Arc<dyn Fn(&[u64], &[f64]) -> Result<()> + Send + Sync>;
 
 impl Client {
     pub async fn reader(&self, job: u64, which: Which) -> Result<Reader> {
-        let StoredVector { job, certified, hash, values, rows, rhs } =
+        let StoredVector { job, certified, hash, values, rows, rhs, past } =
             self.ask(Call::get(format!("/v1/jobs/{job}/vector")).query(which)).await?;
         let certificate = job.report.filter(|_| job.certified).map(|report| report.residual.vector_hash);
         if Hash::of_list(&values.blocks) != hash || (certified && certificate != Some(hash)) {
@@ -40,7 +42,8 @@ impl Client {
         }
         let layout = self.layout(job.model).await?;
         let (values, rows) = (Holders::new(self, &layout, values)?, Holders::new(self, &layout, rows)?);
-        Ok(Reader { job, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, layout })
+        let past = past.map(|past| Holders::new(self, &layout, past)).transpose()?;
+        Ok(Reader { job, certified, values, rows, rhs: Holders::new(self, &layout, rhs)?, past, layout })
     }
 }
 

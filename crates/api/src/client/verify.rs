@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::http::Method;
 use bytes::Bytes;
-use freewheel_certificate::{Tally, Territory};
+use freewheel_certificate::{Equations, Tally, Territory};
 use freewheel_model::BlockId;
 use futures::{StreamExt, stream};
 
@@ -19,8 +19,8 @@ type Borders = BTreeMap<BlockId, Bytes>;
 impl Reader {
     pub async fn verify(&self, progress: &Progress) -> Result<Verification> {
         let tally = self.tally(progress).await?;
-        let residual =
-            tally.residual(&self.layout, &self.rows.pinned().blocks, &self.rhs.pinned().blocks).map_err(void)?;
+        let rhs = Equations::rhs_hashes(&self.rhs.pinned().blocks, self.past.as_ref().map(|it| &*it.pinned().blocks));
+        let residual = tally.residual(&self.layout, &self.rows.pinned().blocks, &rhs).map_err(void)?;
         if !residual.is_finite() {
             return Err(void("the residual is not finite"));
         }
@@ -75,7 +75,8 @@ impl Reader {
         let (rows, rhs, values) =
             (self.rows.pinned().blob(block), self.rhs.pinned().blob(block), self.values.pinned().blob(block));
         let (territory, is_water_balance) = (Territory::of(&self.layout, block), self.layout.is_water_balance());
-        let check = postcard::to_stdvec(&Check { territory, is_water_balance, rows, rhs, values, borders })
+        let past = self.past.as_ref().map(|past| past.pinned().blob(block));
+        let check = postcard::to_stdvec(&Check { territory, is_water_balance, rows, rhs, past, values, borders })
             .expect("a check has a binary form");
         let call = Call::new(Method::POST, "/v1/checks").bulk(check.into());
         Ok((block, self.rows.ask(block, &call, |bytes| postcard::from_bytes(&bytes).ok()).await?))

@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Assembly, Call, Client, Progress, ReadBy, Reader,
-    assembly::{open, origin},
+    assembly::{open, origin, rhs_of_step},
     blocks_at_once,
     transport::parse,
 };
@@ -66,15 +66,17 @@ impl Reader {
 
     pub(crate) async fn block_budget(&self, assembly: Arc<Assembly>, block: BlockId) -> Result<Budget> {
         let (heads, rhs) = tokio::try_join!(self.values.bytes(block), self.rhs.bytes(block))?;
+        let past = if let Some(past) = &self.past { Slab::<f64>::from_bytes(past.bytes(block).await?) } else { None };
         let (pinned, job) = (self.rows.pinned().blob(block).hash, self.job.id);
         let budget = move |window: Window| {
             let vectors = Slab::<f64>::from_bytes(heads).zip(Slab::<f64>::from_bytes(rhs));
-            let is_same = Hash::of(&window.stored()?.0) == pinned;
-            let (heads, rhs) = vectors.filter(|_| is_same).ok_or_else(|| {
+            let (rows, _) = window.stored()?;
+            let (heads, rhs) = vectors.filter(|_| Hash::of(&rows) == pinned).ok_or_else(|| {
                 Error::conflict(format!(
                     "job {job} has other coefficients than its store: they were edited, or it has changed"
                 ))
             })?;
+            let rhs = past.map_or(Ok(rhs.clone()), |past| rhs_of_step(&rows, &rhs, &past))?;
             Ok(window.budget(&heads, &rhs)?)
         };
         assembly.with_window(block, budget).await

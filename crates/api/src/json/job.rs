@@ -24,6 +24,9 @@ pub struct Job {
     pub stresses_hash: Option<Hash>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.
     pub time_step: Option<u32>,
+    /// In such a step: the `vector_hash` of the certified heads that it goes on from, once there are any.
+    #[schema(value_type = Option<String>)]
+    pub past_hash: Option<Hash>,
     pub state: JobState,
     /// Whether the report is a certificate. True exactly when the job has converged.
     pub certified: bool,
@@ -185,6 +188,7 @@ impl From<&JobRecord> for Job {
                 None
             },
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
+            past_hash: record.past().map(|past| past.hash),
             state: record.state.into(),
             certified: record.certificate.is_some(),
             message: record.message.clone(),

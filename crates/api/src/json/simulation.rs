@@ -1,11 +1,11 @@
 //! A transient model's passage through its times, which the cluster sees to by itself.
 
-use freewheel_protocol::{Memo, ModelRecord};
+use freewheel_protocol::{self as protocol, ModelRecord, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::Submission;
+use super::{SeriesPlan, Submission};
 use crate::{Error, Result};
 
 /// What is asked for.
@@ -32,7 +32,7 @@ pub struct Simulation {
     pub failed_job: Option<u64>,
     /// Why the next step could not be submitted. While the simulation is running, it is being tried again.
     pub error: Option<Error>,
-    /// Rises whenever the simulation is started or taken up again, so that its jobs get new keys.
+    /// Rises whenever the simulation is started or taken up again.
     pub attempt: u32,
 }
 
@@ -46,8 +46,7 @@ pub enum SimulationState {
 }
 
 impl Plan {
-    /// So that the record, which is written whole after each step, stays small.
-    const MOST_STEPS: usize = 20_000;
+    const MOST_STEPS: usize = SeriesSpec::MOST_MEMBERS as usize;
 
     pub(crate) fn check(&self, steps: usize) -> Result<()> {
         self.each.tolerance().map_err(Error::invalid)?;
@@ -74,18 +73,32 @@ impl Plan {
 }
 
 impl Simulation {
-    /// The key of the next step's job. Whoever submits that step, and however often, it is the same job.
-    pub(crate) fn next_key(&self) -> String {
-        format!("simulation-{}-{}-step-{}", self.model, self.attempt, self.certified.len())
+    /// A model has one simulation at a time.
+    pub(crate) fn series_name(model: &ModelRecord) -> String {
+        format!("the simulation of model {}", model.id)
     }
 
-    pub(crate) fn of(model: &ModelRecord) -> Result<Option<Self>> {
-        let unreadable = |why| Error::conflict(format!("the simulation of {} cannot be read: {why}", model.name));
-        model.memo.as_ref().map(|memo| serde_json::from_str(&memo.text).map_err(unreadable)).transpose()
-    }
-
-    pub(crate) fn memo(&self) -> Memo {
-        let text = serde_json::to_string(self).expect("it has a JSON form");
-        Memo { text, is_open: self.state == SimulationState::Running }
+    pub(crate) fn of(series: &SeriesRecord, model: &ModelRecord) -> Result<Self> {
+        let SeriesPlan::Simulation(plan) = SeriesPlan::of(series)?;
+        let certified = Vec::from_iter(series.certified().map(|member| member.job.0));
+        let state = match series.state {
+            protocol::SeriesState::Running => SimulationState::Running,
+            protocol::SeriesState::Finished => SimulationState::Finished,
+            protocol::SeriesState::Failed => SimulationState::Failed,
+            protocol::SeriesState::Cancelled => SimulationState::Cancelled,
+        };
+        let error = series.note.as_ref().and_then(|note| serde_json::from_str(note).ok());
+        let next = series.member(certified.len() as u32).filter(|_| state == SimulationState::Failed);
+        Ok(Self {
+            model: model.id.0,
+            name: model.name.clone(),
+            plan,
+            state,
+            steps: series.spec.length,
+            certified,
+            failed_job: next.map(|member| member.job.0),
+            error,
+            attempt: series.spec.attempt,
+        })
     }
 }

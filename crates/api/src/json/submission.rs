@@ -3,6 +3,7 @@
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, TimeStep};
+use freewheel_protocol::Membership;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -28,6 +29,9 @@ pub struct Submission {
     pub stresses_hash: Option<Hash>,
     /// For a transient model from Zarr: take this time step, counted from 0, from the result of `from_job`.
     pub time_step: Option<u32>,
+    /// The job's place in a simulation. The cluster fills it in.
+    #[schema(value_type = Option<Object>)]
+    pub member: Option<Membership>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.

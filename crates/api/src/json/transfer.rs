@@ -44,6 +44,8 @@ pub struct StoredVector {
     pub values: Pinned,
     pub rows: Pinned,
     pub rhs: Pinned,
+    /// In a time step: the heads before it. `rhs` then lacks the water that was in storage.
+    pub past: Option<Pinned>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -117,8 +119,6 @@ pub enum Recipe {
 pub struct Forced {
     pub model: u64,
     pub forcing: Forcing,
-    /// For a time step: the job that found the heads before it.
-    pub after: Option<u64>,
 }
 
 /// Where one block of a dataset is, or should go.
@@ -210,6 +210,7 @@ pub struct Check {
     pub is_water_balance: bool,
     pub rows: BlobName,
     pub rhs: BlobName,
+    pub past: Option<BlobName>,
     pub values: BlobName,
     /// Without its neighbours' borders a block answers with its own. With them, it answers with its tally.
     pub borders: Option<BTreeMap<BlockId, Bytes>>,

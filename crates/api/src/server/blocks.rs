@@ -147,16 +147,18 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
     let check: Check = postcard::from_bytes(&receive(body, MAX_BLOB_BYTES).await?).map_err(Error::invalid)?;
     let (rows, rhs, values) =
         tokio::try_join!(gateway.blob(check.rows), gateway.blob(check.rhs), gateway.blob(check.values))?;
+    let past = if let Some(past) = check.past { Some((gateway.blob(past).await?, past.hash)) } else { None };
     blocking(move || {
-        let patch = Arc::new(Patch::decode(rows)?);
+        let patch = Arc::new(Patch::decode(rows.clone())?);
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
         let vector = |bytes, len| Slab::<f64>::from_bytes(bytes).filter(|it| it.len() == len).ok_or_else(misfit);
         let (rhs, values) = (vector(rhs, patch.stored_rows())?, vector(values, patch.own_rows())?);
-        let frozen = Frozen::new(
-            Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
-                .balancing_water(check.is_water_balance),
-            values,
-        );
+        let mut equations = Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
+            .balancing_water(check.is_water_balance);
+        if let Some((heads, hash)) = past {
+            equations = equations.after(&rows, heads, hash).ok_or_else(misfit)?;
+        }
+        let frozen = Frozen::new(equations, values);
         let checked = match check.borders {
             None => Checked::Borders(frozen.borders().map(|(to, border)| (to, border.bytes().clone())).collect()),
             Some(borders) => {

@@ -122,7 +122,7 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let tolerance = submission.tolerance().map_err(Error::invalid)?;
     let gallery = submission.take_gallery(&model.into())?;
     let forcing = submission.forcing()?;
-    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, .. } = submission;
+    let Submission { key, rhs, from_job, x0, time_limit_s, method, audit, member, .. } = submission;
     if let Some(limit) = time_limit_s.filter(|limit| !(*limit > 0.0 && *limit < 1e9)) {
         return Err(Error::invalid(format!("the time limit is {limit}, but must be a positive number of seconds")));
     }
@@ -132,13 +132,14 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
         (None, _) => gallery.map_or(Rhs::Model, Rhs::Gallery),
     };
     let guess = match (from_job, x0) {
+        (None, None) if member.is_some() && rhs.is_of_a_time_step() => Guess::Predecessor,
         (None, None) => Guess::Zero,
         (Some(job), None) => Guess::Result { job: JobId(job), manifest: None },
         (None, Some(upload)) => Guess::Uploaded(upload.into()),
         _ => return Err(Error::invalid("give only one of from_job and x0")),
     };
     let options = JobOptions { tolerance, time_limit_s, status_share: submission.status_share, method, audit };
-    Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options })
+    Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options, member })
 }
 
 fn checked_key(key: String) -> Result<String> {

@@ -16,7 +16,7 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-use super::{Gateway, guard, page, router, stepper::step_simulations};
+use super::{Gateway, feeder::feed_series, guard, page, router};
 use crate::{Access, Client};
 
 /// Further connections wait in the kernel's queue.
@@ -50,7 +50,7 @@ impl Server {
     pub async fn serve(&self, listener: TcpListener) {
         tokio::select! {
             () = self.accept(listener) => {}
-            () = step_simulations(self.gateway.clone(), self.client.clone()) => {}
+            () = feed_series(self.gateway.clone(), self.client.clone()) => {}
             // The pause lets the answer out.
             () = self.gateway.drained.notified() => sleep(Duration::from_millis(200)).await,
         }

@@ -45,11 +45,11 @@ async fn make(
             batch.each(&edited.layout, |block| edited.clone().rhs(block, gallery.clone(), past.as_ref())).await
         }
         Recipe::Forced(forced, edits) => {
-            let forcer = Forcer::open(&gateway, &client, forced, edits).await?;
+            let forcer = Forcer::open(&gateway, forced, edits).await?;
             batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await
         }
         Recipe::Repumped(forced) => {
-            let forcer = Forcer::open(&gateway, &client, forced, Vec::new()).await?;
+            let forcer = Forcer::open(&gateway, forced, Vec::new()).await?;
             batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await
         }
         Recipe::Layered(layout) => {
@@ -170,28 +170,21 @@ impl Edited {
 struct Forcer {
     edited: Arc<Edited>,
     stresses: Stresses,
-    /// The heads before a time step.
-    past: Option<Reader>,
 }
 
 impl Forcer {
-    async fn open(gateway: &Arc<Gateway>, client: &Client, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
+    async fn open(gateway: &Arc<Gateway>, forced: Forced, edits: Vec<Edit>) -> Result<Arc<Self>> {
         let edited = Edited::open(gateway, forced.model, edits, None).await?;
         let layout = edited.layout.clone();
         let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
-        let (stresses, past) = tokio::try_join!(stresses, client.result_to_follow(forced.after, &edited.layout))?;
-        Ok(Arc::new(Self { edited, stresses, past }))
+        Ok(Arc::new(Self { stresses: stresses.await?, edited }))
     }
 
     async fn night(self: &Arc<Self>, block: BlockId) -> Result<(Arc<Intake>, Night)> {
         let Edited { gateway, layout, rows, .. } = &*self.edited;
-        let past = async {
-            let Some(past) = &self.past else { return Ok(Vec::new()) };
-            past.on_patch(block, &gateway.outline(rows.blob(block)).await?).await
-        };
-        let ((intake, past), this) = (tokio::try_join!(gateway.intake(rows.blob(block)), past)?, self.clone());
-        let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses, &past)?));
+        let (intake, this) = (gateway.intake(rows.blob(block)).await?, self.clone());
+        let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses)?));
         blocking(night).await.map_err(|error| gateway.locate_in(layout, error))
     }
 

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod cluster;
+mod feeder;
 mod gateway;
 mod guard;
 mod jobs;
@@ -13,7 +14,6 @@ mod metrics;
 mod models;
 mod page;
 mod simulations;
-mod stepper;
 mod uploads;
 mod vectors;
 mod watch;

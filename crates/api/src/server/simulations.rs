@@ -1,20 +1,21 @@
-//! Routes that start, report on and cancel simulations. The [stepper](super::stepper) does the work.
+//! Routes that start, report on and cancel simulations.
 //!
-//! A simulation is kept as the memo of its model. Every change to it is a compare-and-swap.
+//! A simulation is a [series](SeriesRecord) whose members are a model's time steps. The [feeder](super::feeder) submits them.
+
+use std::sync::Arc;
 
 use axum::{
-    Extension, Json,
+    Json,
     extract::{Path, State},
 };
-use freewheel_protocol::{ModelId, Reply, Request, keys};
-use serde_json::json;
+use freewheel_protocol::{Catalog, ModelRecord, Reply, Request, SeriesRecord, SeriesSpec, SeriesState, keys};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
-    Client, Error, ErrorKind, Result,
+    Error, ErrorKind, Result,
     client::rows_of_step,
-    json::{JobPage, Plan, Simulation, SimulationState},
+    json::{Plan, SeriesPlan, Simulation},
 };
 
 pub(super) fn routes() -> Routes {
@@ -24,91 +25,87 @@ pub(super) fn routes() -> Routes {
 /// The latest simulation of every model that has one.
 #[utoipa::path(get, path = "/v1/simulations", tag = "jobs", responses((status = 200, body = Vec<Simulation>)))]
 async fn simulations(State(gateway): Worker) -> Result<Json<Vec<Simulation>>> {
-    let models = gateway.read(keys::MODELS).await?.models;
-    models.values().filter_map(|model| Simulation::of(model).transpose()).collect::<Result<_>>().map(Json)
+    let catalog = gateway.read_together(vec![keys::MODELS.into(), keys::SERIES.into()]).await?;
+    let simulation = |model: &Arc<ModelRecord>| Some(Simulation::of(simulation_in(&catalog, model)?, model));
+    catalog.models.values().filter_map(simulation).collect::<Result<_>>().map(Json)
 }
 
 /// Has the cluster solve a stored transient model through its times. The same plan again goes on where that stopped.
 #[utoipa::path(post, path = "/v1/simulations", tag = "jobs", responses((status = 200, body = Simulation)))]
 async fn start(State(gateway): Worker, Json(mut plan): Json<Plan>) -> Result<Json<Simulation>> {
-    let model = gateway.model(&plan.each.model).await?;
+    let (model, old) = gateway.model_and_simulation(&plan.each.model).await?;
     plan.each.model = model.id.to_string();
     let steps = rows_of_step(&*gateway.layout(model.id).await?).await?.len();
     plan.check(steps)?;
-
-    let old = Simulation::of(&model)?;
-    let mut certified = Vec::new();
-    if let Some(old) = &old {
-        let is_same = json!(old.plan) == json!(plan);
-        if old.state == SimulationState::Running {
-            let advice = format!("{} is being simulated with other options; cancel that first", model.name);
-            return if is_same { Ok(Json(old.clone())) } else { Err(Error::conflict(advice)) };
-        }
-        // It can go on only from a step whose heads are still there.
-        if let Some(&last) = old.certified.last().filter(|_| is_same) {
-            match gateway.job(last).await {
-                Ok(_) if old.state == SimulationState::Finished => return Ok(Json(old.clone())),
-                Ok(_) => certified = old.certified.clone(),
-                Err(error) if error.kind == ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+    let spec = SeriesSpec {
+        name: Simulation::series_name(&model),
+        attempt: old.as_ref().map_or(0, |old| old.spec.attempt + 1),
+        model: model.id,
+        plan: SeriesPlan::Simulation(plan).text(),
+        length: steps as u32,
+        is_chain: true,
+    };
+    if let Some(old) = old {
+        let has_last_step = old.certified().last().is_some_and(|last| !last.is_deleted);
+        match (old.state, old.spec.is_same_work(&spec)) {
+            (SeriesState::Running, false) => {
+                let advice = format!("{} is being simulated with other options; cancel that first", model.name);
+                return Err(Error::conflict(advice));
             }
+            (SeriesState::Running, true) => return Simulation::of(&old, &model).map(Json),
+            (SeriesState::Finished, true) if has_last_step => return Simulation::of(&old, &model).map(Json),
+            _ => {}
         }
     }
-    let new = Simulation {
-        model: model.id.0,
-        name: model.name.clone(),
-        plan,
-        state: SimulationState::Running,
-        steps: steps as u32,
-        certified,
-        failed_job: None,
-        error: None,
-        attempt: old.as_ref().map_or(0, |old| old.attempt + 1),
-    };
-    gateway.replace_simulation(old.as_ref(), &new).await.map(|()| Json(new))
+    Simulation::of(&*gateway.begin_series(spec).await?, &model).map(Json)
 }
 
 /// The latest simulation of a model, read linearizably.
 #[utoipa::path(get, path = "/v1/simulations/{model}", tag = "jobs", params(("model" = String, Path)),
     responses((status = 200, body = Simulation)))]
 async fn simulation(State(gateway): Worker, Path(model): Path<String>) -> Result<Json<Simulation>> {
-    gateway.simulation(&model).await.map(Json)
+    let (model, series) = gateway.simulation(&model).await?;
+    Simulation::of(&series, &model).map(Json)
 }
 
-/// Ends a simulation, and the job of its present step. The steps that it has kept stay.
+/// Ends a simulation, and the jobs of its unfinished steps. The steps that it has kept stay.
 #[utoipa::path(post, path = "/v1/simulations/{model}/cancel", tag = "jobs", params(("model" = String, Path)),
     responses((status = 200, body = Simulation)))]
-async fn cancel_simulation(
-    State(gateway): Worker,
-    Extension(client): Extension<Client>,
-    Path(model): Path<String>,
-) -> Result<Json<Simulation>> {
-    let mut simulation = gateway.simulation(&model).await?;
-    if simulation.state == SimulationState::Running {
-        let cancelled = Simulation { state: SimulationState::Cancelled, ..simulation.clone() };
-        gateway.replace_simulation(Some(&simulation), &cancelled).await?;
-        simulation = cancelled;
-    }
-    let key = simulation.next_key();
-    if let Some(job) =
-        client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await?.iter().find(|job| job.key == key)
-    {
-        client.cancel(job.id).await?;
-    }
-    Ok(Json(simulation))
+async fn cancel_simulation(State(gateway): Worker, Path(model): Path<String>) -> Result<Json<Simulation>> {
+    let (model, series) = gateway.simulation(&model).await?;
+    Simulation::of(&*gateway.update_series(&series, SeriesState::Cancelled, None).await?, &model).map(Json)
+}
+
+fn simulation_in<'a>(catalog: &'a Catalog, model: &ModelRecord) -> Option<&'a Arc<SeriesRecord>> {
+    let name = Simulation::series_name(model);
+    catalog.series.values().find(|series| series.spec.name == name)
 }
 
 impl Gateway {
-    pub(super) async fn simulation(&self, model: &str) -> Result<Simulation> {
-        let simulation = Simulation::of(&*self.model(model).await?)?;
-        simulation.ok_or_else(|| Error::not_found(format!("model {model} has not been simulated")))
+    async fn simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Arc<SeriesRecord>)> {
+        let (model, series) = self.model_and_simulation(name).await?;
+        Ok((model, series.ok_or_else(|| Error::not_found(format!("model {name} has not been simulated")))?))
     }
 
-    /// If somebody else has changed it first, the error is a passing one: whoever asks again reads it afresh.
-    pub(super) async fn replace_simulation(&self, old: Option<&Simulation>, new: &Simulation) -> Result<()> {
-        let request =
-            Request::ReplaceMemo { model: ModelId(new.model), old: old.map(Simulation::memo), new: new.memo() };
-        let replaced = ask!(self, request, Reply::Done => ());
-        replaced.map_err(|error| if error.kind == ErrorKind::Conflict { Error::unavailable(error) } else { error })
+    async fn model_and_simulation(&self, name: &str) -> Result<(Arc<ModelRecord>, Option<Arc<SeriesRecord>>)> {
+        let (model, catalog) = tokio::try_join!(self.model(name), self.read(keys::SERIES))?;
+        let series = simulation_in(&catalog, &model).cloned();
+        Ok((model, series))
+    }
+
+    /// If somebody else has begun it first, the error is a passing one: whoever asks again reads it afresh.
+    pub(super) async fn begin_series(&self, spec: SeriesSpec) -> Result<Arc<SeriesRecord>> {
+        let begun = ask!(self, Request::BeginSeries(spec), Reply::Series(series) => series);
+        begun.map_err(|error| if error.kind == ErrorKind::Conflict { Error::unavailable(error) } else { error })
+    }
+
+    pub(super) async fn update_series(
+        &self,
+        series: &SeriesRecord,
+        state: SeriesState,
+        note: Option<String>,
+    ) -> Result<Arc<SeriesRecord>> {
+        let request = Request::UpdateSeries { series: series.id, attempt: series.spec.attempt, state, note };
+        ask!(self, request, Reply::Series(series) => series)
     }
 }

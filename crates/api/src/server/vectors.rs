@@ -38,14 +38,19 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     let certificate = job.certificate.filter(|_| job.result == Some(chosen));
     let hash = certificate.map_or(chosen.hash, |certificate| certificate.residual.vector_hash);
     let rows = async { gateway.pinned(gateway.remembered_model(&job.model.to_string()).await?.rows, job.model).await };
+    let past = async {
+        let Some(past) = job.past() else { return Ok(None) };
+        gateway.pinned(past, job.model).await.map(Some)
+    };
     // The layout is what a client asks for next.
-    let (values, rows, rhs, _) = tokio::try_join!(
+    let (values, rows, rhs, past, _) = tokio::try_join!(
         gateway.pinned(chosen, job.model),
         rows,
         gateway.pinned(job.rhs, job.model),
+        past,
         gateway.layout(job.model)
     )?;
-    Ok(Json(StoredVector { job: Job::from(&*job), certified: certificate.is_some(), hash, values, rows, rhs }))
+    Ok(Json(StoredVector { job: Job::from(&*job), certified: certificate.is_some(), hash, values, rows, rhs, past }))
 }
 
 fn choose(job: &JobRecord, which: Which) -> Result<Dataset> {

@@ -53,7 +53,7 @@ pub struct Storage {
 }
 
 /// A cell's storage, as it appears in one time step's equation. Both numbers are for each unit of the step's duration.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Reservoir {
     /// The volume that it takes in for each unit by which its head rises, while it is wet through.
     pub elastic: f64,

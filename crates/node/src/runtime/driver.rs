@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Config, Input, ModelId, Output, Refusal, Reply, Request, RequestId, Worker};
+use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, SeriesRecord, Worker};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -25,8 +25,8 @@ const WAITING_FRAMES: usize = 512;
 const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
-    Request { request: Request, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
-    OpenMemos(oneshot::Sender<Vec<ModelId>>),
+    Request { request: Box<Request>, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
+    RunningSeries(oneshot::Sender<Vec<Arc<SeriesRecord>>>),
     Drain,
     Fail(Error),
 }
@@ -185,9 +185,9 @@ impl Driver {
                 self.requests_made += 1;
                 let id = RequestId(self.requests_made);
                 self.replies.insert(id, reply);
-                self.handle(Input::Request { id, request, patience });
+                self.handle(Input::Request { id, request: *request, patience });
             }
-            Command::OpenMemos(reply) => drop(reply.send(self.worker.open_memos())),
+            Command::RunningSeries(reply) => drop(reply.send(self.worker.running_series())),
             Command::Drain => self.handle(Input::Drain),
             Command::Fail(error) => drop(self.life.send_replace(Life::Failed(error))),
         }

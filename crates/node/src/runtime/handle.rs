@@ -4,7 +4,8 @@ use std::{sync::Arc, thread, time::Duration};
 
 use bytes::Bytes;
 use freewheel_protocol::{
-    BlobName, Catalog, Config, ModelId, Outcome, Refusal, Registration, Reply, Request, Transaction, WorkerId, keys,
+    BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, SeriesRecord, Transaction, WorkerId,
+    keys,
 };
 use tokio::sync::{mpsc, oneshot, watch};
 
@@ -41,14 +42,14 @@ impl Handle {
 
     pub async fn request(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
         let (reply, replied) = oneshot::channel();
-        self.0.commands.send(Command::Request { request, patience, reply }).ok();
+        self.0.commands.send(Command::Request { request: request.into(), patience, reply }).ok();
         replied.await.unwrap_or(Err(Refusal::Unavailable))
     }
 
-    /// If this worker is the coordinator, the models whose memos say that there is more to do. No other is asked.
-    pub async fn open_memos(&self) -> Vec<ModelId> {
+    /// If this worker is the coordinator, the series that are running. No other worker is asked.
+    pub async fn running_series(&self) -> Vec<Arc<SeriesRecord>> {
         let (reply, replied) = oneshot::channel();
-        self.0.commands.send(Command::OpenMemos(reply)).ok();
+        self.0.commands.send(Command::RunningSeries(reply)).ok();
         replied.await.unwrap_or_default()
     }
 

@@ -1,10 +1,11 @@
 //! Where things are in the store. Numbers have a fixed width, so that no key is a prefix of another.
 
-use crate::{DatasetId, JobId, ModelId, WorkerId};
+use crate::{DatasetId, JobId, ModelId, SeriesId, WorkerId};
 
 pub const CATALOG: &str = "catalog/";
 pub const JOBS: &str = "catalog/job/";
 pub const MODELS: &str = "catalog/model/";
+pub const SERIES: &str = "catalog/series/";
 pub const LAYOUTS: &str = "catalog/layout/";
 pub const MANIFESTS: &str = "catalog/manifest/";
 /// The records of archived jobs, which are read only one by one, and the pages of the index to them.
@@ -13,7 +14,7 @@ pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
 pub const LINEAGE: &str = "catalog/lineage";
 
 /// What a new coordinator reads with its claim. It leaves out the two things that are large: manifests and old records.
-pub(crate) const WORKING_SET: [&str; 5] = [JOBS, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
+pub(crate) const WORKING_SET: [&str; 6] = [JOBS, SERIES, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -34,6 +35,10 @@ pub fn archived_job(id: JobId) -> String {
 
 pub(crate) fn archive_page(first: JobId) -> String {
     format!("{ARCHIVE_INDEX}{:020}", first.0)
+}
+
+pub fn series(id: SeriesId) -> String {
+    format!("{SERIES}{:020}", id.0)
 }
 
 pub fn model(id: ModelId) -> String {

@@ -1,4 +1,4 @@
-//! The catalog: every model and job that the cluster has agreed on, and how it is written in the store.
+//! The catalog: every model, job and series that the cluster has agreed on, and how it is written in the store.
 //!
 //! Records are JSON, for an operator to read. Layouts and manifests are large, and are binary.
 //!
@@ -9,6 +9,7 @@ mod index;
 pub mod keys;
 mod lineage;
 mod records;
+mod series;
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -17,18 +18,19 @@ use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;
 pub use records::{
-    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Memo, Milestone, ModelRecord, Registration,
-    Report,
+    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Registration, Report,
 };
 use serde::Serialize;
+pub use series::{Member, Membership, SeriesRecord, SeriesSpec, SeriesState};
 
-use crate::{DatasetId, Entry, JobId, ModelId};
+use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub models: BTreeMap<ModelId, Arc<ModelRecord>>,
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
+    pub series: BTreeMap<SeriesId, Arc<SeriesRecord>>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     pub archive: ArchiveIndex,
     pub lineage: Arc<Lineage>,
@@ -60,6 +62,7 @@ impl Catalog {
             keys::JOBS | keys::ARCHIVED_JOBS => {
                 drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?))
             }
+            keys::SERIES => drop(self.series.insert(SeriesId(number), serde_json::from_slice(value).ok()?)),
             keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
             _ => return None,
@@ -73,11 +76,13 @@ impl Catalog {
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
     }
 
-    /// Whether a model or a job has come, ended or gone since `before`: what clients rely on for good.
+    /// Whether a model, a job or a series has come, ended or gone since `before`: what clients rely on for good.
     pub(crate) fn confirms_more_than(&self, before: &Self) -> bool {
         let standing = |job: &Arc<JobRecord>| (job.id, job.state.has_ended());
+        let of_series = |series: &Arc<SeriesRecord>| (series.id, series.spec.attempt, series.state);
         self.models.keys().ne(before.models.keys())
             || self.jobs.values().map(standing).ne(before.jobs.values().map(standing))
+            || self.series.values().map(of_series).ne(before.series.values().map(of_series))
             || self.archive != before.archive
     }
 
@@ -88,6 +93,7 @@ impl Catalog {
         }
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
+        writes.extend(changes(&before.series, &self.series, keys::series, json));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
         // A job is archived only once its end is committed, so `before` has its last record.
         let archived = self.archive.beyond(&before.archive);

@@ -9,7 +9,7 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, ModelId, SnapshotNumber, WorkerId};
+use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId};
 
 /// A record is written whole at every change, so its lists are bounded.
 const MOST_MILESTONES: usize = 128;
@@ -71,16 +71,6 @@ pub struct ModelRecord {
     pub amplification: Option<Amplification>,
     /// The vector that proved it, if one was needed.
     pub witness: Option<Dataset>,
-    pub memo: Option<Memo>,
-}
-
-/// What the API keeps with a model, as safely as the model itself: how far its simulation has come. The protocol never
-/// reads the text.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Memo {
-    pub text: String,
-    /// Whether there is more to do, which is then up to the worker that coordinates.
-    pub is_open: bool,
 }
 
 impl ModelRecord {
@@ -96,11 +86,14 @@ pub struct JobRecord {
     pub version: u64,
     pub key: String,
     pub model: ModelId,
+    pub member: Option<Membership>,
+    /// In a time step this is its forcing, to which the blocks add the water that was in storage.
     pub rhs: Dataset,
     /// If the right-hand side was generated, and so can be again.
     pub rhs_gallery: Option<Gallery>,
     /// What the right-hand side was made from, if it came from Zarr and is not the model's own.
     pub forcing: Option<Forcing>,
+    /// In a time step this is also its [past](Self::past).
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
     pub from_job: Option<JobId>,
@@ -194,6 +187,7 @@ impl JobRecord {
             version: 1,
             key: spec.key.clone(),
             model: spec.model,
+            member: spec.member,
             rhs,
             rhs_gallery: None,
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
@@ -216,6 +210,20 @@ impl JobRecord {
             certificate: None,
             result: None,
         }
+    }
+
+    pub fn is_time_step(&self) -> bool {
+        matches!(self.forcing, Some(Forcing::TimeStep(_)))
+    }
+
+    /// The certified result that a time step goes on from. It is part of the step's equations, and is kept as long as those.
+    pub fn past(&self) -> Option<Dataset> {
+        self.guess.filter(|_| self.is_time_step())
+    }
+
+    /// Whether it is a time step that cannot run yet, since the step before it has not been certified.
+    pub fn awaits_predecessor(&self) -> bool {
+        self.is_time_step() && self.guess.is_none()
     }
 
     pub(crate) fn add_report(&mut self, report: Report, audited: Option<Dataset>) {
@@ -261,7 +269,7 @@ impl JobRecord {
 
     /// The datasets that must be kept for this job's sake.
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> {
-        let guess = self.guess.filter(|_| !self.state.has_ended());
+        let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
         let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
         let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
         [Some(self.rhs), guess, checkpoint, origin, self.result]

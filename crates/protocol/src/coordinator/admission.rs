@@ -20,6 +20,10 @@ impl Coordinator {
         check_name("a job's key", &spec.key)?;
         let model = self.model(spec.model)?;
         check_options(spec.options)?;
+        self.check_membership(spec)?;
+        if spec.rhs.is_of_a_time_step() && matches!(spec.guess, Guess::Zero | Guess::Uploaded(_)) {
+            return Err(Refusal::Invalid("a time step must start from the result of another job".into()));
+        }
         let layout = self.ledger.wanted.layouts[&model.id].clone();
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         sites.check_room_for_job(&layout, method, self.copies)?;
@@ -31,7 +35,7 @@ impl Coordinator {
             Ok(upload.pinned())
         };
         let (guess, of_result) = match &spec.guess {
-            Guess::Zero => (None, None),
+            Guess::Zero | Guess::Predecessor => (None, None),
             Guess::Uploaded(upload) => (Some(uploaded(upload, |uploads| uploads.guess)?), None),
             Guess::Result { job, manifest: sent } => {
                 let result = self.result_of(*job, &layout)?;

@@ -56,8 +56,8 @@ impl Coordinator {
         let recent = old.split_off(old.len().saturating_sub(self.recent_jobs));
         let in_use = recent.into_iter().chain(self.jobs().filter(|job| !job.state.has_ended()));
         let origins = BTreeSet::from_iter(in_use.filter_map(|job| job.from_job));
-        old.into_iter()
-            .filter(move |job| !origins.contains(&job.id) && sites.absent(&wanted.layouts[&job.model]).is_none())
+        old.retain(|job| !origins.contains(&job.id) && self.chain_that_needs(job).is_none());
+        old.into_iter().filter(move |job| sites.absent(&wanted.layouts[&job.model]).is_none())
     }
 
     fn index_entry(&self, job: &JobRecord) -> ArchivedJob {

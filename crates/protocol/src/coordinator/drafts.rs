@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_model::{Gallery, Layout};
 
 use super::{Coordinator, sites::Sites};
-use crate::{DatasetId, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Time, name_blocks};
+use crate::{DatasetId, JobId, JobRecord, Manifest, Member, ModelId, ModelRecord, Refusal, Time, name_blocks};
 
 /// A client is silent while it uploads, which may take hours.
 const UPLOAD_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -127,7 +127,6 @@ impl Coordinator {
                 gallery,
                 amplification: None,
                 witness: None,
-                memo: None,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);
@@ -137,6 +136,9 @@ impl Coordinator {
 
     fn admit_job(&mut self, id: JobId, sites: &Sites) -> Option<()> {
         let draft = self.drafts.jobs.get(&id).filter(|_| self.ledger.has_room_for_manifests())?;
+        if draft.record.member.is_some_and(|member| !self.is_vacant(member)) {
+            return self.drafts.jobs.remove(&id).map(drop);
+        }
         let layout = self.ledger.wanted.layouts.get(&draft.record.model)?;
         let receipts = draft
             .needs
@@ -152,6 +154,9 @@ impl Coordinator {
         }
         tracing::debug!(target: "timeline", "admitted");
         self.drafts.uploads.remove(&record.key);
+        if let Some(member) = record.member {
+            self.note_member(member, Member { job: id, outcome: None, is_deleted: false });
+        }
         self.ledger.edit().jobs.insert(id, Arc::new(record));
         Some(())
     }

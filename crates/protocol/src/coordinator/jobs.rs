@@ -7,7 +7,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs, Time,
+    Catalog, DatasetId, Guess, JobId, JobRecord, JobSpec, JobState, ModelId, ModelRecord, Refusal, Reply, Rhs,
+    SeriesState, Time,
 };
 
 impl Coordinator {
@@ -69,7 +70,7 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options } = spec;
+        let JobSpec { key: _, model: _, rhs, guess, options, member } = spec;
         let same_rhs = match rhs {
             Rhs::Model => model.rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
@@ -78,11 +79,13 @@ impl Coordinator {
         let same_guess = match guess {
             Guess::Zero => job.guess.is_none() && job.from_job.is_none(),
             Guess::Result { job: earlier, .. } => job.from_job == Some(*earlier),
+            Guess::Predecessor => job.is_time_step(),
             Guess::Uploaded(upload) => job.guess.is_some_and(|guess| guess.hash == upload.pinned().hash),
         };
         same_rhs
             && same_guess
-            && *options == job.options
+            && (*options, *member) == (job.options, job.member)
+            && rhs.is_of_a_time_step() == job.is_time_step()
             && (job.model == model.id || self.are_twins(job.model, model.id))
     }
 
@@ -130,11 +133,17 @@ impl Coordinator {
     }
 
     pub(super) fn delete_job(&mut self, id: JobId) -> Answer {
-        if self.job(id).is_some_and(|job| !job.state.has_ended()) {
+        let job = self.job(id);
+        if job.is_some_and(|job| !job.state.has_ended()) {
             return Err(Refusal::Conflict(format!("job {id} has not ended; cancel it first")));
+        }
+        let chain = job.and_then(|job| self.chain_that_needs(job));
+        if let Some(chain) = chain.filter(|chain| chain.state == SeriesState::Running) {
+            return Err(Refusal::Conflict(format!("{} has yet to go on from job {id}", chain.spec.name)));
         }
         let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
         if has(&self.ledger.wanted) {
+            self.note_deletion(id);
             self.ledger.delete_job(id);
         }
         Ok((!has(&self.ledger.agreed)).then_some(Reply::Done))

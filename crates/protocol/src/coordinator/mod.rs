@@ -20,6 +20,7 @@ mod orders;
 mod relocation;
 mod requests;
 mod run;
+mod series;
 mod sites;
 mod snapshot;
 mod timing;
@@ -110,6 +111,10 @@ impl Coordinator {
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
         self.tend_run(now, &sites);
+        if self.tend_series() {
+            self.tend_run(now, &sites);
+            self.tend_series();
+        }
         self.archive_old_jobs(now, &sites);
         self.ledger.write(out);
         self.give_orders(now, &sites, post);

@@ -11,10 +11,7 @@ use super::{
     requests::{Answer, check_name, invalid},
     sites::Sites,
 };
-use crate::{DatasetId, MAX_BLOCKS, Manifest, Memo, ModelId, ModelRecord, Refusal, Reply, Time};
-
-/// Well within what one write to the store may hold.
-const MOST_MEMO_BYTES: usize = 384 << 10;
+use crate::{DatasetId, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, Time};
 
 impl Coordinator {
     pub(super) fn begin_load(
@@ -106,32 +103,13 @@ impl Coordinator {
         if self.ledger.wanted.models.contains_key(&id) {
             self.ledger.edit().models.remove(&id);
             self.ledger.edit().layouts.remove(&id);
+            self.ledger.edit().series.retain(|_, series| series.spec.model != id);
         }
         Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
     }
 
     fn newest_model_called(&self, name: &str) -> Option<&ModelRecord> {
         self.ledger.wanted.models.values().rfind(|model| model.name == name).map(|model| &**model)
-    }
-
-    pub(super) fn replace_memo(&mut self, id: ModelId, old: &Option<Memo>, new: &Memo) -> Answer {
-        let model = self.model(id)?;
-        if new.text.len() > MOST_MEMO_BYTES {
-            return Err(Refusal::Invalid(format!("a memo may have {MOST_MEMO_BYTES} bytes at most")));
-        } else if model.memo.as_ref() != Some(new) {
-            if model.memo != *old {
-                return Err(Refusal::Conflict(format!("the memo of model {id} has just been changed")));
-            }
-            let memo = Some(new.clone());
-            self.ledger.edit().models.insert(id, Arc::new(ModelRecord { memo, ..ModelRecord::clone(&model) }));
-        }
-        let agreed = self.ledger.agreed.models.get(&id).and_then(|model| model.memo.as_ref());
-        Ok((agreed == Some(new)).then_some(Reply::Done))
-    }
-
-    pub fn open_memos(&self) -> Vec<ModelId> {
-        let is_open = |model: &&Arc<ModelRecord>| model.memo.as_ref().is_some_and(|memo| memo.is_open);
-        self.ledger.agreed.models.values().filter(is_open).map(|model| model.id).collect()
     }
 
     pub(super) fn model(&self, id: ModelId) -> Result<Arc<ModelRecord>, Refusal> {

@@ -36,8 +36,9 @@ impl Coordinator {
     fn refuge(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
         let catalog = &self.ledger.wanted;
         sites.absent(&catalog.layouts[&job.model])?;
-        // Part of an earlier result is at the absent site, and this job's tolerance is relative to all of it.
-        if job.from_job.is_some() && job.options.tolerance.reduction > 0.0 && job.start.is_none() {
+        // Part of an earlier result is at the absent site, and this job's equations or its tolerance depend on all of it.
+        if job.is_time_step() || job.from_job.is_some() && job.options.tolerance.reduction > 0.0 && job.start.is_none()
+        {
             return None;
         }
         let suits =

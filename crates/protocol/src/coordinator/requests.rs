@@ -86,12 +86,15 @@ impl Coordinator {
             Request::BeginLoad { name, layout, gallery } => self.begin_load(now, name, layout, gallery, sites),
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),
-            Request::ReplaceMemo { model, old, new } => self.replace_memo(*model, old, new),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),
             Request::Submit(spec) => self.submit(now, spec, sites),
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
             Request::Cancel(job) => self.cancel(*job),
             Request::DeleteJob(job) => self.delete_job(*job),
+            Request::BeginSeries(spec) => self.begin_series(spec),
+            Request::UpdateSeries { series, attempt, state, note } => {
+                self.update_series(*series, *attempt, *state, note)
+            }
             Request::Cluster => {
                 let activity = self.run.as_ref().map(|run| run.activity(now));
                 Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activity })))

@@ -62,7 +62,9 @@ impl Coordinator {
     ) -> Result<(), Void> {
         let (run, catalog) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted);
         let (snapshot, manifests) = (run.snapshot.as_mut().expect("it has been tallied"), &catalog.manifests);
-        let (layout, rows, rhs) = (&run.layout, &manifests[&run.order.rows], &manifests[&run.order.rhs]);
+        let past = catalog.jobs[&run.order.job].past().map(|past| &*manifests[&past.id]);
+        let (layout, rows) = (&run.layout, &manifests[&run.order.rows]);
+        let rhs = &Equations::rhs_hashes(&manifests[&run.order.rhs], past);
         let aim = match snapshot.order.subject {
             Subject::Iterate => run.order.aim,
             Subject::Centre => Aim::Solution,

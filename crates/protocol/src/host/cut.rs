@@ -55,6 +55,8 @@ impl Cut {
         let failed = |when| now >= when + RETRY && !shelf.is_saved_or_saving(&name);
         if self.saved.is_none_or(|(when, former)| former != mirror || failed(when)) {
             self.saved = Some((now, mirror));
+            // The next run may well start from them.
+            shelf.handle_loaded(name, frozen.values().bytes().clone());
             shelf.save(name, frozen.values().bytes().clone(), mirror, out);
         }
     }

@@ -268,7 +268,9 @@ impl Host {
             let is_measured = work.snapshot.is_some_and(|order| order.subject == Subject::Guess);
             let wanted_guess =
                 duties[&resident.id].guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
-            [Some(run.rows), Some(run.rhs), run.centre()].contains(&Some(name.dataset)) || wanted_guess
+            let snapshot = work.snapshot.map(|order| order.number.into());
+            [Some(run.rows), Some(run.rhs), run.past, run.centre(), snapshot].contains(&Some(name.dataset))
+                || wanted_guess
         });
         if *released && self.drain == Drain::Asked {
             self.drain = Drain::Done;

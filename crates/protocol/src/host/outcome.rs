@@ -32,7 +32,7 @@ impl Host {
             }
             (Done::Checked(name, patch), _) => drop(self.shelf.patches.insert(name, patch)),
             (_, None) => {}
-            (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(begun, mailbox),
+            (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(*begun, mailbox),
             (Done::Begun(Err(reason)), Some(resident)) => {
                 resident.progress = Progress::default();
                 resident.failure = Some((self.effort.run, format!("{} cannot start: {reason}", resident.id)));

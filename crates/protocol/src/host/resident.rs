@@ -8,12 +8,12 @@ use std::{
 };
 
 use freewheel_certificate::Equations;
-use freewheel_iteration::{Channel, Claim, Payload, Readiness, Step, Unit, UnitId, Update};
+use freewheel_iteration::{Channel, Claim, Deferred, Payload, Readiness, Step, Unit, UnitId, Update};
 use freewheel_model::Trimmer;
 
 use super::{
     cut::Cut,
-    task::{Begun, Work},
+    task::{Begun, Inputs, Work},
 };
 use crate::{
     BlockView, RunId, SetupId, SnapshotNumber, Time,
@@ -29,8 +29,9 @@ pub(super) struct Resident {
     pub duty: Duty,
     setup: SetupId,
     /// Absent before the first run, and while a task has it.
-    pub unit: Option<Box<dyn Unit>>,
+    pub unit: Option<Box<Deferred>>,
     pub equations: Option<Equations>,
+    inputs: Option<Inputs>,
     /// What its values are judged by instead, while the run seeks a witness or a fence.
     pub aside: Option<Equations>,
     /// Its progress in the run that it has begun.
@@ -78,6 +79,7 @@ impl Resident {
             setup,
             unit: None,
             equations: None,
+            inputs: None,
             aside: None,
             progress: Progress::default(),
             cut: None,
@@ -106,15 +108,17 @@ impl Resident {
         }
     }
 
-    /// False also if it made its own right-hand side, and the job has since been pinned to another.
+    /// False also if it began with vectors of its own making, and the job has since been pinned to others.
     pub fn has_begun(&self, run: RunId) -> bool {
-        let pinned = |equations: &Equations| self.duty.rhs.is_none_or(|hash| hash == equations.rhs_hash);
-        self.progress.run == run && self.equations.as_ref().is_none_or(pinned)
+        let are_pinned = |Inputs { rhs, past }| {
+            self.duty.rhs.is_none_or(|hash| hash == rhs) && self.duty.past.is_none_or(|name| Some(name.hash) == past)
+        };
+        self.progress.run == run && self.inputs.is_none_or(are_pinned)
     }
 
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
-        (self.aside, self.progress) = (begun.aside, Progress::of(begun.run));
+        (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         self.has_just_swept = false;
         self.sources.clear();

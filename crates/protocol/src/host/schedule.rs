@@ -103,14 +103,14 @@ impl Host {
                 |dataset, hash| Some((hash?, self.shelf.fetch(BlobName { dataset, block, hash: hash? }, out)?));
             let own_rhs = self.made.get(&(run.rhs, block)).and_then(|(name, _)| *name).map(|name| name.hash);
             let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
+            let past = run.past.map(|past| fetch(past, duty.past.map(|name| name.hash)));
             let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
             let centre = run.aim.centre().map(|_| self.shelf.fetch(duty.centre?, out));
-            if let (Some(rows), Some(rhs), None | Some(Some(_)), None | Some(Some(_))) = (rows, rhs, &guess, &centre) {
-                ready.get_or_insert((
-                    id,
-                    Some(BlockBlobs { rows, rhs, guess: guess.flatten(), centre: centre.flatten() }),
-                ));
-            }
+            let blobs = || {
+                let (past, guess, centre) = (if_wanted(past)?, if_wanted(guess)?, if_wanted(centre)?);
+                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre })
+            };
+            ready = ready.or(blobs().map(|blobs| (id, Some(blobs))));
         }
         let (id, blobs) = ready?;
         let resident = self.residents.get_mut(&id)?;
@@ -165,4 +165,9 @@ impl Host {
     pub(super) fn next_look(&self, now: Time) -> Time {
         self.dues(now).map(|due| due.at).filter(|&at| now < at).fold(self.idling.next_look(now), Time::min)
     }
+}
+
+/// `None` if a blob is wanted and is not yet here.
+fn if_wanted<T>(blob: Option<Option<T>>) -> Option<Option<T>> {
+    blob.map_or(Some(None), |blob| blob.map(Some))
 }

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
-use freewheel_iteration::{Method, Start, Step, Tailored, Unit, UnitId, Update};
+use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
 use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, Trimmer, inspection::Islands};
 
 use super::{held::Held, posed::Posed};
@@ -26,8 +26,8 @@ pub(super) enum Work {
     Make(Make, Arc<Layout>),
     Check(BlobName, Bytes, Arc<Layout>),
     Begin(Box<Beginning>),
-    Step(Box<dyn Unit>),
-    GaugeFlows(Box<dyn Unit>, Equations),
+    Step(Box<Deferred>),
+    GaugeFlows(Box<Deferred>, Equations),
     Freeze(Freezing),
     FreezeGuess(Option<Bytes>, Equations, SnapshotNumber),
     Weigh(Equations, SnapshotNumber),
@@ -37,10 +37,10 @@ pub(super) enum Work {
 pub(super) enum Done {
     Made(Make, Option<(BlobName, Bytes)>),
     Checked(BlobName, Option<Arc<Patch>>),
-    Begun(Result<Begun, String>),
-    Stepped(Box<dyn Unit>, Step, Vec<Update>),
-    Gauged(Box<dyn Unit>, f64),
-    Froze(Box<dyn Unit>, Frozen, SnapshotNumber),
+    Begun(Result<Box<Begun>, String>),
+    Stepped(Box<Deferred>, Step, Vec<Update>),
+    Gauged(Box<Deferred>, f64),
+    Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
 }
@@ -52,7 +52,7 @@ pub(super) struct Beginning {
     pub aim: Aim,
     pub layout: Arc<Layout>,
     /// The unit as the last run left it, and its patch if that has been checked.
-    pub unit: Option<Box<dyn Unit>>,
+    pub unit: Option<Box<Deferred>>,
     pub patch: Option<Arc<Patch>>,
     /// Present for a block.
     pub blobs: Option<BlockBlobs>,
@@ -62,21 +62,30 @@ pub(super) struct Beginning {
 pub(super) struct BlockBlobs {
     pub rows: (Hash, Bytes),
     pub rhs: (Hash, Bytes),
+    pub past: Option<(Hash, Bytes)>,
     pub guess: Option<Bytes>,
     pub centre: Option<Bytes>,
 }
 
 pub(super) struct Freezing {
-    pub unit: Box<dyn Unit>,
+    pub unit: Box<Deferred>,
     pub equations: Equations,
     pub order: SnapshotOrder,
     pub trimmer: Arc<OnceLock<Trimmer>>,
 }
 
+/// The hashes of the vectors that a block's equations were made from.
+#[derive(Clone, Copy)]
+pub(super) struct Inputs {
+    pub rhs: Hash,
+    pub past: Option<Hash>,
+}
+
 pub(super) struct Begun {
     pub run: RunId,
-    pub unit: Box<dyn Unit>,
+    pub unit: Box<Deferred>,
     pub equations: Option<Equations>,
+    pub inputs: Option<Inputs>,
     pub aside: Option<Equations>,
     pub rhs_squared: f64,
 }
@@ -89,7 +98,7 @@ impl Task {
                 Done::Made(make, made)
             }
             Work::Check(name, rows, layout) => Done::Checked(name, open(rows, name.block.into(), &layout).ok()),
-            Work::Begin(beginning) => Done::Begun(beginning.begin()),
+            Work::Begin(beginning) => Done::Begun(beginning.begin().map(Box::new)),
             Work::Step(mut unit) => {
                 let mut updates = Vec::new();
                 let step = unit.step(&mut updates);
@@ -139,31 +148,34 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
         let Self { run, id, method, aim, layout, unit, patch, blobs, late } = self;
-        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), guess, centre }) = blobs else {
+        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre }) = blobs else {
             if !method.roles(&layout).iter().any(|role| role.unit == id) {
                 return Err(format!("the {method} method has no such unit"));
             }
-            let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, None));
+            let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, None)).into());
             unit.begin(Start { late, ..Start::default() });
-            return Ok(Begun { run, unit, equations: None, aside: None, rhs_squared: 0.0 });
+            return Ok(Begun { run, unit, equations: None, inputs: None, aside: None, rhs_squared: 0.0 });
         };
-        let patch = patch.map_or_else(|| open(rows, id, &layout), Ok)?;
+        let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
         let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
         let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
-        let equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
+        let mut equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
             .balancing_water(layout.is_water_balance());
+        let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
+        if let Some((hash, heads)) = past {
+            equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
+        }
         let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
 
-        let mut unit = unit.unwrap_or_else(|| method.unit(layout, id, Some(patch.clone())));
-        match (aim, aside.as_ref().and_then(Equations::centre)) {
-            (Aim::TailoredWitness { unit: size, .. }, Some(centre)) => {
-                unit = Box::new(Tailored::begun(unit, patch, start, centre.clone(), size));
-            }
-            _ => unit.begin(start),
-        }
+        let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {
+            (Aim::TailoredWitness { unit: theta, .. }, Some(centre)) => Some((centre.clone(), theta)),
+            _ => None,
+        };
+        let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, Some(patch.clone()))).into());
+        unit.begin_lacking(patch, start, Lacking { overlap: inputs.past.is_some(), tailoring });
         let rhs_squared = aside.as_ref().filter(|_| aim.is_witness()).unwrap_or(&equations).rhs_squared();
-        Ok(Begun { run, unit, equations: Some(equations), aside, rhs_squared })
+        Ok(Begun { run, unit, equations: Some(equations), inputs: Some(inputs), aside, rhs_squared })
     }
 }
 

@@ -149,8 +149,8 @@ impl Lead {
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
-            let centre = run.centre().and_then(blob);
-            let vectors = [guess, centre].map(|vector| (host, vector.filter(|_| orders.work.running)));
+            let (centre, past) = (run.centre().and_then(blob), run.past.and_then(blob));
+            let vectors = [past, guess, centre].map(|vector| (host, vector.filter(|_| orders.work.running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
                     plan.copy(name, &self.sources(name), &[worker], URGENT_COPY);
@@ -158,7 +158,7 @@ impl Lead {
             }
             let (rows, rhs) = (rows.map(|name| name.hash), rhs.map(|name| name.hash));
             let mirror = if host == home { place.mirror } else { Some(home) };
-            plan.of(host).duties.insert(unit, Duty { tenure, late, rows, rhs, guess, centre, mirror });
+            plan.of(host).duties.insert(unit, Duty { tenure, late, rows, rhs, past, guess, centre, mirror });
         }
         if moved > 0 && orders.work.running {
             if left.is_some_and(|host| self.lateness.stragglers.contains(&host)) {

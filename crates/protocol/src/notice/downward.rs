@@ -73,6 +73,8 @@ pub(crate) struct RunOrder {
     pub run: RunId,
     pub rows: DatasetId,
     pub rhs: DatasetId,
+    /// In a time step, the heads before it.
+    pub past: Option<DatasetId>,
     pub guess: Option<DatasetId>,
     pub aim: Aim,
     /// How long the job had been running when this run began.
@@ -225,6 +227,7 @@ pub(crate) struct Duty {
     /// A block's blobs in the run's datasets. The right-hand side has no hash yet if its host is to make it.
     pub rows: Option<Hash>,
     pub rhs: Option<Hash>,
+    pub past: Option<BlobName>,
     pub guess: Option<BlobName>,
     pub centre: Option<BlobName>,
     pub mirror: Option<WorkerId>,

@@ -108,10 +108,10 @@ impl Worker {
         }
     }
 
-    /// The models whose [memos](crate::Memo) say that there is more to do, if this worker is the coordinator.
-    pub fn open_memos(&self) -> Vec<crate::ModelId> {
+    /// The series that are running, as they have been committed, if this worker is the coordinator.
+    pub fn running_series(&self) -> Vec<std::sync::Arc<crate::SeriesRecord>> {
         let Stage::Running(running) = &self.0 else { return Vec::new() };
-        running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::open_memos)
+        running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
     }
 
     /// The unit that the outstanding [`Output::Compute`] is for.

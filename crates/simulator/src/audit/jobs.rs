@@ -16,7 +16,7 @@ impl Auditor {
         let residual = job.report.map_or(f64::NAN, |report| report.residual.relative());
         tracing::info!("job {id} v{version}: {state:?} by {method}, residual {residual:.1e}, {message:?}");
 
-        let (order, asked_at) = self.orders[&job.key].clone();
+        let (order, asked_at) = (self.order_of(job), self.orders[&job.key].1);
         let last = self.history.get(id).and_then(|history| history.last()).map(|(_, last)| last.clone());
         match &last {
             Some(last) => judge_succession(last, job)?,
@@ -132,7 +132,8 @@ impl Auditor {
                 .iter()
                 .for_each(|terms| self.count(format!("jobs certified of kind {}", terms.kind.name())));
         } else if job.state == JobState::Cancelled {
-            require!(EndsOnce, self.cancelled.contains(&id), "job {id} was cancelled unasked");
+            let was_asked = self.cancelled.contains(&id) || self.has_ended_series_of(job);
+            require!(EndsOnce, was_asked, "job {id} was cancelled unasked");
             self.count("jobs cancelled");
         } else if job.state == JobState::NotCertified {
             if !options.time_limit_s.is_some_and(|limit| job.elapsed_s >= limit) {

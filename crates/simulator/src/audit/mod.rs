@@ -6,6 +6,7 @@ mod copies;
 mod error;
 mod jobs;
 mod residual;
+mod series;
 mod setbacks;
 
 use std::{
@@ -17,7 +18,7 @@ use std::{
 
 use bytes::Bytes;
 use freewheel_iteration::Method;
-use freewheel_protocol::{BlobName, Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, keys};
+use freewheel_protocol::{BlobName, Catalog, DatasetId, Entry, JobId, JobRecord, JobState, ModelId, SeriesId, keys};
 pub use setbacks::{HOPELESS, Setback};
 
 use crate::{
@@ -98,6 +99,7 @@ pub(crate) struct Auditor {
     problems: BTreeMap<String, (Rc<Problem>, Duration)>,
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
     results: BTreeMap<JobId, Vec<f64>>,
+    certified_members: BTreeMap<(SeriesId, u32), JobId>,
     cancelled: BTreeSet<JobId>,
     deleted: BTreeSet<u64>,
 }
@@ -187,11 +189,17 @@ impl Auditor {
             let asked_at = self.problems[&model.name].1;
             [model.rows, model.rhs].iter().try_for_each(|&dataset| self.judge_stored(dataset, asked_at, world))?;
         }
-        for (id, job) in written.jobs {
+        self.catalog.series.extend(written.series);
+        // One write may certify a time step and the next.
+        let mut jobs = Vec::from_iter(written.jobs);
+        jobs.sort_by_key(|(_, job)| job.member.map(|member| member.index));
+        for (id, job) in jobs {
+            self.judge_member(&job)?;
             self.judge_job(&job, world)?;
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
             self.catalog.jobs.insert(id, job);
         }
+        self.catalog.series.values().try_for_each(|series| self.judge_series(series))?;
         self.judge_filing(&removed, world)?;
         let unpinned = self.needed().into_iter().find(|dataset| !self.catalog.manifests.contains_key(dataset));
         require!(Durable, unpinned.is_none(), "dataset {unpinned:?} is needed and has no manifest");
@@ -200,10 +208,12 @@ impl Auditor {
 
     fn judge_removal(&mut self, key: &str) -> Result<(), Breach> {
         let (kind, number) = key.split_at(key.rfind('/').map_or(0, |slash| slash + 1));
-        let number = number.parse().expect("only numbered entries are removed");
+        let mut number = number.parse().expect("only numbered entries are removed");
         match kind {
             keys::MANIFESTS => drop(self.filed.insert(DatasetId(number))),
             keys::JOBS | keys::ARCHIVED_JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
+            // It goes with its model.
+            keys::SERIES => number = self.catalog.series.remove(&SeriesId(number)).map_or(0, |it| it.spec.model.0),
             _ => drop(self.catalog.models.remove(&ModelId(number))),
         }
         require!(Durable, kind == keys::MANIFESTS || self.deleted.contains(&number), "{key} was removed unasked");
@@ -218,7 +228,7 @@ impl Auditor {
             needed.extend([job.rhs].iter().chain(&job.result).chain(&job.audited));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
-            needed.extend(job.guess.filter(|_| !job.state.has_ended()));
+            needed.extend(job.guess.filter(|_| !job.state.has_ended() || job.forcing.is_some()));
         }
         needed.iter().map(|dataset| dataset.id).collect()
     }

@@ -50,7 +50,7 @@ impl Auditor {
     }
 
     pub fn note_setback(&mut self, job: &JobRecord, method: Method, words: Option<&str>) {
-        let mut order = Order::clone(&self.orders[&job.key].0);
+        let mut order = Order { member: None, ..Order::clone(&self.order_of(job)) };
         order.options.time_limit_s = None;
         if let Source::ResultOf(earlier) = order.guess {
             order.guess = Source::File(self.results[&earlier].clone());

@@ -12,7 +12,8 @@ use std::{
 
 use clap::Parser;
 use freewheel_simulator::{
-    Statistics, VARIED_EVERY, print_trace, simulate, simulate_series, simulate_sickness, simulate_switches,
+    Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_series, simulate_sickness,
+    simulate_switches,
 };
 
 #[global_allocator]
@@ -36,6 +37,9 @@ struct Arguments {
     /// Gives each seed's fleet a grid with drains and a water table, for the nonlinear tiers.
     #[arg(long, conflicts_with_all = ["series", "sick"])]
     switches: bool,
+    /// Gives each seed's fleet a transient run, whose steps are submitted ahead as the members of one series.
+    #[arg(long, conflicts_with_all = ["varied", "series", "sick", "switches"])]
+    chain: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -62,11 +66,12 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, varied, series, sick, switches, replay, level, threads, stalls_over, most_failures } =
+    let Arguments { seeds, varied, series, sick, switches, chain, replay, level, threads, stalls_over, most_failures } =
         Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (simulate, command): (fn(_) -> _, _) = match (series, sick, switches) {
+        _ if chain => (simulate_chain, "simulate --chain"),
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),

@@ -5,15 +5,16 @@ mod problem;
 use std::{
     cell::{Cell, RefCell},
     rc::Rc,
+    sync::Arc,
     time::Duration,
 };
 
 use bytes::Bytes;
 use freewheel_iteration::Method;
-use freewheel_model::{Hash, Slab};
+use freewheel_model::{Forcing, Hash, Slab};
 use freewheel_protocol::{
     BlobName, ClusterView, Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest,
-    ModelId, Refusal, Reply, Request, Rhs, Upload,
+    Membership, ModelId, Refusal, Reply, Request, Rhs, SeriesRecord, SeriesSpec, SeriesState, Upload,
 };
 use futures::future::{Either, select};
 pub use problem::Problem;
@@ -39,6 +40,7 @@ pub struct Order {
     pub rhs: Source,
     pub guess: Source,
     pub options: JobOptions,
+    pub member: Option<Membership>,
 }
 
 #[derive(Clone)]
@@ -50,6 +52,8 @@ pub enum Source {
     Night(u32),
     /// Only for a guess.
     ResultOf(JobId),
+    /// Only for a guess, in a chain. The job is then a time step, and its right-hand side is only its forcing.
+    Predecessor,
 }
 
 impl Client {
@@ -129,8 +133,15 @@ impl Client {
 
     /// Uploads whatever vectors the order has.
     async fn specify(&self, model: ModelId, order: &Order, manifest: Option<Manifest>) -> Result<JobSpec, Breach> {
-        let Order { key, problem, options, .. } = order;
-        let mut spec = JobSpec { key: key.clone(), model, rhs: Rhs::Model, guess: Guess::Zero, options: *options };
+        let Order { key, problem, options, member, .. } = order;
+        let mut spec = JobSpec {
+            key: key.clone(),
+            model,
+            rhs: Rhs::Model,
+            guess: Guess::Zero,
+            options: *options,
+            member: *member,
+        };
         let upload = async |vector: &[f64], is_rhs| {
             let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {
                 Ok(Reply::Uploads { rhs, guess }) => [guess, rhs][usize::from(is_rhs)],
@@ -148,6 +159,10 @@ impl Client {
         match &order.guess {
             Source::File(vector) => spec.guess = Guess::Uploaded(upload(vector, false).await?),
             Source::ResultOf(job) => spec.guess = Guess::Result { job: *job, manifest },
+            Source::Predecessor => {
+                let (Rhs::Uploaded(forcing), Some(member)) = (spec.rhs, member) else { panic!("a step has both") };
+                (spec.rhs, spec.guess) = (Rhs::Forced(forcing, Forcing::TimeStep(member.index)), Guess::Predecessor);
+            }
             _ => {}
         }
         Ok(spec)
@@ -192,6 +207,10 @@ impl Client {
                 self.simulation.auditor().note_setback(&job, job.method, Some("stalled, by its user's patience"));
                 self.cancel(job.id).await?;
             }
+            if job.state == JobState::Paused && job.past().is_some_and(|past| self.is_destroyed(past)) {
+                self.simulation.auditor().count("steps whose past was destroyed");
+                self.cancel(job.id).await?;
+            }
             let paused = self.simulation.auditor().paused_order();
             if let Some(order) = paused.filter(|_| job.state != JobState::Running) {
                 self.submit(self.load(&order.problem).await?, &order).await?;
@@ -203,6 +222,12 @@ impl Client {
             job = self.watch(&job).await?.unwrap_or(job);
         }
         Ok(job)
+    }
+
+    /// Whether some block of it is on no disk any more. That takes more faults than the promises allow.
+    fn is_destroyed(&self, vector: Dataset) -> bool {
+        let (names, world) = (self.simulation.auditor().names(vector.id), self.simulation.world());
+        names.iter().any(|name| !world.nodes().any(|node| world[node].disk.synced.contains_key(name)))
     }
 
     /// A stored vector, straight from the disks that have it.
@@ -217,6 +242,21 @@ impl Client {
         match self.ask(Request::Cancel(job)).await? {
             Ok(Reply::Job(job)) if job.state.has_ended() => Ok(()),
             other => Err(unexpected("a cancellation", other)),
+        }
+    }
+
+    pub async fn begin_series(&self, spec: &SeriesSpec) -> Result<Arc<SeriesRecord>, Breach> {
+        match self.ask(Request::BeginSeries(spec.clone())).await? {
+            Ok(Reply::Series(series)) if series.spec == *spec => Ok(series),
+            other => Err(unexpected("the start of a series", other)),
+        }
+    }
+
+    pub async fn end_series(&self, series: &SeriesRecord, state: SeriesState) -> Result<(), Breach> {
+        let request = Request::UpdateSeries { series: series.id, attempt: series.spec.attempt, state, note: None };
+        match self.ask(request).await? {
+            Ok(Reply::Series(series)) if series.is_over() && series.state == state => Ok(()),
+            other => Err(unexpected("the end of a series", other)),
         }
     }
 

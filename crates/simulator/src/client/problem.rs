@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freewheel_model::{
-    Climate, Gallery, Layout, Parts, SiteShare, Slab, System,
+    Climate, Gallery, Layout, Parts, Patch, SiteShare, Slab, System,
+    groundwater::{Reservoir, Reservoirs},
     kind::{
         Terms,
         decision::{Decision, write_action},
@@ -27,6 +28,8 @@ pub struct Problem {
     pub is_easy: bool,
     /// It may be beyond the auditor's float64, and whoever made it judges its error bounds instead.
     pub is_wild: bool,
+    /// What each row takes into a time step for each unit of its past value. It is 0 unless the problem is transient.
+    pub capacity: f64,
     pub(crate) parts: Parts,
 }
 
@@ -76,6 +79,11 @@ impl Problem {
         shifts.iter().map(shifted).collect()
     }
 
+    /// The same as a transient problem, which its user must upload.
+    pub fn storing(self, capacity: f64) -> Self {
+        Self { capacity, gallery: None, ..self }
+    }
+
     /// Cuts a system into runs of consecutive rows.
     pub fn in_strips(name: &str, system: &System, blocks: usize, overlap: u32, sites: &[SiteShare]) -> Self {
         let rows = system.unknowns() as usize;
@@ -88,7 +96,18 @@ impl Problem {
         let matrix = (0..system.unknowns()).map(|row| system.row(row).collect()).collect();
         let layout = Arc::new(parts.layout.clone());
         let terms = system.terms().cloned();
-        Self { name: name.into(), layout, gallery, matrix, terms, rhs: rhs_of(system), is_easy, is_wild: false, parts }
+        Self {
+            name: name.into(),
+            layout,
+            gallery,
+            matrix,
+            terms,
+            rhs: rhs_of(system),
+            is_easy,
+            is_wild: false,
+            capacity: 0.0,
+            parts,
+        }
     }
 
     /// The right-hand side of another night, and its name in the gallery.
@@ -99,7 +118,13 @@ impl Problem {
     }
 
     pub(crate) fn row_blobs(&self) -> Vec<Bytes> {
-        self.parts.patches.iter().map(|patch| patch.encode()).collect()
+        let encode = |patch: &Patch| {
+            let (mut reservoirs, reservoir) =
+                (Reservoirs::default(), Reservoir { elastic: self.capacity, water_table: None });
+            (0..patch.stored_rows()).for_each(|_| reservoirs.push(reservoir));
+            if self.capacity == 0.0 { patch.encode() } else { patch.encode_with_annex(&reservoirs.annex()) }
+        };
+        self.parts.patches.iter().map(encode).collect()
     }
 
     /// A right-hand side has a value for each stored row, and any other vector for each own row.

@@ -1,6 +1,7 @@
 //! What a seed stands for: a fleet, its users' work, and what goes wrong meanwhile.
 
 mod backup;
+mod chain;
 mod faults;
 #[cfg(test)]
 mod scenes;
@@ -34,6 +35,14 @@ pub fn simulate_series(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(series::step_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet takes a transient run through a storm, as one series.
+pub fn simulate_chain(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (_, storm) = faults::storm(simulation, dice.fork());
+        try_join(chain::step_through(simulation, dice), storm).await.map(drop)
     })
 }
 

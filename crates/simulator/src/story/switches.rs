@@ -3,7 +3,7 @@
 use std::{rc::Rc, time::Duration};
 
 use freewheel_iteration::Method;
-use freewheel_model::Gallery;
+use freewheel_model::{Gallery, SiteShare};
 use freewheel_protocol::{JobOptions, JobState};
 
 use super::users::draw_order;
@@ -14,15 +14,7 @@ const MOST_JOBS: usize = 4;
 /// They go on at least until a time.
 pub(super) async fn work_through(simulation: &Simulation, until: Duration, mut dice: Dice) -> Result<(), Breach> {
     let (client, fleet) = (Client::new(simulation, dice.fork()), simulation.world().fleet.clone());
-    let sites = fleet.shares();
-    let problem = loop {
-        let (side, seed) = (dice.count(16..=28) as u32, dice.count(0..=1_000_000) as u64);
-        let (wetland, blocks) = (Gallery::Wetland { side, seed, night: 0 }, sites.len() + dice.count(0..=4));
-        let problem = Problem::from_gallery("wetland", wetland, blocks, &sites);
-        if Method::ladder(&problem.layout)[0] == Method::NonlinearTiers {
-            break Rc::new(problem);
-        }
-    };
+    let problem = Rc::new(wetland(&fleet.shares(), &mut dice));
     client.await_cluster().await?;
     let (model, mut certified) = (client.load(&problem).await?, None);
     for night in (0..MOST_JOBS).take_while(|&night| night == 0 || simulation.now() < until) {
@@ -32,4 +24,15 @@ pub(super) async fn work_through(simulation: &Simulation, until: Duration, mut d
         certified = Some(job.id).filter(|_| job.state == JobState::Converged).or(certified);
     }
     Ok(())
+}
+
+pub(super) fn wetland(sites: &[SiteShare], dice: &mut Dice) -> Problem {
+    loop {
+        let (side, seed) = (dice.count(16..=28) as u32, dice.count(0..=1_000_000) as u64);
+        let (wetland, blocks) = (Gallery::Wetland { side, seed, night: 0 }, sites.len() + dice.count(0..=4));
+        let problem = Problem::from_gallery("wetland", wetland, blocks, sites);
+        if Method::ladder(&problem.layout)[0] == Method::NonlinearTiers {
+            return problem;
+        }
+    }
 }

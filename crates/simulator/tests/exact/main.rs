@@ -123,8 +123,14 @@ impl Examiner {
             let options =
                 JobOptions { tolerance, time_limit_s: None, status_share: None, method, audit: dice.chance(0.5) };
             tracing::info!("order {number}: {options:?}");
-            let order =
-                Order { key: number.to_string(), problem: problem.clone(), rhs: Source::Default, guess, options };
+            let order = Order {
+                key: number.to_string(),
+                problem: problem.clone(),
+                rhs: Source::Default,
+                guess,
+                options,
+                member: None,
+            };
 
             let job = self.follow(client.submit(model, &Rc::new(order)).await?).await?;
             self.count("jobs");

@@ -152,8 +152,10 @@ impl Coordinator {
         if run.all_have_swept() {
             run.timing.observe(now, &run.progress);
         }
-        let mut missing =
-            sites.missing(&run.layout, &Vec::from_iter([run.order.rows, run.order.rhs].into_iter().chain(guess)));
+        let mut missing = sites.missing(
+            &run.layout,
+            &Vec::from_iter([run.order.rows, run.order.rhs].into_iter().chain(guess).chain(run.order.past)),
+        );
         // A new coordinator has yet to find a site absent, but a job that was paused for it must not seem to resume.
         let is_paused = self.ledger.wanted.jobs.get(&run.order.job).is_some_and(|job| job.state == JobState::Paused);
         missing.extend(sites.blocks_out_of_reach(&run.layout, is_paused));

@@ -24,10 +24,11 @@ impl Coordinator {
     /// Jobs run in order. One that is not yet acknowledged may start meanwhile, if nothing else is waiting.
     pub(super) fn next_job(&self, sites: &Sites) -> Option<JobId> {
         let current = self.run.as_ref().map(|run| run.order.job);
-        let recorded = self.ledger.wanted.jobs.values().filter(|job| !job.state.has_ended());
+        let recorded =
+            self.ledger.wanted.jobs.values().filter(|job| !job.state.has_ended() && !job.awaits_predecessor());
         let first = recorded.min_by_key(|job| (job.state == JobState::Queued && Some(job.id) != current, job.id));
         first.map(|job| job.id).or_else(|| {
-            let (&id, draft) = self.drafts.jobs.first_key_value()?;
+            let (&id, draft) = self.drafts.jobs.iter().find(|(_, draft)| !draft.record.awaits_predecessor())?;
             // A guess that is still on its way would be taken for lost.
             let (layout, guess) = (&self.ledger.wanted.layouts[&draft.record.model], draft.record.guess);
             let awaited = guess.filter(|guess| draft.needs.contains(&guess.id) && current != Some(id));
@@ -39,7 +40,8 @@ impl Coordinator {
         let job = self.job(id).expect("it was just chosen");
         let (layout, inherited) = (
             self.ledger.wanted.layouts[&job.model].clone(),
-            self.latest_run.filter(|run| (run.job, run.model) == (id, job.model)),
+            self.latest_run
+                .filter(|run| (run.job, run.model, run.past) == (id, job.model, job.past().map(|past| past.id))),
         );
         let is_old = id.0 < self.first_number;
         if is_old && inherited.is_none() && sites.unreachable(&layout).is_some() && now < self.took_office + HEARING {
@@ -81,13 +83,14 @@ impl Coordinator {
     fn new_order(&mut self, id: JobId, strategy: &Strategy<Dataset>, set_up_anew: bool, began_s: f64) -> RunOrder {
         let job = self.job(id).expect("only a known job runs");
         let (model, rows, rhs) = (job.model, self.ledger.wanted.models[&job.model].rows.id, job.rhs.id);
+        let past = job.past().map(|past| past.id);
         let Stage { aim, method, polishes } = strategy.stage();
         let matrix = |model, aim| (model, aim == Aim::WitnessByComparison);
         let fits = |last: &RunOrder| (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method);
         let kept = self.latest_run.filter(|last| fits(last) && !set_up_anew && !strategy.is_linearised());
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
-        RunOrder { job: id, model, method, polishes, setup, run, rows, rhs, guess, aim, began_s }
+        RunOrder { job: id, model, method, polishes, setup, run, rows, rhs, past, guess, aim, began_s }
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) -> &mut Run {

@@ -53,7 +53,14 @@ fn problem(simulation: &Simulation, name: &str, blocks: usize) -> Rc<Problem> {
 fn order(key: &str, problem: &Rc<Problem>) -> Order {
     let tolerance = Tolerance::relative(1e-7);
     let options = JobOptions { tolerance, time_limit_s: None, status_share: None, method: None, audit: false };
-    Order { key: key.into(), problem: problem.clone(), rhs: Source::Default, guess: Source::Default, options }
+    Order {
+        key: key.into(),
+        problem: problem.clone(),
+        rhs: Source::Default,
+        guess: Source::Default,
+        options,
+        member: None,
+    }
 }
 
 async fn submit(client: &Client, order: &Order) -> Result<JobRecord, Breach> {

@@ -1,0 +1,184 @@
+//! Submits the members of each running [series](SeriesRecord) a little ahead of their turn, beside the coordinator.
+//!
+//! Making a member's data takes many trips between sites, and this hides them behind the solves of earlier members. The
+//! feeder keeps nothing of its own: the record says which places are vacant, and the coordinator fills each only once. So a
+//! new coordinator's feeder carries on where the old one died, and it does no harm if the old one is still at work.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use freewheel_protocol::{JobState, Member, Membership, SeriesRecord, SeriesState};
+use futures::FutureExt;
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep},
+};
+
+use super::Gateway;
+use crate::{
+    Client, Error, ErrorKind, Result,
+    client::rows_of_step,
+    json::{SeriesPlan, Submission},
+};
+
+/// How often a worker asks itself whether it has series to see to, and how far they have come.
+const INTERVAL: Duration = Duration::from_millis(50);
+/// An obstacle such as a full disk does not go away in a moment.
+const OBSTACLE_PAUSE: Duration = Duration::from_secs(2);
+
+/// Never returns.
+pub(super) async fn feed_series(gateway: Arc<Gateway>, client: Client) {
+    let mut feeders = BTreeMap::new();
+    loop {
+        let mut former = std::mem::take(&mut feeders);
+        for series in gateway.handle.running_series().await {
+            let attempt = (series.id, series.spec.attempt);
+            let mut feeder = former.remove(&attempt).unwrap_or_else(|| Feeder::new(&gateway, &client));
+            feeder.look_at(&series);
+            feeder.collect_outcomes();
+            feeders.insert(attempt, feeder);
+        }
+        drop(former);
+        sleep(INTERVAL).await;
+    }
+}
+
+/// Of one attempt at one series. Dropping it stops whatever it has under way.
+struct Feeder {
+    gateway: Arc<Gateway>,
+    client: Client,
+    tasks: JoinSet<(Chore, Result<()>)>,
+    chores: BTreeMap<Chore, Progress>,
+    /// How many members had been certified when it last looked.
+    certified: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Submit(u32),
+    Discard(u32),
+    Report,
+}
+
+enum Progress {
+    /// With what went wrong the last time.
+    UnderWay(Option<Error>),
+    Failed(Error, Instant),
+}
+
+impl Feeder {
+    fn new(gateway: &Arc<Gateway>, client: &Client) -> Self {
+        Self {
+            gateway: gateway.clone(),
+            client: client.clone(),
+            tasks: JoinSet::new(),
+            chores: BTreeMap::new(),
+            certified: 0,
+        }
+    }
+
+    fn look_at(&mut self, series: &Arc<SeriesRecord>) {
+        let plan = match SeriesPlan::of(series) {
+            Ok(plan) => Arc::new(plan),
+            Err(error) => return self.report(series, SeriesState::Failed, Some(error)),
+        };
+        // What failed ahead of its turn may succeed now, as when there was no room for it.
+        if std::mem::replace(&mut self.certified, series.certified().count()) != self.certified {
+            self.chores.retain(|_, progress| matches!(progress, Progress::UnderWay(_)));
+        }
+        for index in series.vacancies(plan.window()) {
+            let (client, member) = (self.client.clone(), Some(Membership { series: series.id, index }));
+            let key = Some(format!("series-{}-{}-member-{index}", series.id, series.spec.attempt));
+            let submission = Submission { key, member, ..plan.member(index) };
+            self.see_to(Chore::Submit(index), async move { client.submit_stored(&submission).await.map(drop) });
+        }
+        let needless = plan.needless(series).filter(|&(index, _)| self.lasting_error(Chore::Discard(index)).is_none());
+        let needless = Vec::from_iter(needless.take(plan.window()));
+        for &(index, member) in &needless {
+            let discard = discard(self.gateway.clone(), self.client.clone(), series.clone(), index, member);
+            self.see_to(Chore::Discard(index), discard);
+        }
+
+        // The end is recorded last of all, since no feeder comes back to a series that has ended.
+        let (state, error) = self.verdict(series);
+        let state = if needless.is_empty() { state } else { SeriesState::Running };
+        self.report(series, state, error);
+    }
+
+    /// A fault is waited out. But a chain cannot go past bad input or an uncertified step, once it has got that far.
+    fn verdict(&self, series: &SeriesRecord) -> (SeriesState, Option<Error>) {
+        let is_settled = |outcome| outcome == JobState::Converged || !series.spec.is_chain;
+        let mut members = (0..).zip(&series.members);
+        match members.find(|(_, member)| !member.and_then(|member| member.outcome).is_some_and(is_settled)) {
+            None => (SeriesState::Finished, None),
+            Some((_, Some(Member { outcome: Some(_), .. }))) => (SeriesState::Failed, None),
+            Some((_, Some(_))) => (SeriesState::Running, None),
+            Some((index, None)) => {
+                match (self.lasting_error(Chore::Submit(index)), self.chores.get(&Chore::Submit(index))) {
+                    (Some(error), _) => (SeriesState::Failed, Some(error.clone())),
+                    (_, Some(Progress::Failed(error, _) | Progress::UnderWay(Some(error)))) => {
+                        (SeriesState::Running, Some(error.clone()))
+                    }
+                    _ => (SeriesState::Running, None),
+                }
+            }
+        }
+    }
+
+    fn report(&mut self, series: &Arc<SeriesRecord>, state: SeriesState, error: Option<Error>) {
+        let note = error.map(|error| serde_json::json!(error).to_string());
+        if (state, &note) != (series.state, &series.note) {
+            let (gateway, series) = (self.gateway.clone(), series.clone());
+            self.see_to(Chore::Report, async move { gateway.update_series(&series, state, note).await.map(drop) });
+        }
+    }
+
+    /// To be called after looking at a record, so that a chore which is done is not begun again on one from before it.
+    fn collect_outcomes(&mut self) {
+        while let Some(Ok((chore, outcome))) = self.tasks.try_join_next() {
+            match outcome {
+                Ok(()) => self.chores.remove(&chore),
+                Err(error) => self.chores.insert(chore, Progress::Failed(error, Instant::now())),
+            };
+        }
+    }
+
+    /// Begins a chore, unless it is under way, or has just failed, or has failed for good.
+    fn see_to(&mut self, chore: Chore, work: impl Future<Output = Result<()>> + Send + 'static) {
+        let last_error = match self.chores.get(&chore) {
+            None => None,
+            Some(Progress::Failed(error, at))
+                if (is_obstacle(error) || chore == Chore::Report) && at.elapsed() >= OBSTACLE_PAUSE =>
+            {
+                Some(error.clone())
+            }
+            Some(_) => return,
+        };
+        self.chores.insert(chore, Progress::UnderWay(last_error));
+        self.tasks.spawn(work.map(move |outcome| (chore, outcome)));
+    }
+
+    fn lasting_error(&self, chore: Chore) -> Option<&Error> {
+        if let Progress::Failed(error, _) = self.chores.get(&chore)? {
+            Some(error).filter(|it| !is_obstacle(it))
+        } else {
+            None
+        }
+    }
+}
+
+fn is_obstacle(error: &Error) -> bool {
+    matches!(error.kind, ErrorKind::Unavailable | ErrorKind::UploadExpired | ErrorKind::Storage)
+}
+
+async fn discard(
+    gateway: Arc<Gateway>,
+    client: Client,
+    series: Arc<SeriesRecord>,
+    step: u32,
+    member: Member,
+) -> Result<()> {
+    let model = gateway.remembered_model(&series.spec.model.to_string()).await?;
+    let rows_of_step = rows_of_step(&*gateway.layout(model.id).await?).await?;
+    let discarded = client.discard_step(&model.name, member.job.0, &rows_of_step[step as usize + 1..]).await;
+    discarded.inspect_err(|error| tracing::warn!("job {} has not been deleted: {error}", member.job))
+}

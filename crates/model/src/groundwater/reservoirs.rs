@@ -1,0 +1,56 @@
+//! What each of a block's cells can store, which is all that joins one time step to the next.
+//!
+//! A transient model's rows are the same for every step of one length. The water that was in storage before a step goes
+//! into its right-hand side, and is found from the heads of that time and these numbers.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::Reservoir;
+use crate::{Patch, Slab, kind::groundwater::Extent};
+
+/// One [`Reservoir`] for each stored row. They open the annex of the stored rows, so the rows' hash covers them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reservoirs {
+    elastic: Vec<f64>,
+    /// The rows that have a water table, in order, with its bottom, its thickness and its pores.
+    water_tables: Vec<(u32, [f64; 3])>,
+}
+
+impl Reservoirs {
+    /// Those of a block's stored rows, if they are a transient model's.
+    pub fn of(rows: &Bytes) -> Option<Self> {
+        let (reservoirs, _) = postcard::take_from_bytes::<Self>(&Patch::annex(rows)?).ok()?;
+        (!reservoirs.elastic.is_empty()).then_some(reservoirs)
+    }
+
+    /// An annex with these and nothing else.
+    pub fn annex(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("they are plain data")
+    }
+
+    /// Adds the next row's.
+    pub fn push(&mut self, reservoir: Reservoir) {
+        if let Some((Extent { bottom, thickness }, pores)) = reservoir.water_table {
+            self.water_tables.push((self.elastic.len() as u32, [bottom, thickness, pores]));
+        }
+        self.elastic.push(reservoir.elastic);
+    }
+
+    /// The right-hand side of a time step: its `forcing`, plus what each cell held at its `past` head.
+    ///
+    /// The heads may stop short, as after the block's own rows, and the later rows then have their forcing alone.
+    /// Returns `None` if the vectors are not of these rows.
+    pub fn rhs_after(&self, forcing: &[f64], past: &[f64]) -> Option<Slab<f64>> {
+        if forcing.len() != self.elastic.len() || past.len() > forcing.len() {
+            return None;
+        }
+        let (mut rhs, mut water_tables) = (forcing.to_vec(), self.water_tables.iter().peekable());
+        for (point, ((b, &elastic), &head)) in (0..).zip(rhs.iter_mut().zip(&self.elastic).zip(past)) {
+            let water_table = water_tables.next_if(|&&(at, _)| at == point);
+            let water_table = water_table.map(|&(_, [bottom, thickness, pores])| (Extent { bottom, thickness }, pores));
+            *b += Reservoir { elastic, water_table }.holds(head);
+        }
+        Some(rhs.into())
+    }
+}

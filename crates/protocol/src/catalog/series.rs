@@ -1,0 +1,114 @@
+//! A *series*: one piece of work with many certified answers, such as the time steps of a transient model.
+//!
+//! Each *member* is an ordinary job, with its own record and certificate. The series has a place for each. The write that
+//! acknowledges a member fills its place, and the write that ends it notes the outcome there. So no member is lost or
+//! solved twice, even after its job has been deleted.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{JobId, JobState, ModelId, SeriesId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeriesRecord {
+    pub id: SeriesId,
+    pub spec: SeriesSpec,
+    pub state: SeriesState,
+    /// What stands in its way, or why it failed, in the API's words.
+    pub note: Option<String>,
+    /// `None` where no job has been acknowledged yet.
+    pub members: Vec<Option<Member>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeriesSpec {
+    /// No two series have the same.
+    pub name: String,
+    /// Counts from 0, and rises by one whenever a series of this name is begun again.
+    pub attempt: u32,
+    pub model: ModelId,
+    /// How the API is to make each member. The protocol never reads it.
+    pub plan: String,
+    pub length: u32,
+    /// Whether each member after the first is a time step from the result of the one before.
+    pub is_chain: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum SeriesState {
+    Running,
+    /// Every member has ended.
+    Finished,
+    Failed,
+    Cancelled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Row", into = "Row")]
+pub struct Member {
+    pub job: JobId,
+    /// How its job ended, once it has.
+    pub outcome: Option<JobState>,
+    pub is_deleted: bool,
+}
+
+/// A member as it is stored. A series is written whole at every change, so its members do without the names of their fields.
+type Row = (JobId, Option<JobState>, bool);
+
+/// A job's place in a series.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub series: SeriesId,
+    pub index: u32,
+}
+
+impl SeriesSpec {
+    /// Keeps the record well within what one write to the store may hold.
+    pub const MOST_MEMBERS: u32 = 20_000;
+    pub const MOST_PLAN_BYTES: usize = 256 << 10;
+
+    /// Whether the two ask for the same members, at whatever attempt.
+    pub fn is_same_work(&self, other: &Self) -> bool {
+        *self == Self { attempt: self.attempt, ..other.clone() }
+    }
+}
+
+impl SeriesRecord {
+    pub fn member(&self, index: u32) -> Option<Member> {
+        *self.members.get(index as usize)?
+    }
+
+    /// The members before the first that has not been certified.
+    pub fn certified(&self) -> impl Iterator<Item = Member> {
+        self.members.iter().map_while(|member| member.filter(Member::is_certified))
+    }
+
+    /// The places that have no job, among the first `window` that have no outcome.
+    pub fn vacancies(&self, window: usize) -> impl Iterator<Item = u32> {
+        let open = (0..).zip(&self.members).filter(|(_, member)| member.is_none_or(|it| it.outcome.is_none()));
+        open.take(window).filter(|(_, member)| member.is_none()).map(|(index, _)| index)
+    }
+
+    /// Whether it has ended, and so has every job that it had.
+    pub fn is_over(&self) -> bool {
+        self.state != SeriesState::Running && self.members.iter().flatten().all(|member| member.outcome.is_some())
+    }
+}
+
+impl Member {
+    pub fn is_certified(&self) -> bool {
+        self.outcome == Some(JobState::Converged)
+    }
+}
+
+impl From<Row> for Member {
+    fn from((job, outcome, is_deleted): Row) -> Self {
+        Self { job, outcome, is_deleted }
+    }
+}
+
+impl From<Member> for Row {
+    fn from(Member { job, outcome, is_deleted }: Member) -> Self {
+        (job, outcome, is_deleted)
+    }
+}
