@@ -57,6 +57,9 @@ struct Options {
     /// Solve again on the same set-up, once for each of these.
     #[arg(long, value_delimiter = ',')]
     again: Vec<Twist>,
+    /// A warm solve takes its right-hand side from this system, which is another night of the first.
+    #[arg(long)]
+    next_night: Option<String>,
     /// Each site's part of the blocks, such as 8,5,5. They are equal by default.
     #[arg(long, value_delimiter = ',')]
     shares: Vec<f64>,
@@ -85,7 +88,7 @@ enum Twist {
 
 fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
-    let parts = options.parts()?;
+    let parts = options.parts(&options.system)?;
     let method = options.method.unwrap_or(Method::ladder(&parts.layout)[0]);
     let fleet = Fleet {
         workers_a_site: options.workers.div_ceil(options.sites),
@@ -109,7 +112,9 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (block, top) = (all[parts.patches.len() / 2], all[all.len() - options.sites.div_ceil(2)]);
     for &twist in &options.again {
         let answer = rehearsal.values();
-        rehearsal.begin(parts.rhs.clone(), |block| (twist == Twist::Warm).then(|| answer[block].clone()));
+        let next_night = options.next_night.as_ref().filter(|_| twist == Twist::Warm);
+        let rhs = next_night.map_or(Ok(parts.rhs.clone()), |system| options.parts(system).map(|parts| parts.rhs))?;
+        rehearsal.begin(rhs, |block| (twist == Twist::Warm).then(|| answer[block].clone()));
         if !matches!(twist, Twist::Warm | Twist::LoseBlockAtOnce) {
             rehearsal.solve(options.tolerance.sqrt(), options.limit);
         }
@@ -137,25 +142,25 @@ fn main() -> Result<(), Box<dyn Error>> {
 }
 
 impl Options {
-    fn parts(&self) -> Result<Parts, Box<dyn Error>> {
+    fn parts(&self, system: &str) -> Result<Parts, Box<dyn Error>> {
         let mut sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
         sites.iter_mut().zip(&self.shares).for_each(|(site, &share)| site.share = share);
         let cutting =
             Cutting { sites, blocks: Some(self.blocks), overlap: self.overlap, threads: 4, ..Cutting::default() };
-        let folder = Path::new(&self.system);
+        let folder = Path::new(system);
         if folder.extension().is_some_and(|extension| extension == "zarr") {
-            return self.parts_of_store(&cutting);
+            return Self::parts_of_store(system, &cutting);
         } else if folder.is_dir() {
             return Ok(System::open(folder.join("A.npz"), Some(&folder.join("b.npy")), 4)?.cut(&cutting)?.parts()?);
         }
-        let gallery: Gallery = self.system.parse()?;
+        let gallery: Gallery = system.parse()?;
         let mut layout = gallery.layout(&cutting.sites, Some(self.blocks))?;
         layout.overlap = self.overlap.unwrap_or(layout.overlap);
         Ok(gallery.parts(&layout))
     }
 
-    fn parts_of_store(&self, cutting: &Cutting) -> Result<Parts, Box<dyn Error>> {
-        let aquifer = Aquifer::open(&self.system)?;
+    fn parts_of_store(path: &str, cutting: &Cutting) -> Result<Parts, Box<dyn Error>> {
+        let aquifer = Aquifer::open(path)?;
         let summary = aquifer.summary()?;
         let layout = summary.layout(summary.origin.clone(), Some(&aquifer.census(4)?), cutting)?;
         let assemble = |block| Window::read(&aquifer, &layout, block)?.assemble();

@@ -15,10 +15,12 @@ pub mod network;
 mod numbering;
 mod reorder;
 mod rows;
+mod thirds;
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Slab};
 use serde::{Deserialize, Serialize};
+pub(crate) use thirds::Thirds;
 
 /// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
 /// the very same `P` from messages that the neighbours have kept.
@@ -80,12 +82,20 @@ pub struct CoarsePart {
 /// A matrix as `(row, column, value)`, in any order. Repeats are summed.
 pub type Entries = Vec<(u32, u32, f64)>;
 
+pub enum Revised {
+    /// The share tells of that.
+    Ground,
+    /// New entries for the [`CoarsePart`].
+    Links(Entries),
+}
+
 /// A block's detail on its patch, and the multigrid cycle that improves it.
 pub trait Hierarchy: Send {
     /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
     fn begin(&mut self, rhs: Slab<f64>);
 
     /// Sets `d = x − P u` on the patch, and to exactly 0 at coarse points. `x` has a value for each stored row.
+    /// A nonlinear system takes `u` from `x` itself, and is given none.
     fn start_from(&mut self, x: &[f64], u: &[f64]);
 
     /// Tells a successor, after `begin`, where the coarse values stand. A linear system need not know until it relaxes, but
@@ -112,13 +122,13 @@ pub trait Hierarchy: Send {
 
     /// `Pᵀ(b_own − A[:, own] d_own)`. Asked for after `begin`, after `start_from`, and after nearly every `relax`.
     ///
-    /// A nonlinear system's has two halves: the restricted residual `Pᵀ(b − f(x))` of the own rows, and then the coarse
-    /// values that `x` stands for.
+    /// A nonlinear system's is in thirds: the restricted residual `Pᵀ(b − f(x))` of the own rows, the coarse values that `x` stands
+    /// for, and the ground that its switches add to the coarse matrix.
     fn share(&mut self) -> Vec<f64>;
 
-    /// The entries of the [`CoarsePart`] for a nonlinear system's present slopes, if they have changed since they were
-    /// last asked for. Asked for after each `share`, and always given after the first of a run.
-    fn revision(&mut self) -> Option<Entries> {
+    /// How a nonlinear system's part of the coarse matrix has changed since this was last asked, which is after each `share`.
+    /// The first answer of all gives the links.
+    fn revision(&mut self) -> Option<Revised> {
         None
     }
 

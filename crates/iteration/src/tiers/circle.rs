@@ -16,7 +16,6 @@ use freewheel_model::Slab;
 use super::{
     brake::Brake,
     revision::{Revision, Revisions},
-    sketch::SketchedMatrix,
 };
 use crate::{
     Channel, Payload, UnitId, Update,
@@ -99,10 +98,10 @@ impl Contact {
         self.run.unsent = Some(values.into());
     }
 
-    /// Offers its unread revision, if any, to `adopt`. Returns whether that was taken, and with it a share.
-    pub fn read_revision(&mut self, adopt: impl FnOnce(Entries) -> bool) -> bool {
-        let share = self.length.and_then(|length| self.run.revisions_in.read(length, adopt));
-        share.map(|share| self.run.hear(share)).is_some()
+    /// Offers its unread revision, if any, to `adopt`. If that takes it, the share that came with it is heard.
+    pub fn read_revision(&mut self, adopt: impl FnOnce(Entries) -> bool) {
+        let share = self.length.and_then(|length| self.run.revisions_in.read(self.unit, length, adopt));
+        share.into_iter().for_each(|share| self.run.hear(share));
     }
 
     /// How much what is being said to it differs from the last time that this was asked.
@@ -145,6 +144,8 @@ pub(super) struct Circle {
     brake: Option<Brake>,
     /// The shares that it hears are those of a nonlinear system.
     hears_revisions: bool,
+    /// Its own latest, which goes with its first share of every run.
+    revision: Option<Revision>,
 }
 
 struct Settling {
@@ -169,11 +170,13 @@ impl Circle {
             is_cold: false,
             brake,
             hears_revisions,
+            revision: None,
         }
     }
 
     pub fn begin(&mut self, late: bool, is_cold: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
+        self.revision.take().into_iter().for_each(|revision| self.revise(revision));
         (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
         self.brake.iter_mut().for_each(|brake| *brake = Brake::default());
         self.settling = late.then_some(Settling {
@@ -227,11 +230,15 @@ impl Circle {
     }
 
     /// Leaves a revised matrix for [`Circle::flush`], which sends it with the next share.
-    pub fn revise(&mut self, matrix: &SketchedMatrix) {
-        let revision = Revision::new(matrix);
+    pub fn revise(&mut self, revision: Revision) {
         let readers = self.contacts.iter_mut().filter(|contact| contact.outbound == Channel::Share);
         readers.for_each(|contact| contact.run.revisions_out.revise(revision.clone()));
-        // While switches turn, a residual that does not fall is no sign of having settled.
+        self.revision = Some(revision);
+        self.note_switches();
+    }
+
+    /// While switches turn, a residual that does not fall is no sign of having settled.
+    pub fn note_switches(&mut self) {
         self.settling.iter_mut().for_each(|settling| settling.least_residual_squared = f64::INFINITY);
     }
 

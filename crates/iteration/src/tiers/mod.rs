@@ -9,7 +9,7 @@
 //! | ring | block, its neighbours | its detail on their rings |
 //! | share | unit, its parent; top, the other tops | its part of the coarser right-hand side |
 //! | coarse | unit, its children | `u` at their points |
-//! | revision | as a share, if the system is nonlinear | its part of the coarser matrix, for its present slopes |
+//! | revision | as a share, if the system is nonlinear | its part of the coarser matrix, for its present links |
 //!
 //! A share depends on nobody else's values, so the sum of the latest shares is exact for some vector, whatever the mix
 //! of versions. Nobody waits for a round. There is no proof of convergence: a [brake] stops a runaway, and snapshots

@@ -1,4 +1,4 @@
-//! Keeping each share of a nonlinear system with the matrix that it was taken on.
+//! Keeping each share of a nonlinear system with the links that it was taken on.
 //!
 //! At the answer any matrix would do. Far from it, a large residual that meets a softer matrix than its own overshoots
 //! many times. Shares and revised matrices travel on different channels, and on a slow link either may be far behind the
@@ -8,9 +8,10 @@ use std::hash::{DefaultHasher, Hasher};
 
 use bytes::Bytes;
 use freewheel_model::Slab;
+use serde::Serialize;
 
 use super::sketch::SketchedMatrix;
-use crate::{Payload, hierarchy::Entries};
+use crate::{Payload, UnitId, hierarchy::Entries};
 
 /// A unit's revised part of the coarser matrix, ready to be sent.
 #[derive(Clone)]
@@ -33,7 +34,8 @@ pub(super) struct Revisions {
 }
 
 impl Revision {
-    pub fn new(matrix: &SketchedMatrix) -> Self {
+    /// As in set-up, a block gives its [`Entries`], and any other unit a [`SketchedMatrix`].
+    pub fn new(matrix: &impl Serialize) -> Self {
         let (matrix, mut hasher) =
             (postcard::to_stdvec(matrix).expect("it can be written to memory"), DefaultHasher::new());
         hasher.write(&matrix);
@@ -77,10 +79,14 @@ impl Revisions {
     }
 
     /// Offers any new matrix to `adopt`. If that takes it, returns the newest share to go with it.
-    pub fn read(&mut self, length: usize, adopt: impl FnOnce(Entries) -> bool) -> Option<Slab<f64>> {
+    pub fn read(&mut self, sender: UnitId, length: usize, adopt: impl FnOnce(Entries) -> bool) -> Option<Slab<f64>> {
         let (checksum, share, matrix): (u32, Bytes, Bytes) = postcard::from_bytes(&self.unread.take()?).ok()?;
         let share = Slab::from_bytes(share).filter(|share| share.len() == length && self.checksum != Some(checksum))?;
-        adopt(postcard::from_bytes::<SketchedMatrix>(&matrix).ok()?.entries()).then_some(())?;
+        let entries = match sender.block() {
+            Some(_) => postcard::from_bytes(&matrix).ok()?,
+            None => postcard::from_bytes::<SketchedMatrix>(&matrix).ok()?.entries(),
+        };
+        adopt(entries).then_some(())?;
         self.checksum = Some(checksum);
         self.take_early().filter(|early| early.len() == length).or(Some(share))
     }

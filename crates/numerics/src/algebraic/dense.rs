@@ -13,13 +13,16 @@ pub(super) struct Dense {
 }
 
 impl Dense {
-    /// Columns past the last row are ignored.
-    pub fn new(a: CsrView) -> Self {
+    /// Of `a` with `ground` added to its diagonal, if that is not empty. Columns past the last row are ignored.
+    pub fn new(a: CsrView, ground: &[f64]) -> Self {
         let n = a.height();
         let (mut factors, mut origins) = (vec![vec![0.0; n]; n], Vec::with_capacity(n));
         for (i, row) in factors.iter_mut().enumerate() {
-            let scale = 1.0 / a.entries(i).fold(f64::MIN_POSITIVE, |largest, (_, value)| largest.max(value.abs()));
+            let ground = ground.get(i).copied().unwrap_or(0.0);
+            let scale =
+                1.0 / a.entries(i).fold(ground.max(f64::MIN_POSITIVE), |largest, (_, value)| largest.max(value.abs()));
             a.entries(i).filter(|&(j, _)| j < n).for_each(|(j, value)| row[j] = scale * value);
+            row[i] += scale * ground;
             origins.push((i, scale));
         }
         for k in 0..n {

@@ -10,6 +10,8 @@ pub struct Level {
     pub transfer: Transfer,
     smoother: Smoother,
     sweeps: u32,
+    /// What each row of the transfer is scaled by, once any [ground](Self::set_ground) has been added.
+    scales: Vec<f32>,
     /// The residual, padded as the interpolation of the level above needs.
     pub residual: Vec<f64>,
     steps: Vec<f32>,
@@ -24,11 +26,36 @@ impl Level {
         let residual = vec![0.0; Interpolation::padded(smoother.height())];
         let (steps, mut correction) = (smoother.vector(), smoother.vector());
         correction.resize(correction.len().max(residual.len()), 0.0);
-        Self { transfer, smoother, sweeps, residual, steps, correction }
+        Self { transfer, smoother, sweeps, scales: Vec::new(), residual, steps, correction }
     }
 
     pub fn height(&self) -> usize {
         self.smoother.height()
+    }
+
+    /// Adds `ground` to the diagonal that the finest of `levels` was built with, and returns what that adds to the matrix
+    /// below them. It costs less than a cycle, where new weights and Galerkin products would cost dozens.
+    ///
+    /// A fine point that has ground follows its coarse points only as far as its links outweigh that, so its weights are scaled
+    /// down. What the ground then draws from it is lumped onto those points. The links stay as they are.
+    pub fn set_ground(levels: &mut [Level], ground: Vec<f64>) -> Vec<f64> {
+        levels.iter_mut().fold(ground, |ground, level| {
+            level.scales = level.smoother.set_ground(&ground);
+            level.transfer.interpolation.points().iter().for_each(|&i| level.scales[i as usize] = 1.0);
+            let mut below = vec![0.0; level.transfer.interpolation.padded_width()];
+            level.restrict_scaled(&ground, &mut below);
+            below.truncate(level.transfer.interpolation.width());
+            below
+        })
+    }
+
+    fn restrict_scaled(&self, fine: &[f64], below: &mut [f64]) {
+        let (restriction, fine) = (self.transfer.restriction(), fine.iter().copied());
+        if self.scales.is_empty() {
+            restriction.restrict(fine.enumerate(), below);
+        } else {
+            restriction.restrict(fine.zip(&self.scales).map(|(r, &scale)| r * f64::from(scale)).enumerate(), below);
+        }
     }
 
     /// Smooths the correction `coarse` up through `levels`, which hold their residuals, and adds the result to `x`.
@@ -44,6 +71,7 @@ impl Level {
         let mut below = &coarse[..];
         for level in levels.iter_mut().rev() {
             level.transfer.interpolation.prolong(below, &mut level.correction);
+            level.correction.iter_mut().zip(&level.scales).for_each(|(z, scale)| *z *= scale);
             level.smoother.divide(&level.residual, 1.0 / unit, &mut level.steps);
             (0..level.sweeps).for_each(|_| level.smoother.sweep(&level.steps, &mut level.correction));
             below = &level.correction;
@@ -56,7 +84,7 @@ impl Level {
         while let Some((level, rest)) = levels.split_first_mut() {
             let below = rest.first_mut().map_or(&mut *coarse, |below| &mut below.residual);
             below.fill(0.0);
-            level.transfer.restriction().restrict(level.residual[..rows].iter().copied().enumerate(), below);
+            level.restrict_scaled(&level.residual[..rows], below);
             (rows, levels) = (level.transfer.interpolation.width(), rest);
         }
     }

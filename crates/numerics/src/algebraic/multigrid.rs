@@ -16,6 +16,7 @@ pub struct Multigrid {
     /// The sign of each row's diagonal. The hierarchy is that of the matrix with every diagonal made positive.
     signs: Vec<f32>,
     levels: Vec<Level>,
+    bottom_matrix: Csr,
     bottom: Dense,
     bottom_residual: Vec<f64>,
 }
@@ -37,13 +38,19 @@ impl Multigrid {
             let height = a.height();
             if height <= DENSE_ROWS {
                 let bottom_residual = vec![0.0; Interpolation::padded(height)];
-                return Self { signs, levels, bottom: Dense::new(a), bottom_residual };
+                let (bottom, bottom_matrix) = (Dense::new(a, &[]), square_and_signed(a, &vec![1.0; height]));
+                return Self { signs, levels, bottom_matrix, bottom, bottom_residual };
             }
             let (transfer, coarse) = descend(a, is_symmetric).unwrap_or_else(|| (Transfer::none(height), Csr::new(0)));
             let sweeps = SWEEPS[levels.len().min(SWEEPS.len() - 1)];
             levels.push(Level::new(a, transfer, sweeps));
             matrix = Some(coarse);
         }
+    }
+
+    /// Makes it a hierarchy of the matrix that it was built from, with `ground` added to a diagonal that is positive.
+    pub fn set_ground(&mut self, ground: Vec<f64>) {
+        self.bottom = Dense::new(self.bottom_matrix.view(), &Level::set_ground(&mut self.levels, ground));
     }
 
     /// One cycle on `A z = r`, from zero: adds `z` to `x`. It is linear in `r` to single precision, but not symmetric.

@@ -28,6 +28,8 @@ pub struct Smoother {
     inverse_diagonal: Vec<f64>,
     column_mask: i32,
     is_symmetric: bool,
+    /// The inverse diagonal and the slices' scales as they were built, once any ground has been added.
+    ungrounded: Option<(Vec<f64>, Vec<[f32; LANES]>)>,
 }
 
 struct Pass {
@@ -66,6 +68,7 @@ impl Smoother {
             }),
             inverse_diagonal: Vec::with_capacity(height),
             is_symmetric,
+            ungrounded: None,
             column_mask: (1 << column_bits) - 1,
         };
         // Each point's colour as a bit, or 0 if it has none yet.
@@ -133,6 +136,25 @@ impl Smoother {
 
     pub fn height(&self) -> usize {
         self.inverse_diagonal.len()
+    }
+
+    /// Adds `ground` to the diagonal that it was built with. Returns each row's built diagonal as a part of its new one.
+    pub(super) fn set_ground(&mut self, ground: &[f64]) -> Vec<f32> {
+        let Self { passes, inverse_diagonal, ungrounded, .. } = self;
+        let (inverses, scales) = ungrounded.get_or_insert_with(|| {
+            (inverse_diagonal.clone(), passes.iter().flat_map(|pass| &pass.slices).map(|slice| slice.scales).collect())
+        });
+        let mut parts = Vec::with_capacity(inverses.len());
+        for ((inverse, &built), &ground) in inverse_diagonal.iter_mut().zip(&*inverses).zip(ground) {
+            let part = 1.0 / (1.0 + (ground * built).max(0.0));
+            *inverse = part * built;
+            parts.push(part as f32);
+        }
+        for (slice, built) in passes.iter_mut().flat_map(|pass| &mut pass.slices).zip(&*scales) {
+            slice.scales =
+                std::array::from_fn(|lane| built[lane] * parts.get(slice.rows[lane] as usize).unwrap_or(&0.0));
+        }
+        parts
     }
 
     /// A vector of zeros, long enough for any column that a word could name. Its tail is never touched.

@@ -10,19 +10,18 @@ use std::sync::Arc;
 
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
-use freewheel_numerics::Csr;
 use interim::Interim;
 
 use super::{
     PART,
     circle::{Circle, Contact},
-    sketch::SketchedMatrix,
+    revision::Revision,
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
     channels::GUESS,
     guess::{guess_for, is_guess, take_guess},
-    hierarchy::{CoarsePart, Hierarchy, Progress, SetUp},
+    hierarchy::{CoarsePart, Hierarchy, Progress, Revised, SetUp},
     patches::neighbour_index,
 };
 
@@ -95,10 +94,16 @@ impl TieredBlock {
         self.run.start.guess.is_some() && !self.run.start.late
     }
 
+    /// Whether it needs its parent's coarse values to make use of a guess.
+    fn splits_guess(&self) -> bool {
+        self.patch.terms.is_none()
+    }
+
     fn task(&self) -> Task {
         let (run, contacts) = (&self.run, &self.circle.contacts);
         // A missing value counts as zero, which would spoil a guess.
-        let may_start = || !self.is_warm() || contacts.iter().all(|contact| contact.run.guess.is_some());
+        let awaited = if self.splits_guess() { contacts } else { &contacts[..self.patch.neighbours.len()] };
+        let may_start = || !self.is_warm() || awaited.iter().all(|contact| contact.run.guess.is_some());
         let may_sweep =
             || if self.is_warm() { contacts.iter().all(Contact::has_spoken) } else { self.parent().has_spoken() };
         match &self.stage {
@@ -147,14 +152,18 @@ impl TieredBlock {
     }
 
     fn start(&mut self) {
-        let is_warm = self.is_warm();
+        let (is_warm, splits_guess) = (self.is_warm(), self.splits_guess());
         let Self { patch, stage: Stage::Ready(hierarchy), coarse_rows: Some(coarse_rows), circle, run } = self else {
             unreachable!("a set-up says its coarse part before it is done")
         };
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         hierarchy.begin(run.start.rhs.clone().expect("a block begins with a right-hand side"));
-        let u = parent.run.guess.as_ref().filter(|u| is_warm && u.len() == coarse_rows.len());
-        if let (Some(own), Some(u)) = (&run.start.guess, u) {
+        let u = if splits_guess {
+            parent.run.guess.as_deref().filter(|u| u.len() == coarse_rows.len())
+        } else {
+            Some(&[][..])
+        };
+        if let (Some(own), Some(u), true) = (&run.start.guess, u, is_warm) {
             let mut x = own.to_vec();
             x.resize(patch.ids.len(), 0.0);
             for (i, neighbour) in neighbours.iter().enumerate() {
@@ -206,9 +215,10 @@ impl TieredBlock {
 /// Leaves the share for the parent, and with it any revision of the block's part of the coarse matrix.
 fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
     let share = hierarchy.share();
-    if let Some(entries) = hierarchy.revision() {
-        let points = share.len() / 2;
-        circle.revise(&SketchedMatrix::new(&Csr::from_triplets(points, points, entries), true));
+    match hierarchy.revision() {
+        Some(Revised::Links(entries)) => circle.revise(Revision::new(&entries)),
+        Some(Revised::Ground) => circle.note_switches(),
+        None => {}
     }
     circle.contacts.last_mut().expect("a block has a parent").say(share);
 }

@@ -14,7 +14,10 @@ use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Su
 use crate::{
     Channel, Payload, UnitId, Update,
     hierarchy::{CoarsePart, CoarsePoint, network},
-    tiers::{CLAIMS, PART, Tree, sketch::Sketch},
+    tiers::{
+        CLAIMS, PART, Tree,
+        sketch::{Sketch, SketchedMatrix},
+    },
 };
 
 pub(super) struct Assembly {
@@ -50,7 +53,8 @@ enum Stage {
 
 pub(super) enum Built {
     Nothing,
-    Solver(Box<Solver>),
+    /// With its sketch.
+    Solver(Box<Solver>, SketchedMatrix),
     Summit(Box<Summit>),
 }
 
@@ -64,7 +68,8 @@ impl Assembly {
     ) -> Self {
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
-        let (is_symmetric, is_noisy) = (layout.symmetric, layout.nonlinear.is_some() || !network::suits(layout));
+        let (is_symmetric, is_noisy) =
+            (layout.symmetric, !is_nonlinear && (layout.nonlinear.is_some() || !network::suits(layout)));
         Self {
             id,
             tree,
@@ -112,7 +117,7 @@ impl Assembly {
         match std::mem::replace(&mut self.stage, Stage::Done) {
             Stage::Claiming => self.claim(publish),
             Stage::Answering => self.answer(publish),
-            Stage::Condensing(claimed) => return Built::Solver(self.condense(&claimed, publish).into()),
+            Stage::Condensing(claimed) => return self.condense(&claimed, publish),
             Stage::Summing(own) => {
                 let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
                 return Built::Summit(Summit::new(self.id.index as usize, own, others, self.is_nonlinear).into());
@@ -169,28 +174,27 @@ impl Assembly {
         self.stage = Stage::Condensing(self.claims(others, |_| true).iter().map(|point| point.id).collect());
     }
 
-    fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) -> Solver {
+    fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) -> Built {
         let parts: Vec<_> = self.contacts[..self.children].iter_mut().filter_map(|child| child.part.take()).collect();
         let children = Union::of(&parts);
         let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || claimed.contains(&point.id);
         let is_pinned: Vec<bool> = children.points.iter().map(is_pinned).collect();
         // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
         let a = children.matrix(parts.iter().map(|part| &part.entries), |i| self.is_symmetric && is_pinned[i as usize]);
-        drop(parts);
+        let children = Parts::new(children, parts, self.is_nonlinear);
         let (condensation, coarse) = Condensation::new(a, &is_pinned, self.is_symmetric);
         let coarse = if self.is_symmetric { thinned(coarse.view()) } else { coarse };
-        let kept: Vec<_> = condensation.kept().iter().map(|&i| children.points[i as usize]).collect();
+        let kept: Vec<_> = condensation.kept().iter().map(|&i| children.union.points[i as usize]).collect();
         let sketch = Sketch::new(&kept, &coarse, self.is_symmetric);
         let payload = Payload::encode(&sketch);
         let others = self.contacts[self.children..].iter();
         publish.extend(others.map(|other| Update { peer: other.unit, channel: PART, payload: payload.clone() }));
-        let sketch = sketch.expand();
+        let expanded = sketch.expand();
         let is_top = self.tree.parent(self.id).is_none();
-        let solver =
-            Solver::new(Parts::new(children, self.is_nonlinear), condensation, &sketch.entries, is_top, self.is_noisy);
+        let solver = Solver::new(children, condensation, &expanded.entries, is_top, self.is_noisy);
         if is_top {
-            self.stage = Stage::Summing(sketch);
+            self.stage = Stage::Summing(expanded);
         }
-        solver
+        Built::Solver(solver.into(), sketch.matrix)
     }
 }

@@ -7,12 +7,19 @@ use freewheel_numerics::Csr;
 
 pub(super) struct Balance {
     a: Csr,
+    row_sums: Vec<f64>,
     leaks: Vec<f64>,
 }
 
 impl Balance {
     pub fn new(a: Csr) -> Self {
-        Self { leaks: (0..a.height()).map(|i| a.row(i).1.iter().sum()).collect(), a }
+        let row_sums = Vec::from_iter((0..a.height()).map(|i| a.row(i).1.iter().sum()));
+        Self { leaks: row_sums.clone(), row_sums, a }
+    }
+
+    /// Adds `ground` to the diagonal that it was made with.
+    pub fn set_ground(&mut self, ground: &[f64]) {
+        self.leaks = self.row_sums.iter().zip(ground).map(|(sum, ground)| sum + ground).collect();
     }
 
     /// Row `i` of `A u`.

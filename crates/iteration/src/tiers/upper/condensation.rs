@@ -76,6 +76,16 @@ impl Condensation {
         coarse
     }
 
+    /// Adds `ground` to the diagonal that the levels were built with, and returns what that adds to the Galerkin matrix.
+    pub fn set_ground(&mut self, mut ground: Vec<f64>) -> Vec<f64> {
+        self.a.set_ground(&ground);
+        // The smoothers hold the pinned points still, and must go on doing so.
+        let pinned = Vec::from_iter(self.pinned[0].iter().map(|&i| std::mem::take(&mut ground[i as usize])));
+        let mut kept = Level::set_ground(&mut self.levels, ground);
+        self.pinned_among_kept().iter().zip(pinned).for_each(|(&k, ground)| kept[k as usize] += ground);
+        kept
+    }
+
     /// Whether no point is shared with another unit.
     pub fn is_whole(&self) -> bool {
         self.pinned[0].is_empty()

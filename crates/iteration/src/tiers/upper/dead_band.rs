@@ -26,30 +26,28 @@ pub(super) struct DeadBand {
     width: f64,
     latest: Slab<f64>,
     held: Slab<f64>,
-    /// What stands for the held share in messages, once any has been let through.
-    said: Option<Slab<f64>>,
 }
 
 impl DeadBand {
     pub fn new(conductances: Vec<f64>, fading: f64) -> Self {
         let zeros = Slab::from(vec![0.0; conductances.len()]);
-        Self { conductances, fading, width: 0.0, latest: zeros.clone(), held: zeros, said: None }
+        Self { conductances, fading, width: 0.0, latest: zeros.clone(), held: zeros }
     }
 
     pub fn begin(&mut self) {
         *self = Self::new(std::mem::take(&mut self.conductances), self.fading);
     }
 
-    /// Returns the message to publish: `message`, which stands for this share, or else the one that is being held.
-    pub fn pass(&mut self, share: Slab<f64>, heads: &[f64], message: Slab<f64>) -> Slab<f64> {
+    /// Returns the share to publish: this one, or else the one that is being held.
+    pub fn pass(&mut self, share: Slab<f64>, heads: &[f64]) -> Slab<f64> {
         let distance = |other: &[f64]| norm(share.iter().zip(other).map(|(a, b)| a - b));
         let rounding = f64::EPSILON * norm(self.conductances.iter().zip(heads).map(|(c, head)| c * head));
         self.width = (self.fading * self.width).max(MARGIN * distance(&self.latest)).min(MOST_ROUNDINGS * rounding);
         if !(distance(&self.held) <= self.width) {
-            (self.held, self.said) = (share.clone(), None);
+            self.held = share.clone();
         }
         self.latest = share;
-        self.said.get_or_insert(message).clone()
+        self.held.clone()
     }
 }
 

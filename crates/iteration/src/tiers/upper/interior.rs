@@ -24,6 +24,11 @@ impl Interior {
         Self { multigrid: Multigrid::new(Csr::from_triplets(points.len(), points.len(), entries).view()), points }
     }
 
+    /// It has a value for each of the sketch's points.
+    pub fn set_ground(&mut self, ground: &[f64]) {
+        self.multigrid.set_ground(self.points.iter().map(|&i| ground[i]).collect());
+    }
+
     /// Brings the parent's `answer` to an older share up to date with this one. It is unchanged if it already fits.
     pub fn improve(&mut self, sketch: &Balance, share: &[f64], answer: &[f64]) -> Vec<f64> {
         let residual = Vec::from_iter(self.points.iter().map(|&i| share[i] - sketch.outflow(i, answer)));

@@ -27,6 +27,7 @@ use turnover::Turnover;
 use super::{
     Tree,
     circle::{Circle, Contact, Standing},
+    revision::Revision,
 };
 use crate::{Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update, channels::GUESS, hierarchy::Entries};
 
@@ -37,6 +38,8 @@ pub(crate) struct UpperUnit {
     assembly: Option<Assembly>,
     solver: Option<Box<Solver>>,
     summit: Option<Box<Summit>>,
+    /// A top's, until its summit has taken it in.
+    revised_sketch: Option<Entries>,
     is_top: bool,
     /// The children, and then the parent or the other tops.
     circle: Circle,
@@ -55,8 +58,6 @@ struct Run {
     has_cycled: bool,
     turnover: Turnover,
     accord: Accord,
-    /// A top's revised sketch, until its summit has taken it in.
-    sketch: Option<Entries>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -81,7 +82,16 @@ impl UpperUnit {
         contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
         let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout, is_nonlinear));
         let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric, is_nonlinear));
-        Self { assembly, solver: None, summit: None, is_top, circle, children, run: Run::default() }
+        Self {
+            assembly,
+            solver: None,
+            summit: None,
+            revised_sketch: None,
+            is_top,
+            circle,
+            children,
+            run: Run::default(),
+        }
     }
 
     fn task(&self) -> Task {
@@ -111,10 +121,13 @@ impl UpperUnit {
         let (children, others) = self.circle.contacts.split_at_mut(self.children);
         match self.assembly.as_mut().map_or(Built::Nothing, |assembly| assembly.advance(publish)) {
             Built::Nothing => {}
-            Built::Solver(solver) => {
+            Built::Solver(solver, sketch) => {
                 children.iter_mut().enumerate().for_each(|(k, child)| child.expect(solver.children.share_length(k)));
                 if !self.is_top {
                     others[0].expect(solver.condensation.kept().len());
+                }
+                if solver.children.is_nonlinear() {
+                    self.circle.revise(Revision::new(&sketch));
                 }
                 self.solver = Some(solver);
             }
@@ -160,14 +173,12 @@ impl UpperUnit {
 
     /// Whether the first half of a cycle has what it needs.
     fn can_descend(&self) -> bool {
-        let has_matrix = self.solver.as_ref().is_some_and(|solver| solver.children.are_complete());
-        has_matrix && self.circle.contacts[..self.children].iter().all(Contact::has_spoken)
+        self.solver.is_some() && self.circle.contacts[..self.children].iter().all(Contact::has_spoken)
     }
 
     /// Whether the second half has.
     fn can_ascend(&self) -> bool {
-        let has_matrix = self.assembly.is_none() && self.summit.iter().all(|summit| summit.tops.are_complete());
-        has_matrix && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
+        self.assembly.is_none() && self.circle.contacts[self.children..].iter().all(Contact::has_spoken)
     }
 
     fn cycle(&mut self) -> Step {
@@ -213,6 +224,9 @@ impl UpperUnit {
         }
         self.run.has_cycled = true;
         let may_join = children.iter().all(|child| child.run.standing == Some(Standing::UnderWay));
+        if std::mem::take(&mut solver.has_switched) {
+            self.circle.note_switches();
+        }
         self.circle.note_sweep(residual_squared, may_join);
         if self.circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
     }

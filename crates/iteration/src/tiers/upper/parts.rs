@@ -1,9 +1,4 @@
-//! The parts of a unit's matrix as last revised, for a nonlinear system.
-//!
-//! A share is `ρ + C û`: a restricted residual, and the sender's part of the matrix times its coarse values. The iteration
-//! stops only at a residual of zero whatever `C` is, provided that the `C` in the share is the `C` in the receiver's matrix.
-//! Where `C` keeps changing, the sender gives the two *halves* `ρ` and `û`, and the receiver joins them with the very `C` that
-//! it holds. The halves do not jump when `C` does, so a slow link can still send them as small differences.
+//! The sum of several units' parts of a coarse problem: of their shares, and for a nonlinear system of their matrices too.
 
 use std::ops::Deref;
 
@@ -11,81 +6,101 @@ use freewheel_model::Slab;
 use freewheel_numerics::Csr;
 
 use super::union::Union;
-use crate::hierarchy::Entries;
+use crate::hierarchy::{CoarsePart, Entries, Thirds};
 
-/// The sum of several units' parts of a coarse problem.
 pub(super) struct Parts {
     pub union: Union,
-    /// Each unit's latest revision in this run. Empty if the system is linear.
-    revised: Vec<Option<Part>>,
+    /// One for each unit. Empty if the system is linear.
+    nonlinear: Vec<Part>,
+    /// Whether the sums have changed since they were last taken.
+    has_new_links: bool,
+    has_new_ground: bool,
 }
 
 struct Part {
+    /// As last revised, in this run or an earlier one.
     entries: Entries,
-    /// The sum of each row.
+    /// The sum of each row of those.
     leaks: Vec<f64>,
+    /// The latest share, in [`Thirds`], and what it comes to. Few units have news for any one cycle.
+    share: Vec<f64>,
+    joined: Vec<f64>,
+    ground: Vec<f64>,
 }
 
 impl Parts {
-    pub fn new(union: Union, is_nonlinear: bool) -> Self {
-        Self { revised: (0..if is_nonlinear { union.parts() } else { 0 }).map(|_| None).collect(), union }
-    }
-
-    pub fn begin(&mut self) {
-        self.revised.fill_with(|| None);
+    pub fn new(union: Union, parts: Vec<CoarsePart>, is_nonlinear: bool) -> Self {
+        let nonlinear = parts.into_iter().filter(|_| is_nonlinear).map(|it| Part::new(it.entries, it.points.len()));
+        Self { union, nonlinear: nonlinear.collect(), has_new_links: false, has_new_ground: false }
     }
 
     pub fn is_nonlinear(&self) -> bool {
-        !self.revised.is_empty()
+        !self.nonlinear.is_empty()
     }
 
     /// How many values the `k`-th unit's share has.
     pub fn share_length(&self, k: usize) -> usize {
-        self.union.len_of(k) * if self.is_nonlinear() { 2 } else { 1 }
-    }
-
-    /// Whether every unit has given a part that its shares can be joined with.
-    pub fn are_complete(&self) -> bool {
-        self.revised.iter().all(Option::is_some)
+        if self.is_nonlinear() { Thirds::length(self.union.len_of(k)) } else { self.union.len_of(k) }
     }
 
     /// Takes the `k`-th unit's revision unless it is malformed, and returns whether it did.
     pub fn revise(&mut self, k: usize, entries: Entries) -> bool {
-        let mut leaks = vec![0.0; self.union.len_of(k)];
-        let is_sound = |&(i, j, value): &(u32, u32, f64)| (i.max(j) as usize) < leaks.len() && value.is_finite();
-        let Some(part) = self.revised.get_mut(k).filter(|_| entries.iter().all(is_sound)) else { return false };
-        entries.iter().for_each(|&(i, _, value)| leaks[i as usize] += value);
-        *part = Some(Part { entries, leaks });
+        let points = self.union.len_of(k);
+        let is_sound = |&(i, j, value): &(u32, u32, f64)| (i.max(j) as usize) < points && value.is_finite();
+        let Some(part) = self.nonlinear.get_mut(k).filter(|_| entries.iter().all(is_sound)) else { return false };
+        if entries != part.entries {
+            (*part, self.has_new_links) = (Part::new(entries, points), true);
+        }
         true
     }
 
-    /// The sum of the revisions, once they are complete.
-    pub fn matrix(&self) -> Csr {
-        self.union.matrix(self.revised.iter().flatten().map(|part| &part.entries), |_| false)
+    /// The sum of the revisions, if it has changed. Levels that are built from it will lack the ground, so that is new too.
+    pub fn take_matrix(&mut self) -> Option<Csr> {
+        self.has_new_ground |= self.has_new_links;
+        let entries = self.nonlinear.iter().map(|part| &part.entries);
+        std::mem::take(&mut self.has_new_links).then(|| self.union.matrix(entries, |_| false))
+    }
+
+    /// The sum of the ground in the shares that were last [summed](Self::sum), if it has changed.
+    pub fn take_ground(&mut self) -> Option<Vec<f64>> {
+        let grounds = self.nonlinear.iter().map(|part| &part.ground[..]);
+        std::mem::take(&mut self.has_new_ground).then(|| self.union.sum(grounds))
     }
 
     /// The sum of a share from each unit, in order.
-    pub fn sum<V: Deref<Target = [f64]>>(&self, shares: impl IntoIterator<Item = V>) -> Vec<f64> {
+    pub fn sum<V: Deref<Target = [f64]>>(&mut self, shares: impl IntoIterator<Item = V>) -> Vec<f64> {
         if !self.is_nonlinear() {
             return self.union.sum(shares);
         }
-        self.union.sum(self.revised.iter().flatten().zip(shares).map(|(part, halves)| part.join(&halves)))
+        for (part, share) in self.nonlinear.iter_mut().zip(shares).filter(|(part, share)| part.share != **share) {
+            self.has_new_ground |= part.join(&share);
+        }
+        self.union.sum(self.nonlinear.iter().map(|part| &part.joined[..]))
     }
 
-    /// The mean of the coarse values in the halves of a share from each unit.
+    /// The mean of the coarse values in a nonlinear share from each unit.
     pub fn mean_values(&self, shares: &[Slab<f64>]) -> Vec<f64> {
-        self.union.mean(shares.iter().map(|halves| &halves[halves.len() / 2..]))
+        self.union.mean((0..).zip(shares).map(|(k, share)| Thirds::read(share, self.union.len_of(k)).values))
     }
 }
 
 impl Part {
-    /// Like a [`Balance`](super::balance::Balance), this rounds in proportion to the flows and not to the heads.
-    fn join(&self, halves: &[f64]) -> Vec<f64> {
-        let (residual, u) = halves.split_at(self.leaks.len());
-        let mut share = Vec::from_iter(residual.iter().zip(&self.leaks).zip(u).map(|((r, leak), u)| r + leak * u));
+    fn new(entries: Entries, points: usize) -> Self {
+        let mut leaks = vec![0.0; points];
+        entries.iter().for_each(|&(i, _, value)| leaks[i as usize] += value);
+        Self { entries, leaks, share: Vec::new(), joined: Vec::new(), ground: vec![0.0; points] }
+    }
+
+    /// Forms `ρ + C û`, and returns whether the ground has changed. Like a [`Balance`](super::balance::Balance), this rounds
+    /// in proportion to the flows and not to the heads.
+    fn join(&mut self, share: &[f64]) -> bool {
+        let thirds @ Thirds { residual, values: u, .. } = Thirds::read(share, self.leaks.len());
+        let former_ground = std::mem::replace(&mut self.ground, thirds.ground().collect());
+        self.joined = (0..u.len()).map(|i| residual[i] + (self.leaks[i] + self.ground[i]) * u[i]).collect();
         for &(i, j, value) in &self.entries {
-            share[i as usize] += value * (u[j as usize] - u[i as usize]);
+            self.joined[i as usize] += value * (u[j as usize] - u[i as usize]);
         }
-        share
+        share.clone_into(&mut self.share);
+        self.ground != former_ground
     }
 }

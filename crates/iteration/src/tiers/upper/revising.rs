@@ -1,14 +1,18 @@
-//! How the upper tiers follow the slopes of a nonlinear system.
+//! How the upper tiers follow the links of a nonlinear system.
 //!
 //! Set-up leaves out the ground of the rows that have terms, so that the coarse points depend on the model alone. They are
-//! then kept from job to job, and are the same for a successor. In each run the children *revise* their parts on those points.
-//! A unit makes its weights and its Galerkin products again, and passes its revised sketch on.
+//! then kept from job to job, and are the same for a successor. The ground comes with each share, and is cheap to follow. Only
+//! where the links have changed too, as they do where cells dry, does a child *revise* its part. A unit then makes its weights and
+//! its Galerkin products again, and passes its revised sketch on. It keeps them for later runs.
 //!
 //! It does so whenever a revision has come, since the child's newer shares are of no use until then. Those that come meanwhile
 //! are taken together, so a busy unit makes fewer revisions and never falls behind.
 
 use super::UpperUnit;
-use crate::{Step, tiers::circle::Contact};
+use crate::{
+    Step,
+    tiers::{circle::Contact, revision::Revision},
+};
 
 impl UpperUnit {
     /// Whether there is a revision to read, and the set-up that it revises is there.
@@ -16,7 +20,7 @@ impl UpperUnit {
         let (children, others) = self.circle.contacts.split_at(self.children);
         let have_news = |contacts: &[Contact]| contacts.iter().any(|contact| contact.run.revisions_in.has_unread());
         self.solver.is_some() && have_news(children)
-            || self.summit.is_some() && (self.run.sketch.is_some() || have_news(others))
+            || self.summit.is_some() && (self.revised_sketch.is_some() || have_news(others))
     }
 
     /// Also cycles if it can, or a stream of revisions would leave the children with no answer.
@@ -28,27 +32,23 @@ impl UpperUnit {
 
     fn revise_solver(&mut self) {
         let Some(solver) = &mut self.solver else { return };
-        let mut has_changed = false;
         for (k, child) in self.circle.contacts[..self.children].iter_mut().enumerate() {
-            has_changed |= child.read_revision(|entries| solver.children.revise(k, entries));
+            child.read_revision(|entries| solver.children.revise(k, entries));
         }
-        if let Some(solver) = self.solver.take_if(|solver| has_changed && solver.children.are_complete()) {
-            let (solver, sketch) = solver.revised();
-            self.circle.revise(&sketch);
-            self.run.sketch = self.is_top.then(|| sketch.entries());
-            (self.solver, self.run.descent) = (Some(solver.into()), None);
+        if let Some(sketch) = solver.follow_links() {
+            self.circle.revise(Revision::new(&sketch));
+            (self.revised_sketch, self.run.descent) = (self.is_top.then(|| sketch.entries()), None);
         }
     }
 
     fn revise_summit(&mut self) {
         let Some(summit) = &mut self.summit else { return };
-        let mut has_changed = self.run.sketch.take().is_some_and(|own| summit.tops.revise(summit.own, own));
+        if let Some(own) = self.revised_sketch.take() {
+            summit.tops.revise(summit.own, own);
+        }
         for top in &mut self.circle.contacts[self.children..] {
             let place = top.unit.index as usize;
-            has_changed |= top.read_revision(|entries| summit.tops.revise(place, entries));
-        }
-        if has_changed {
-            summit.revise();
+            top.read_revision(|entries| summit.tops.revise(place, entries));
         }
     }
 }

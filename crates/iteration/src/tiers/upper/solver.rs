@@ -9,7 +9,10 @@ use freewheel_model::Slab;
 use freewheel_numerics::{Csr, algebraic::thinned};
 
 use super::{balance::Balance, condensation::Condensation, dead_band::DeadBand, interior::Interior, parts::Parts};
-use crate::{hierarchy::Entries, tiers::sketch::SketchedMatrix};
+use crate::{
+    hierarchy::{Entries, Thirds},
+    tiers::sketch::SketchedMatrix,
+};
 
 /// A band narrows slowly, because some blocks round in bursts...
 const FADING: f64 = 0.997;
@@ -22,6 +25,9 @@ pub(super) struct Solver {
     sketch: Balance,
     /// A middle block's. A top has its [`Summit`](super::summit::Summit).
     interior: Option<Interior>,
+    /// What a nonlinear system's switches add to the sketch, and whether that has changed since this was last cleared.
+    ground: Vec<f64>,
+    pub has_switched: bool,
     /// A value for each of the children's points.
     pub u: Vec<f64>,
     dead_band: Option<DeadBand>,
@@ -39,54 +45,69 @@ impl Solver {
         is_top: bool,
         is_noisy: bool,
     ) -> Self {
-        let (points, kept) = (children.union.points.len(), condensation.kept().len());
-        let sketch = Csr::from_triplets(kept, kept, sketch.iter().copied());
-        let interior = (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept()));
-        let sketch = Balance::new(sketch);
+        let (points, ground) = (children.union.points.len(), vec![0.0; condensation.kept().len()]);
+        let (sketch, interior) = sketch_and_interior(sketch, &condensation, is_top);
         let dead_band = is_noisy.then(|| DeadBand::new(condensation.gathered_diagonals(points), FADING));
         let inner_band =
             (is_noisy && condensation.is_whole()).then(|| DeadBand::new(condensation.diagonals(points), INNER_FADING));
-        Self { u: vec![0.0; points], dead_band, inner_band, children, condensation, sketch, interior }
+        Self {
+            u: vec![0.0; points],
+            dead_band,
+            inner_band,
+            children,
+            condensation,
+            sketch,
+            interior,
+            ground,
+            has_switched: false,
+        }
     }
 
-    /// The solver for the children's revised parts, with the same `u`, and its sketch.
-    pub fn revised(self) -> (Self, SketchedMatrix) {
-        let Self { children, mut condensation, interior, u, dead_band, .. } = self;
-        let sketch = SketchedMatrix::new(&thinned(condensation.revise(children.matrix()).view()), true);
-        (
-            Self { u, ..Self::new(children, condensation, &sketch.entries(), interior.is_none(), dead_band.is_some()) },
-            sketch,
-        )
+    /// Makes the levels again if the children have revised their links, and then returns the new sketch.
+    pub fn follow_links(&mut self) -> Option<SketchedMatrix> {
+        let coarse = self.condensation.revise(self.children.take_matrix()?);
+        let sketch = SketchedMatrix::new(&thinned(coarse.view()), true);
+        (self.sketch, self.interior) =
+            sketch_and_interior(&sketch.entries(), &self.condensation, self.interior.is_none());
+        Some(sketch)
+    }
+
+    /// The sum of the children's shares. The levels follow the ground that those were taken on.
+    fn sum(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> Vec<f64> {
+        let b = self.children.sum(shares);
+        if let Some(ground) = self.children.take_ground() {
+            (self.ground, self.has_switched) = (self.condensation.set_ground(ground), true);
+            self.sketch.set_ground(&self.ground);
+            self.interior.iter_mut().for_each(|interior| interior.set_ground(&self.ground));
+        }
+        b
     }
 
     pub fn begin(&mut self) {
         self.u.fill(0.0);
-        self.children.begin();
         self.dead_band.iter_mut().chain(&mut self.inner_band).for_each(DeadBand::begin);
     }
 
     /// Returns this unit's share, and the squared residual on its free points.
     pub fn descend(&mut self, shares: impl IntoIterator<Item = Slab<f64>>) -> (Slab<f64>, f64) {
-        let mut b = Slab::from(self.children.sum(shares));
+        let mut b = Slab::from(self.sum(shares));
         if let Some(band) = &mut self.inner_band {
-            b = band.pass(b.clone(), &self.u, b);
+            b = band.pass(b, &self.u);
         }
         let (residual, residual_squared) = self.condensation.descend(&b, &self.u);
         let kept = self.condensation.at_kept(&self.u);
-        let whole = self.join(&residual, &kept);
-        let share = if self.children.is_nonlinear() { [&residual[..], &kept].concat().into() } else { whole.clone() };
-        let Some(band) = &mut self.dead_band else { return (share, residual_squared) };
-        (band.pass(whole, &kept, share), residual_squared)
-    }
-
-    fn join(&self, residual: &[f64], kept: &[f64]) -> Slab<f64> {
-        residual.iter().enumerate().map(|(i, r)| r + self.sketch.outflow(i, kept)).collect()
+        let share = match &mut self.dead_band {
+            _ if self.children.is_nonlinear() => Thirds::write(&residual, &kept, &self.ground).into(),
+            Some(band) => band.pass(join(&self.sketch, &residual, &kept), &kept),
+            None => join(&self.sketch, &residual, &kept),
+        };
+        (share, residual_squared)
     }
 
     /// Ends a middle block's cycle, given its share and its parent's latest answer.
     pub fn ascend_within(&mut self, share: &Slab<f64>, answer: &[f64]) {
-        let (residual, kept) = share.split_at(answer.len());
-        let share = if kept.is_empty() { share.clone() } else { self.join(residual, kept) };
+        let thirds = self.children.is_nonlinear().then(|| Thirds::read(share, answer.len()));
+        let share = thirds.map_or_else(|| share.clone(), |it| join(&self.sketch, it.residual, it.values));
         let interior = self.interior.as_mut().expect("a middle block has an interior");
         let solution = interior.improve(&self.sketch, &share, answer);
         self.ascend(&solution);
@@ -98,11 +119,22 @@ impl Solver {
 
     /// What `u` would be after a whole cycle on this answer from above. Any cycle that was half done must begin again.
     pub fn follow_aside(&mut self, shares: impl IntoIterator<Item = Slab<f64>>, solution: &[f64]) -> Vec<f64> {
-        let mut u = self.u.clone();
-        let (residual, _) = self.condensation.descend(&self.children.sum(shares), &u);
-        let share = self.join(&residual, &self.condensation.at_kept(&u));
+        let (b, mut u) = (self.sum(shares), self.u.clone());
+        let (residual, _) = self.condensation.descend(&b, &u);
+        let share = join(&self.sketch, &residual, &self.condensation.at_kept(&u));
         let improved = self.interior.as_mut().map(|interior| interior.improve(&self.sketch, &share, solution));
         self.condensation.ascend(improved.as_deref().unwrap_or(solution), &mut u);
         u
     }
+}
+
+fn sketch_and_interior(sketch: &Entries, condensation: &Condensation, is_top: bool) -> (Balance, Option<Interior>) {
+    let kept = condensation.kept().len();
+    let sketch = Csr::from_triplets(kept, kept, sketch.iter().copied());
+    let interior = (!is_top).then(|| Interior::new(&sketch, condensation.pinned_among_kept()));
+    (Balance::new(sketch), interior)
+}
+
+fn join(sketch: &Balance, residual: &[f64], kept: &[f64]) -> Slab<f64> {
+    residual.iter().enumerate().map(|(i, r)| r + sketch.outflow(i, kept)).collect()
 }

@@ -2,6 +2,8 @@
 //!
 //! All of them sum the same numbers in the same order, or they would end at slightly different answers.
 
+use std::ops::Deref;
+
 use freewheel_model::Slab;
 use freewheel_numerics::{Csr, algebraic::Multigrid};
 
@@ -11,12 +13,16 @@ use crate::hierarchy::CoarsePart;
 /// The mean of the tops' values has a kink at their borders, which these smooth away.
 const CYCLES_TO_SETTLE: u32 = 2;
 
+struct System {
+    a: Balance,
+    multigrid: Multigrid,
+}
+
 pub(super) struct Summit {
     /// The tops' parts in order of id, and which is this top's.
     pub tops: Parts,
     pub own: usize,
-    /// A nonlinear system has none until every top has revised its part.
-    system: Option<(Balance, Multigrid)>,
+    system: System,
     pub u: Vec<f64>,
 }
 
@@ -24,18 +30,25 @@ impl Summit {
     pub fn new(own: usize, sketch: CoarsePart, others: impl Iterator<Item = CoarsePart>, is_nonlinear: bool) -> Self {
         let sketches = in_order(own, sketch, others);
         let tops = Union::of(&sketches);
-        let system = (!is_nonlinear).then(|| set_up(tops.matrix(sketches.iter().map(|it| &it.entries), |_| false)));
-        Self { u: vec![0.0; tops.points.len()], tops: Parts::new(tops, is_nonlinear), own, system }
+        let system = System::new(tops.matrix(sketches.iter().map(|it| &it.entries), |_| false));
+        Self { u: vec![0.0; tops.points.len()], tops: Parts::new(tops, sketches, is_nonlinear), own, system }
     }
 
     pub fn begin(&mut self) {
         self.u.fill(0.0);
-        self.tops.begin();
     }
 
-    /// Takes in the tops' revised parts, if all have given one.
-    pub fn revise(&mut self) {
-        self.system = self.tops.are_complete().then(|| set_up(self.tops.matrix()));
+    /// The sum of a share from each top, in order. The system follows the links and the ground that they were taken on.
+    fn sum<V: Deref<Target = [f64]>>(&mut self, shares: impl IntoIterator<Item = V>) -> Vec<f64> {
+        let b = self.tops.sum(shares);
+        if let Some(a) = self.tops.take_matrix() {
+            self.system = System::new(a);
+        }
+        if let Some(ground) = self.tops.take_ground() {
+            self.system.a.set_ground(&ground);
+            self.system.multigrid.set_ground(ground);
+        }
+        b
     }
 
     /// Takes the sum of the tops' guesses, and returns it at this top's points.
@@ -58,17 +71,17 @@ impl Summit {
     pub fn settle<'a>(&mut self, own: &'a [f64], others: impl Iterator<Item = &'a [f64]>) -> Vec<f64> {
         let offers = in_order(self.own, own, others).into_iter().enumerate();
         let (shares, values): (Vec<_>, Vec<_>) = offers.map(|(k, it)| it.split_at(self.tops.share_length(k))).unzip();
-        let (b, mut u) = (self.tops.sum(shares), self.tops.union.mean(values.into_iter()));
+        let (b, mut u) = (self.sum(shares), self.tops.union.mean(values.into_iter()));
         for _ in 0..CYCLES_TO_SETTLE {
-            cycle(&mut self.system, &b, &mut u);
+            self.system.cycle(&b, &mut u);
         }
         self.at_own(&u)
     }
 
     /// Improves the solution. Returns it at this top's points, and the squared residual that it started from.
     pub fn solve(&mut self, share: Slab<f64>, others: impl Iterator<Item = Slab<f64>>) -> (Vec<f64>, f64) {
-        let b = self.tops.sum(in_order(self.own, share, others));
-        let residual_squared = cycle(&mut self.system, &b, &mut self.u);
+        let b = self.sum(in_order(self.own, share, others));
+        let residual_squared = self.system.cycle(&b, &mut self.u);
         (self.at_own(&self.u), residual_squared)
     }
 
@@ -77,18 +90,18 @@ impl Summit {
     }
 }
 
-fn set_up(a: Csr) -> (Balance, Multigrid) {
-    let multigrid = Multigrid::new(a.view());
-    (Balance::new(a), multigrid)
-}
+impl System {
+    fn new(a: Csr) -> Self {
+        Self { multigrid: Multigrid::new(a.view()), a: Balance::new(a) }
+    }
 
-/// Returns the squared residual that it started from.
-fn cycle(system: &mut Option<(Balance, Multigrid)>, b: &[f64], u: &mut [f64]) -> f64 {
-    let (a, multigrid) = system.as_mut().expect("every top has given its part");
-    let mut residual = vec![0.0; u.len()];
-    a.residual(b, u, &mut residual);
-    multigrid.correct(&residual, u);
-    residual.iter().map(|r| r * r).sum()
+    /// Returns the squared residual that it started from.
+    fn cycle(&mut self, b: &[f64], u: &mut [f64]) -> f64 {
+        let mut residual = vec![0.0; u.len()];
+        self.a.residual(b, u, &mut residual);
+        self.multigrid.correct(&residual, u);
+        residual.iter().map(|r| r * r).sum()
+    }
 }
 
 fn in_order<T>(place: usize, own: T, others: impl Iterator<Item = T>) -> Vec<T> {

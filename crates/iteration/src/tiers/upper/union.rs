@@ -75,10 +75,6 @@ impl Union {
         a
     }
 
-    pub fn parts(&self) -> usize {
-        self.places.len()
-    }
-
     pub fn len_of(&self, part: usize) -> usize {
         self.places[part].len()
     }

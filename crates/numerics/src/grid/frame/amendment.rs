@@ -37,13 +37,15 @@ impl Frame {
         self.levels.follow_changes(&changes)
     }
 
-    /// Makes the coarser levels and the coarse matrix follow the present ground, and if asked the present links too, which
-    /// costs as much as several sweeps. The coarse points stay, and so do the weights on the border, which must remain the
-    /// same as the neighbours'.
-    pub fn revise(&mut self, follows_links: bool) {
-        if follows_links {
-            self.levels.rebuild();
-        }
+    /// Makes the coarser levels and the coarse matrix again from the present links, with the ground that they had at set-up. It
+    /// costs as much as several sweeps, and the frame must then [follow the ground](Self::follow_ground). The coarse points
+    /// stay, and so do the weights on the border, which must remain the same as the neighbours'.
+    pub fn follow_links(&mut self) {
+        self.matrix = self.levels.rebuild(&self.points);
+    }
+
+    /// Makes the coarser levels and the coarse matrix follow the present ground.
+    pub fn follow_ground(&mut self) {
         self.matrix = self.levels.follow_ground(&self.points);
         self.levels.restrict(&self.r);
     }
@@ -53,9 +55,9 @@ impl Frame {
         &self.coarse
     }
 
-    /// The two halves of the share: `Pᵀ(b − A x)`, and then `û`.
-    pub fn halves_of_share(&mut self) -> Vec<f64> {
-        [self.points.gather(&self.levels.restricted_on_tile(&self.x)), self.coarse.clone()].concat()
+    /// `Pᵀ(b − A x)`, with the tile's parts of `A` and `b`.
+    pub fn restricted_residual(&mut self) -> Vec<f64> {
+        self.points.gather(&self.levels.restricted_on_tile(&self.x))
     }
 
     /// Sets each value to a weighted mean of the coarse values, if it follows any. The residual must then be taken afresh.

@@ -44,10 +44,16 @@ impl CoarseMatrix {
         matrix
     }
 
+    /// The sum of each row, for so many points.
+    pub fn ground(&self, points: usize) -> Vec<f64> {
+        let mut ground = vec![0.0; points];
+        self.ground.iter().for_each(|&(i, conductance)| ground[i as usize] += f64::from(conductance));
+        ground
+    }
+
     /// The entries as (row, column, value), for so many points.
     pub fn entries(&self, points: usize) -> Vec<(u32, u32, f64)> {
-        let mut entries = Vec::from_iter((0..points as u32).map(|i| (i, i, 0.0)));
-        self.ground.iter().for_each(|&(i, conductance)| entries[i as usize].2 += f64::from(conductance));
+        let mut entries = Vec::from_iter((0..).zip(self.ground(points)).map(|(i, ground)| (i, i, ground)));
         for &(i, j, conductance) in self.sideways.iter().chain(&self.upright) {
             let conductance = f64::from(conductance);
             entries[i as usize].2 += conductance;

@@ -35,8 +35,9 @@ pub(super) trait AnyLevels: Send {
     /// Restricts the changes in some slots' residuals. Returns what they add to its squared norm on the tile.
     fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64;
 
-    /// Makes the coarser levels again from the finest one's links, with the ground that it had at set-up.
-    fn rebuild(&mut self);
+    /// Makes the coarser levels again from the finest one's links, with the ground that it had at set-up. Returns the
+    /// tile's part of the coarsest.
+    fn rebuild(&mut self, points: &Points) -> CoarseMatrix;
 
     /// Carries the finest level's ground down, and returns the tile's part of the coarsest.
     fn follow_ground(&mut self, points: &Points) -> CoarseMatrix;
@@ -126,12 +127,13 @@ impl<const N: usize> AnyLevels for Levels<N> {
         added
     }
 
-    fn rebuild(&mut self) {
-        let (Some(grounding), a) = (&mut self.grounding, &mut self.finest.smoother.a) else { return };
+    fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
+        let (grounding, a) = (self.grounding.as_mut().expect("links have been replaced"), &mut self.finest.smoother.a);
         let present = std::mem::replace(&mut a.ground, std::mem::take(&mut grounding.built[0]));
         let descent = self.choices.descend(a, &self.shape);
         *grounding = Grounding::new(a, &descent.coarser, &descent.on_rim);
         (a.ground, self.finest.p, self.coarser, self.on_rim) = (present, descent.p, descent.coarser, descent.on_rim);
+        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
     }
 
     fn follow_ground(&mut self, points: &Points) -> CoarseMatrix {

@@ -111,7 +111,7 @@ impl Frame {
 
     /// The tile's part of the coarse right-hand side.
     pub fn share(&mut self) -> Vec<f64> {
-        let mut share = self.points.gather(&self.levels.restricted_on_tile(&self.x));
+        let mut share = self.restricted_residual();
         self.matrix.add_product(&mut share, &self.coarse);
         share
     }

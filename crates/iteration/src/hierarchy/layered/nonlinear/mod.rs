@@ -19,22 +19,34 @@ pub(super) use sites::Sites;
 use tangents::Tangents;
 
 use super::Layered;
-use crate::hierarchy::{Entries, Hierarchy};
+use crate::hierarchy::{Hierarchy, Revised, Thirds};
 
 pub(super) struct Nonlinear {
     linear: Layered,
     tangents: Tangents,
     /// Absent until the run's first linearisation, which waits for the last word on where `x` starts.
     lag: Option<Lag>,
-    /// Whether the coarse matrix has changed since the tier above was last told.
-    is_revised: bool,
+    /// How the coarse matrix has changed since the tier above was last told.
+    revised: Option<Revised>,
+    /// Its ground when its links were last revised, and what the switches add to that.
+    built_ground: Vec<f64>,
+    added_ground: Vec<f64>,
     /// The least and the greatest of the coarse values that the kind would start from.
     starts: RangeInclusive<f64>,
 }
 
 impl Nonlinear {
     pub fn new(linear: Layered, sites: Sites) -> Self {
-        Self { linear, tangents: Tangents::new(sites), lag: None, is_revised: false, starts: 0.0..=0.0 }
+        let (tangents, built_ground, added_ground) = (Tangents::new(sites), Vec::new(), Vec::new());
+        let mut this =
+            Self { linear, tangents, lag: None, revised: None, built_ground, added_ground, starts: 0.0..=0.0 };
+        this.note_links();
+        this
+    }
+
+    fn note_links(&mut self) {
+        let (matrix, points) = (self.linear.frame.matrix(), self.linear.frame.coarse_points().len());
+        (self.revised, self.built_ground) = (Some(Revised::Links(matrix.entries(points))), matrix.ground(points));
     }
 
     fn linearise_first(&mut self) {
@@ -48,9 +60,15 @@ impl Nonlinear {
 
     fn revise(&mut self) {
         let follows_links = self.tangents.links.is_too_large();
-        self.linear.frame.revise(follows_links);
+        if follows_links {
+            self.linear.frame.follow_links();
+            self.note_links();
+        }
+        self.linear.frame.follow_ground();
+        let ground = self.linear.frame.matrix().ground(self.built_ground.len());
+        self.added_ground = ground.iter().zip(&self.built_ground).map(|(now, built)| now - built).collect();
+        self.revised.get_or_insert(Revised::Ground);
         self.tangents.handle_revision(follows_links);
-        self.is_revised = true;
     }
 }
 
@@ -120,12 +138,12 @@ impl Hierarchy for Nonlinear {
         if self.lag.is_none() {
             self.linearise_first();
         }
-        self.linear.frame.halves_of_share()
+        let frame = &mut self.linear.frame;
+        Thirds::write(&frame.restricted_residual(), frame.coarse_values(), &self.added_ground)
     }
 
-    fn revision(&mut self) -> Option<Entries> {
-        let frame = &self.linear.frame;
-        std::mem::take(&mut self.is_revised).then(|| frame.matrix().entries(frame.coarse_points().len()))
+    fn revision(&mut self) -> Option<Revised> {
+        self.revised.take()
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {
