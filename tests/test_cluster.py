@@ -89,15 +89,27 @@ def test_submitting_twice_with_one_key_makes_one_job(run):
     assert jobs[0]["id"] == jobs[1]["id"]
 
 
-def test_a_cancelled_job_has_no_result_and_the_next_in_line_runs(run, tmp_path):
-    endless, queued = run(*ENDLESS).json(), run("submit", "aquifer").json()
+def test_a_job_runs_beside_an_endless_one_and_a_cancelled_job_has_no_result(run, tmp_path):
+    endless = run(*ENDLESS).json()
     wait_until(lambda: "snapshot" in run("status", endless["id"]).json(), "a first report")
-    assert run("status", queued["id"]).json()["state"] == "queued"
+    assert run("submit", "aquifer", "--wait").json()["certified"]
+    assert run("status", endless["id"]).json()["state"] == "running"
     assert run("cancel", endless["id"]).lines[-1]["state"] == "cancelled"
     assert run("watch", endless["id"]).status == NOT_CERTIFIED
     assert run("fetch", endless["id"], "--out", tmp_path / "x.npy").status != 0
     assert not (tmp_path / "x.npy").exists()
-    assert run("watch", queued["id"]).json()["certified"]
+
+
+def test_a_seventh_job_on_one_model_waits_unless_it_has_a_higher_priority(run):
+    endless = [run(*ENDLESS).json()["id"] for _ in range(6)]
+    queued = run("submit", "basin").json()["id"]
+    urgent = run("submit", "basin", "--priority", "high", "--wait").json()
+    assert urgent["certified"] and urgent["priority"] == "high"
+    assert run("status", queued).json()["state"] == "queued"
+    run("cancel", endless.pop()).json()
+    assert run("watch", queued).json()["certified"]
+    for job in endless:
+        run("cancel", job).json()
 
 
 def test_a_time_limit_ends_a_job_uncertified(run):

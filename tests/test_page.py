@@ -70,9 +70,11 @@ def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, p
     expect(page.locator("#links")).to_contain_text("site0 → site1")
     assert page.evaluate("document.documentElement.scrollWidth <= innerWidth"), "something sticks out of the page"
 
-    queued = cluster.run("submit", "<b>basin</b>").json()["id"]
+    *others, queued = (cluster.run("submit", "<b>basin</b>", "--method", "gauss-seidel").json()["id"] for _ in range(6))
     page.locator(f"#jobs a[href='#job={queued}']").click()
     expect(page.locator("#message")).to_contain_text(f"behind job {job['id']}, which is running")
+    for other in [queued, *others]:
+        cluster.run("cancel", other).json()
     page.locator(f"#jobs a[href='#job={job['id']}']").click()
 
     rows = cluster.ask("POST", "/v1/uploads", {"model": str(job["model"]), "key": "to find the rows"})["rows"]

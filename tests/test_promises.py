@@ -193,7 +193,7 @@ FORGERIES = [
     ("reported_residuals_are_those_of_their_snapshots", lambda s: s.fetch(0.99900001 * s.exact, snapshot=5)),
     ("a_key_names_one_job", lambda s: s.call("submit", s.started | {"id": 9}, key="job-1")),
     ("a_key_with_other_options_is_refused", lambda s: s.call("submit", s.converged, key="job-1", misuse=True)),
-    ("jobs_run_one_at_a_time_in_order", overtaken),
+    ("jobs_on_one_model_start_in_order", overtaken),
     ("cancelled_and_deleted_jobs_stay_so", lambda s: s.call("status", s.cancelled, job=2)),
     ("sound_requests_are_not_called_wrong", lambda s: s.refuse("submit", "invalid", key="job-1")),
     ("sound_requests_are_not_called_wrong", resubmit),

@@ -88,12 +88,11 @@ def test_a_job_that_kills_workers_ends_with_that_reason_and_the_queue_goes_on(cl
                 if worker.resident_bytes("RssAnon") > limit:
                     worker.restart()
 
-    # Queued behind another, it is acknowledged before it has killed anybody.
-    first, large = (cluster.client("submit", *job)["id"] for job in (["small", *ENDLESS], ["large"]))
+    # It is acknowledged before it has killed anybody.
+    large = cluster.client("submit", "large")["id"]
     kernel = threading.Thread(target=play_the_kernel)
     kernel.start()
     try:
-        cluster.client("cancel", first)
         ended = wait_until(lambda: (job := cluster.client("status", large))["state"] in ENDED and job, "an end", 120)
         assert ended["state"] == "not-certified" and "were killed again and again" in ended["message"]
         assert cluster.client("submit", "small", "--wait")["certified"]

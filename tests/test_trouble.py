@@ -31,7 +31,7 @@ def test_a_job_names_the_disk_that_it_waits_for_and_the_doctor_answers_while_tha
     spare, sick = cluster.workers[1:3]
     cluster.client("drain", spare.name)
     sick.sicken_disk("hung")
-    job, behind = (cluster.client("submit", "basin")["id"] for _ in range(2))
+    job, *_, behind = (cluster.client("submit", "basin")["id"] for _ in range(7))
     wait_until(lambda: sick.name in (cluster.client("status", job)["message"] or ""), "the job to name the disk")
     assert cluster.client("status", behind, "--live")["behind"] == job
     assert "behind" not in cluster.client("status", behind)

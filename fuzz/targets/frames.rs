@@ -150,7 +150,7 @@ impl Cluster {
                     time_limit_s: Some(0.5),
                     status_share: None,
                     method: Some(self.method),
-                    audit: false,
+                    audit: false, priority: Default::default(),
                 };
                 Request::Submit(JobSpec {
                     key: "job".into(),

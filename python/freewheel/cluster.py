@@ -5,7 +5,7 @@ import os
 import uuid
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -75,6 +75,7 @@ class Cluster:
         key: str | None = None,
         time_limit_s: float | None = None,
         method: str | None = None,
+        priority: Literal["low", "normal", "high"] | None = None,
     ) -> Job:
         """Queues a job, and returns once the cluster has committed it. The tolerances are those of `freewheel.solve`.
 
@@ -104,6 +105,7 @@ class Cluster:
                 key=key,
                 time_limit=time_limit_s,
                 method=method,
+                priority=priority,
             )
         return Job.from_json(answer)
 

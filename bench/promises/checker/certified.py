@@ -70,13 +70,14 @@ def error_bounds_hold(history):
 
 
 def an_amplification_is_proved_once(history):
-    """Jobs run in order, so one that was sent after another was acknowledged is later. A wetland has no amplification."""
+    """A job is later than another if it was sent once that was seen to be certified. A wetland has no amplification."""
     proved = {}
     for job in history.sights:
         request, state = history.request(job), history.latest(job)
         is_wetland = history.models[request["model"]].get("nonlinear", "").startswith("wetland")
         if state["certified"] and "max_error" in request and not is_wetland:
-            proved[state["model"]] = min(history.acknowledged(job), proved.get(state["model"], math.inf))
+            seen = min(sight.at for sight in history.sights[job] if sight.job["certified"])
+            proved[state["model"]] = min(seen, proved.get(state["model"], math.inf))
     for job, sights in history.sights.items():
         state = history.latest(job)
         if proved.get(state["model"], math.inf) < history.first_sent("submit", key=state["key"]):

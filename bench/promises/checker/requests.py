@@ -1,4 +1,4 @@
-"""What follows from the promises: requests are safe to repeat, jobs run in order, and deleted ones stay deleted."""
+"""What follows from the promises: requests are safe to repeat, jobs start in order, and deleted ones stay deleted."""
 
 import math
 from collections import defaultdict
@@ -23,19 +23,22 @@ def a_key_with_other_options_is_refused(history):
             yield f"{call} used the key {call.about['key']} with another tolerance, and was accepted"
 
 
-def jobs_run_one_at_a_time_in_order(history):
+def jobs_on_one_model_start_in_order(history):
+    """These users give no priorities, so a job is queued behind a later one only if it has had to give way."""
+
     def started(sight):
         return sight.job["state"] in ("running", "paused", "converged")
 
-    for call in history.calls_of("jobs"):
-        if call.succeeded and len(running := [job["id"] for job in call.value if job["state"] == "running"]) > 1:
-            yield f"{call} shows jobs {running} running"
+    def waits(sight):
+        return sight.job["state"] == "queued" and not any("gave way" in it["text"] for it in sight.job["events"])
+
     submitted = {job: history.first_sent("submit", key=history.request(job)["key"]) for job in history.sights}
     start = {job: min((s.at for s in sights if started(s)), default=math.inf) for job, sights in history.sights.items()}
     for first, second in permutations(history.sights, 2):
-        if history.acknowledged(first) < submitted[second]:
-            if any(s.linearizable and not s.ended and start[second] < s.call.sent for s in history.sights[first]):
-                yield f"job {second} started before job {first} ended, though it was submitted later"
+        is_same_model = history.latest(first)["model"] == history.latest(second)["model"]
+        if is_same_model and history.acknowledged(first) < submitted[second]:
+            if any(s.linearizable and waits(s) and start[second] < s.call.sent for s in history.sights[first]):
+                yield f"job {second} started while job {first} was queued, though it was submitted later"
 
 
 def cancelled_and_deleted_jobs_stay_so(history):
@@ -77,7 +80,7 @@ def the_record_is_complete(history):
 CHECKS = [
     a_key_names_one_job,
     a_key_with_other_options_is_refused,
-    jobs_run_one_at_a_time_in_order,
+    jobs_on_one_model_start_in_order,
     cancelled_and_deleted_jobs_stay_so,
     sound_requests_are_not_called_wrong,
     commands_neither_hang_nor_crash,

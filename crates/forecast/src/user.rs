@@ -46,6 +46,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             status_share: None,
             method: None,
             audit: false,
+            priority: Default::default(),
         };
         let mut figures =
             user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options, member: None })?;
@@ -106,7 +107,9 @@ impl User {
             }
             if let Some(reply) = glance.and_then(|id| self.reply_to(id)) {
                 glance = None;
-                if let Reply::Cluster(ClusterView { activity: Some(now), .. }) = reply? {
+                if let Reply::Cluster(ClusterView { activities, .. }) = reply?
+                    && let Some(now) = activities.first()
+                {
                     estimates.push(json!([
                         rounded(now.elapsed_s),
                         rounded(now.sweeps),

@@ -55,6 +55,8 @@ numbers! {
     RunId,
     /// The units of one method on one model, which keep their set-up from run to run.
     SetupId,
+    /// One of the few places in which runs follow each other. Jobs that run at the same time are on different tracks.
+    TrackId,
     /// Chosen by the driver, to match a reply with its request.
     RequestId,
     /// Chosen by the worker, to match an outcome with its transaction.

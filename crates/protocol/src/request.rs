@@ -96,6 +96,38 @@ pub struct JobOptions {
     pub method: Option<Method>,
     /// Store every reported snapshot, so that the reports can be checked too.
     pub audit: bool,
+    #[serde(default)]
+    pub priority: Priority,
+}
+
+/// Which jobs start first, and how those that run at the same time share the processors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Priority {
+    Low,
+    #[default]
+    Normal,
+    High,
+}
+
+impl Priority {
+    pub const ALL: [Self; 3] = [Self::Low, Self::Normal, Self::High];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Low => "low",
+            Self::Normal => "normal",
+            Self::High => "high",
+        }
+    }
+}
+
+impl std::str::FromStr for Priority {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        Self::ALL.into_iter().find(|it| it.name() == name).ok_or("the priority must be low, normal or high".into())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -181,7 +213,8 @@ pub enum Refusal {
 pub struct ClusterView {
     pub coordinator: WorkerId,
     pub sites: Vec<SiteView>,
-    pub activity: Option<Activity>,
+    /// Of each running job, by priority and then the oldest first.
+    pub activities: Vec<Activity>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -213,7 +246,7 @@ pub struct Loss {
     pub is_for_good: bool,
 }
 
-/// What the running job is doing right now. Estimates from live values: never a report, and never certified.
+/// What a running job is doing right now. Estimates from live values: never a report, and never certified.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Activity {
     pub job: JobId,
@@ -242,7 +275,7 @@ pub struct WorkerView {
     pub aside: Option<String>,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
-    /// Of those of its blocks that have swept in the present run.
+    /// Of those of its blocks that have swept in the site's foremost run, which `units` are also of.
     pub progress: Vec<BlockView>,
 }
 

@@ -31,8 +31,14 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
     let problem = Rc::new(Problem::in_strips("chain", &chain, 2, 0, &fleet.shares()));
     // Under audit, the residual of every report is recomputed from the frozen vector.
     let tolerance = Tolerance::relative(TOLERANCE);
-    let options =
-        JobOptions { tolerance, time_limit_s: None, status_share: None, method: Some(Method::Plain), audit: true };
+    let options = JobOptions {
+        tolerance,
+        time_limit_s: None,
+        status_share: None,
+        method: Some(Method::Plain),
+        audit: true,
+        priority: Default::default(),
+    };
     let order = Rc::new(Order {
         key: "trap".into(),
         problem,
@@ -48,7 +54,8 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
         let job = client.submit(client.load(&order.problem).await?, &order).await?;
 
         // The estimate sums what the blocks see, so each of them alone is under the tolerance too.
-        let estimate = async || Ok(client.cluster().await?.activity.and_then(|now| now.estimated_relative_residual));
+        let estimate =
+            async || Ok(client.cluster().await?.activities.first().and_then(|now| now.estimated_relative_residual));
         while !estimate().await?.is_some_and(|estimate| estimate < TOLERANCE / 100.0) {}
         let known = client.submit(job.model, &order).await?.report.map(|report| report.snapshot);
 

@@ -1,7 +1,8 @@
 //! A slice of the search that `simulate` makes.
 
 use freewheel_simulator::{
-    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_series, simulate_sickness, simulate_switches,
+    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_series, simulate_sickness,
+    simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -67,6 +68,14 @@ fn and_so_do_jobs_under_a_fault_that_lasts() {
 fn and_so_do_nights_with_switches() {
     let having = ["jobs certified by nonlinear-tiers", "faults aimed at the host of an upper tier"];
     assert_clean(simulate_switches, (0..24).collect(), &having);
+}
+
+/// In the last two, a job that had next to no time beside others was taken for stuck.
+#[test]
+fn and_so_do_jobs_side_by_side() {
+    let having =
+        ["jobs certified beside another", "jobs that gave way to another", "jobs paused", "reports recomputed"];
+    assert_clean(simulate_crowd, (0..30).chain([765, 779]).collect(), &having);
 }
 
 #[test]

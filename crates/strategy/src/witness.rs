@@ -25,6 +25,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
     }
 
+    /// Takes what the model has been proved to have, perhaps by a job that is running beside this one.
+    pub fn adopt_amplification(&mut self, amplification: Option<Amplification>, witness: Option<V>) {
+        if amplification.is_some() {
+            (self.findings.amplification, self.findings.witness) = (amplification, witness);
+        }
+    }
+
     pub(crate) fn needs_amplification(&self) -> bool {
         self.tolerance.max_error.is_some() && self.findings.amplification.is_none()
     }

@@ -11,7 +11,10 @@ pub struct Cluster {
     /// The id of the worker that coordinates.
     pub coordinator: String,
     pub coordinator_machine: Option<String>,
+    /// The first of the `estimates`.
     pub estimate: Option<Estimate>,
+    /// Of each running job, by priority and then the oldest first.
+    pub estimates: Vec<Estimate>,
     pub sites: Vec<Site>,
     /// Every worker that has not been drained or forgotten, unless its site is in reach and was slow to answer.
     pub workers: Vec<Worker>,
@@ -123,7 +126,8 @@ impl Cluster {
         Self {
             coordinator: view.coordinator.to_string(),
             coordinator_machine: coordinator.map(|worker| worker.machine.clone()),
-            estimate: view.activity.map(Estimate::from),
+            estimate: view.activities.first().copied().map(Estimate::from),
+            estimates: view.activities.into_iter().map(Estimate::from).collect(),
             sites: view.sites.into_iter().map(Site::from).collect(),
             workers: workers.into_iter().map(Worker::from).collect(),
             links,

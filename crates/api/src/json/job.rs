@@ -28,6 +28,8 @@ pub struct Job {
     #[schema(value_type = Option<String>)]
     pub past_hash: Option<Hash>,
     pub state: JobState,
+    #[schema(value_type = String, example = "normal")]
+    pub priority: protocol::Priority,
     /// Whether the report is a certificate. True exactly when the job has converged.
     pub certified: bool,
     /// Whom the job is waiting for, why it is paused and what to do, or why it was not certified.
@@ -190,6 +192,7 @@ impl From<&JobRecord> for Job {
             time_step: if let Some(Forcing::TimeStep(step)) = record.forcing { Some(step) } else { None },
             past_hash: record.past().map(|past| past.hash),
             state: record.state.into(),
+            priority: record.options.priority,
             certified: record.certificate.is_some(),
             message: record.message.clone(),
             missing_blocks: record.missing_blocks.iter().map(|block| block.0).collect(),

@@ -3,7 +3,7 @@
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, TimeStep};
-use freewheel_protocol::Membership;
+use freewheel_protocol::{Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -67,6 +67,10 @@ pub struct Submission {
     /// Store the vector of every reported snapshot, so that the reports can be checked too.
     #[serde(default)]
     pub audit: bool,
+    /// `low`, `normal`, which is the default, or `high`. A job starts before those of a lower priority, and gets 32 times
+    /// their share of the processors while they run together.
+    #[schema(value_type = Option<String>, example = "high")]
+    pub priority: Option<Priority>,
 }
 
 impl Submission {
@@ -88,7 +92,9 @@ impl Submission {
 
     /// Its model, its tolerances and its options, with nothing that says what is to be solved or from where.
     pub(crate) fn options_only(&self) -> Self {
-        let Self { rtol, atol, reduction, norm, max_error, time_limit_s, status_share, method, audit, .. } = *self;
+        let Self {
+            rtol, atol, reduction, norm, max_error, time_limit_s, status_share, method, audit, priority, ..
+        } = *self;
         let model = self.model.clone();
         Self {
             model,
@@ -101,6 +107,7 @@ impl Submission {
             status_share,
             method,
             audit,
+            priority,
             ..Self::default()
         }
     }

@@ -138,7 +138,8 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
         (None, Some(upload)) => Guess::Uploaded(upload.into()),
         _ => return Err(Error::invalid("give only one of from_job and x0")),
     };
-    let options = JobOptions { tolerance, time_limit_s, status_share: submission.status_share, method, audit };
+    let (status_share, priority) = (submission.status_share, submission.priority.unwrap_or_default());
+    let options = JobOptions { tolerance, time_limit_s, status_share, method, audit, priority };
     Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options, member })
 }
 

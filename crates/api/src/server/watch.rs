@@ -95,8 +95,8 @@ fn reads(gateway: &Gateway, id: u64) -> impl Stream<Item = Result<News>> {
 fn estimates(gateway: &Gateway, id: u64) -> impl Stream<Item = Result<News>> {
     stream! {
         loop {
-            let activity = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view.activity).ok().flatten();
-            if let Some(estimate) = activity.map(Estimate::from).filter(|estimate| estimate.job == id) {
+            let activities = ask!(gateway, Request::Cluster, Reply::Cluster(view) => view.activities).unwrap_or_default();
+            if let Some(estimate) = activities.into_iter().map(Estimate::from).find(|estimate| estimate.job == id) {
                 yield Ok(News::Estimate(estimate));
             }
             sleep(ESTIMATE_INTERVAL).await;

@@ -132,7 +132,7 @@ struct Live<'a> {
     estimate: Option<Estimate>,
     #[serde(skip_serializing_if = "Option::is_none")]
     loss: Option<&'a Loss>,
-    /// The job at work, if this one is queued.
+    /// The oldest job at work, if this one is queued.
     #[serde(skip_serializing_if = "Option::is_none")]
     behind: Option<u64>,
 }
@@ -150,9 +150,9 @@ impl Status {
             JobState::Queued => client.jobs(JobPage { unended: Some(true), ..JobPage::default() }).await?,
             _ => Vec::new(),
         };
-        let ahead = unended.iter().find(|other| other.state != JobState::Queued && other.id != job.id);
+        let ahead = unended.iter().find(|other| other.state == JobState::Running && other.id != job.id);
         let estimate = match self.live {
-            true => client.cluster().await?.estimate.filter(|estimate| estimate.job == job.id),
+            true => client.cluster().await?.estimates.into_iter().find(|estimate| estimate.job == job.id),
             false => None,
         };
         let live = self.live.then(|| Live { estimate, loss, behind: ahead.map(|ahead| ahead.id) });

@@ -7,7 +7,7 @@ use freewheel_strategy::Purpose;
 
 use super::{Coordinator, run::Run, sites::Sites, snapshot::Snapshot};
 use crate::{
-    SnapshotNumber, Time,
+    JobId, SnapshotNumber, Time,
     notice::{Aim, SnapshotOrder, Subject},
 };
 
@@ -17,9 +17,10 @@ const TROUBLED_STATUS_SHARE: f64 = 0.06;
 const ACCORD_S: f64 = 0.3;
 
 impl Coordinator {
-    pub(super) fn call_snapshot(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let criterion = self.criterion()?;
-        let run = self.run.as_mut().filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
+    pub(super) fn call_snapshot(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<()> {
+        let criterion = self.criterion(id)?;
+        let run =
+            self.runs.get_mut(&id).filter(|run| run.all_have_swept() && sites.unreachable(&run.layout).is_none())?;
         let (options, subject) = (self.ledger.wanted.jobs[&run.order.job].options, run.job.strategy.subject());
         let round_trip = sites.longest_round_trip(&run.layout);
         // From the call until the blocks have frozen.

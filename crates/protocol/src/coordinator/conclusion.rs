@@ -7,76 +7,76 @@ use freewheel_certificate::{Certificate, Criterion};
 use freewheel_strategy::{Sighting, Worth};
 
 use super::{Coordinator, sites::Sites, snapshot::Snapshot};
-use crate::{Dataset, JobState, Report, Time};
+use crate::{Dataset, JobId, JobState, Report, Time};
 
 impl Coordinator {
-    /// The running job's tolerance, and the proofs that the catalog has for it.
-    pub(super) fn criterion(&self) -> Option<Criterion> {
-        let job = self.job(self.run.as_ref()?.order.job)?;
+    /// A job's tolerance, and the proofs that the catalog has for it.
+    pub(super) fn criterion(&self, id: JobId) -> Option<Criterion> {
+        let job = self.job(id)?;
         Some(job.findings(&self.ledger.wanted.models[&job.model]).criterion(job.options.tolerance))
     }
 
     /// Does nothing until the snapshot has been tallied, and again nothing while its vector is being stored.
-    pub(super) fn conclude(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let sighting = self.run.as_ref()?.snapshot.as_ref()?.tallied.as_ref()?.sighting;
-        match self.criterion()?.certify(sighting.residual).filter(|_| sighting.is_of_solution) {
-            Some(certificate) => self.converge(now, sites, certificate),
-            None => self.go_on(now, sites, &sighting),
+    pub(super) fn conclude(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<()> {
+        let sighting = self.runs.get(&id)?.snapshot.as_ref()?.tallied.as_ref()?.sighting;
+        match self.criterion(id)?.certify(sighting.residual).filter(|_| sighting.is_of_solution) {
+            Some(certificate) => self.converge(now, id, sites, certificate),
+            None => self.go_on(now, id, sites, &sighting),
         }
     }
 
-    fn converge(&mut self, now: Time, sites: &Sites, certificate: Certificate) -> Option<()> {
-        self.run.as_mut()?.snapshot.as_mut()?.order.is_pressing = true;
-        let result = self.store_snapshot(sites)?;
-        let snapshot = self.end_snapshot(now)?;
-        self.report(now, &snapshot, Some(result));
-        let job = self.edit_running_job(now);
+    fn converge(&mut self, now: Time, id: JobId, sites: &Sites, certificate: Certificate) -> Option<()> {
+        self.runs.get_mut(&id)?.snapshot.as_mut()?.order.is_pressing = true;
+        let result = self.store_snapshot(id, sites)?;
+        let snapshot = self.end_snapshot(now, id)?;
+        self.report(now, id, &snapshot, Some(result));
+        let job = self.edit_running_job(now, id);
         (job.certificate, job.result, job.checkpoint) = (Some(certificate), Some(result), None);
-        self.end(now, JobState::Converged, None);
+        self.end(now, id, JobState::Converged, None);
         Some(())
     }
 
     /// The vector is not certified, so the strategy says what is to become of it and of the run.
-    fn go_on(&mut self, now: Time, sites: &Sites, sighting: &Sighting) -> Option<()> {
-        let worth = self.run.as_ref()?.job.strategy.worth(sighting);
+    fn go_on(&mut self, now: Time, id: JobId, sites: &Sites, sighting: &Sighting) -> Option<()> {
+        let worth = self.runs.get(&id)?.job.strategy.worth(sighting);
         let is_kept = worth == Worth::Keeping || worth == Worth::Telling && sighting.is_stored_anyway;
-        let stored = if is_kept { Some(self.store_snapshot(sites)?) } else { None };
-        let snapshot = self.end_snapshot(now)?;
+        let stored = if is_kept { Some(self.store_snapshot(id, sites)?) } else { None };
+        let snapshot = self.end_snapshot(now, id)?;
         if !sighting.is_of_solution {
             // There is no report to write, but watchers should see that time passes.
-            self.edit_running_job(now);
+            self.edit_running_job(now, id);
         } else if worth != Worth::Nothing {
-            self.report(now, &snapshot, stored);
+            self.report(now, id, &snapshot, stored);
         }
-        self.steer(now, |strategy| strategy.judge(sighting, stored));
+        self.steer(now, id, |strategy| strategy.judge(sighting, stored));
         Some(())
     }
 
     /// Has the tallied vector stored, and pins it once there are receipts for its very hashes.
-    fn store_snapshot(&mut self, sites: &Sites) -> Option<Dataset> {
-        let run = self.run.as_mut()?;
+    fn store_snapshot(&mut self, id: JobId, sites: &Sites) -> Option<Dataset> {
+        let run = self.runs.get_mut(&id)?;
         let Snapshot { order, tallied, .. } = run.snapshot.as_mut()?;
         let (number, frozen) = (order.number, &tallied.as_ref()?.frozen);
         order.keep = true;
         let receipts = sites.stored(&run.layout, number.into(), number.0).filter(|receipts| receipts == frozen)?;
-        Some(self.ledger.pin(number.into(), receipts))
+        self.ledger.has_room_for_manifests().then(|| self.ledger.pin(number.into(), receipts))
     }
 
     /// Makes room for the next snapshot, whose timing learns from this one.
-    fn end_snapshot(&mut self, now: Time) -> Option<Snapshot> {
-        let run = self.run.as_mut()?;
+    fn end_snapshot(&mut self, now: Time, id: JobId) -> Option<Snapshot> {
+        let run = self.runs.get_mut(&id)?;
         let snapshot = run.snapshot.take()?;
         let Sighting { residual, purpose, is_of_solution, .. } = snapshot.tallied.as_ref()?.sighting;
         tracing::info!(snapshot = %snapshot.order.number, ?purpose, relative = residual.relative(), "tallied");
         run.timing.handle_end(now, purpose, Some(residual.norm), &run.progress);
         if is_of_solution {
-            self.learnt_bias = Some((run.order.setup, run.timing.learnt_bias()));
+            self.tracks.learn_bias(&run.order, run.timing.learnt_bias());
         }
         Some(snapshot)
     }
 
-    fn report(&mut self, now: Time, snapshot: &Snapshot, stored: Option<Dataset>) -> Option<()> {
-        let (run, tallied) = (self.run.as_ref()?, snapshot.tallied.as_ref()?);
+    fn report(&mut self, now: Time, id: JobId, snapshot: &Snapshot, stored: Option<Dataset>) -> Option<()> {
+        let (run, tallied) = (self.runs.get(&id)?, snapshot.tallied.as_ref()?);
         let (Sighting { residual, is_stored_anyway: is_audited, .. }, elapsed_s) =
             (tallied.sighting, run.elapsed_s(now));
         let at = |time: Time| elapsed_s - (now - time).as_secs_f64();
@@ -84,14 +84,14 @@ impl Coordinator {
         let report = Report {
             snapshot: snapshot.order.number,
             residual,
-            error_bound: self.criterion()?.error_bound(&residual),
+            error_bound: self.criterion(id)?.error_bound(&residual),
             called_s: at(snapshot.called_at),
             tallied_s: at(tallied.at),
             stored_s: stored.map(|_| elapsed_s),
             sweeps: run.job.strategy.sweeps(),
             detection_share: if detection_share.is_finite() { detection_share } else { 0.0 },
         };
-        self.edit_running_job(now).add_report(report, stored.filter(|_| is_audited));
+        self.edit_running_job(now, id).add_report(report, stored.filter(|_| is_audited));
         Some(())
     }
 }

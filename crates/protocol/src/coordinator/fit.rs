@@ -9,7 +9,7 @@ use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Layout};
 
 use super::{Coordinator, sites::Sites};
-use crate::{MAX_BLOB_BYTES, Refusal, Time, footprint::Footprint, name_bytes, room::SiteRoom};
+use crate::{JobId, MAX_BLOB_BYTES, Refusal, Time, footprint::Footprint, name_bytes, room::SiteRoom};
 
 /// A site that is starting up has its workers back within this time of each other.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -72,7 +72,20 @@ impl Sites {
         whole.any(|(site, state)| !state.room.can_hold(memory_of_blocks(layout, site, method)))
     }
 
-    /// If some unit of the running job fits on no worker: at which site, and what that site needs and has.
+    /// Whether these set-ups fit in memory together, were each so many `times` as large as it is thought to be.
+    pub fn can_hold_all(&self, setups: &[(&Layout, Method)], times: f64) -> bool {
+        self.0.iter().filter_map(|(site, it)| Some((site, it.state.as_ref()?))).all(|(site, state)| {
+            let blocks = setups.iter().flat_map(|&(layout, method)| memory_of_blocks(layout, site, method));
+            state.room.machines == 0 || state.room.can_hold(blocks.map(|bytes| (bytes as f64 * times) as u64).collect())
+        })
+    }
+
+    /// Whether some site has no room for a unit, although it has followed orders from after `since` was given out.
+    pub fn are_cramped(&self, since: u64) -> bool {
+        self.0.values().flat_map(|site| &site.state).any(|state| state.room.is_cramped && state.storage.horizon > since)
+    }
+
+    /// If some unit of a running job fits on no worker: at which site, and what that site needs and has.
     pub fn lack_of_memory<'a>(&'a self, layout: &'a Layout, method: Method) -> Option<(&'a SiteRoom, String)> {
         let (site, state) = self.states(layout).find(|(_, state)| state.room.is_cramped)?;
         Some((&state.room, account(site, &memory_of_blocks(layout, site, method), &state.room)))
@@ -80,9 +93,9 @@ impl Sites {
 }
 
 impl Coordinator {
-    /// Why the running job should end for lack of memory, if it should.
-    pub(super) fn starvation(&mut self, now: Time, sites: &Sites) -> Option<String> {
-        let run = self.run.as_ref()?;
+    /// Why a running job should end for lack of memory, if it should.
+    pub(super) fn starvation(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<String> {
+        let run = self.runs.get(&id)?;
         let (method, chosen) = (run.order.method, self.job(run.order.job)?.options.method);
         let why = sites.lack_of_memory(&run.layout, method).and_then(|(room, account)| {
             let ((killed, bytes), workers) = (room.killed, room.memory.values().sum::<u32>());
@@ -99,10 +112,9 @@ impl Coordinator {
                     .then(|| format!("the {method} method, which is the next to try, does not fit in memory. At {account}"))
             }
         });
-        let run = run.order.run;
-        self.starving.take_if(|(starving, _)| *starving != run || why.is_none());
-        let why = why?;
-        (now >= self.starving.get_or_insert((run, now)).1 + PATIENCE).then_some(why)
+        let since = &mut self.runs.get_mut(&id)?.starving_since;
+        *since = why.as_ref().map(|_| since.unwrap_or(now));
+        why.filter(|_| since.is_some_and(|since| now >= since + PATIENCE))
     }
 }
 

@@ -23,6 +23,8 @@ const NUMBERS_PER_REVISION: u64 = 100;
 const NUMBERS_PER_STEP: u64 = 8;
 /// Keeps a write well within what the store accepts.
 const MOST_CHANGES: usize = 32;
+/// A write is given no more manifests once it has so many new hashes.
+const MOST_HASHES: usize = 4096;
 /// Records that have been read back from the archive are kept until there are this many.
 const MOST_RECALLED: usize = 256;
 const MOST_READS: usize = 4000;
@@ -140,10 +142,11 @@ impl Ledger {
         Some(job)
     }
 
-    /// Manifests are large, so a write should add those of one model or job at most.
+    /// Manifests are large, so a write adds those of many small jobs, but of only one large one.
     pub fn has_room_for_manifests(&self) -> bool {
         let base = self.writing.as_ref().map_or(&self.agreed, |(_, catalog)| catalog);
-        self.has_room() && self.wanted.manifests.keys().all(|dataset| base.manifests.contains_key(dataset))
+        let new = self.wanted.manifests.iter().filter(|(dataset, _)| !base.manifests.contains_key(dataset));
+        self.has_room() && new.map(|(_, manifest)| manifest.len()).sum::<usize>() < MOST_HASHES
     }
 
     pub fn pin(&mut self, id: DatasetId, manifest: Manifest) -> Dataset {

@@ -1,4 +1,4 @@
-//! The role of one lead in the cluster: it admits models and jobs, runs them in order, calls snapshots, and is the only
+//! The role of one lead in the cluster: it admits models and jobs, runs them side by side, calls snapshots, and is the only
 //! writer of the catalog.
 //!
 //! What to do after each snapshot is for the job's [strategy](freewheel_strategy) to say.
@@ -17,6 +17,7 @@ mod ledger;
 mod losses;
 mod models;
 mod orders;
+mod queue;
 mod relocation;
 mod requests;
 mod run;
@@ -24,6 +25,7 @@ mod series;
 mod sites;
 mod snapshot;
 mod timing;
+mod tracks;
 mod vigil;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -32,14 +34,14 @@ use archiving::Archiving;
 use drafts::Drafts;
 use ledger::Ledger;
 pub(crate) use ledger::reserved_by;
+use queue::Crowding;
 use requests::Waiting;
 use run::Run;
 use sites::Sites;
+use tracks::Tracks;
 
 use crate::{
-    Catalog, Config, Incarnation, Outcome, Refusal, Reply, RequestId, RunId, SetupId, Term, Time, TransactionId,
-    WorkerId,
-    notice::RunOrder,
+    Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, Term, Time, TransactionId, WorkerId,
     post::{Errand, Post},
     worker::{Directory, Outputs},
 };
@@ -60,13 +62,9 @@ pub(crate) struct Coordinator {
     sites_heard_at: BTreeMap<String, Time>,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
-    run: Option<Run>,
-    /// Since when a run has lacked memory that it has no hope of getting.
-    starving: Option<(RunId, Time)>,
-    /// The highest-ranking run that anyone has ordered, whether or not it is still going.
-    latest_run: Option<RunOrder>,
-    /// How far off the live residual was in the latest snapshot, as it will be in the next job on the same set-up.
-    learnt_bias: Option<(SetupId, f64)>,
+    runs: BTreeMap<JobId, Run>,
+    tracks: Tracks,
+    crowding: Crowding,
 }
 
 impl Coordinator {
@@ -85,10 +83,9 @@ impl Coordinator {
             sites_heard_at: BTreeMap::new(),
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
-            run: None,
-            starving: None,
-            latest_run: None,
-            learnt_bias: None,
+            runs: BTreeMap::new(),
+            tracks: Tracks::default(),
+            crowding: Crowding::default(),
         }
     }
 
@@ -110,9 +107,9 @@ impl Coordinator {
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
-        self.tend_run(now, &sites);
+        self.tend_runs(now, &sites);
         if self.tend_series() {
-            self.tend_run(now, &sites);
+            self.tend_runs(now, &sites);
             self.tend_series();
         }
         self.archive_old_jobs(now, &sites);

@@ -6,8 +6,8 @@ use freewheel_model::Layout;
 
 use super::{Coordinator, run::Run, sites::Sites};
 use crate::{
-    DatasetId, ModelId, Time,
-    notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, Work},
+    DatasetId, JobState, ModelId, Priority, Time,
+    notice::{DatasetOrder, Guessing, Live, ModelOrder, Notice, Orders, Recipe, RunOrder, TrackOrder, Work},
     post::Post,
 };
 
@@ -17,13 +17,6 @@ impl Coordinator {
         let numbers = self.layouts().keys().map(|model| model.0).chain(datasets.keys().map(|it| it.0)).collect();
         self.list_archive(&numbers);
         let (layouts, archive) = (self.layouts(), &self.archiving.list);
-        let job = self.run.as_ref().and_then(|run| self.job(run.order.job));
-        let snapshot = self.run.as_ref().and_then(|run| run.snapshot.as_ref());
-        // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
-        let recorded = self.latest_run.and_then(|run| self.ledger.agreed.jobs.get(&run.job));
-        let running = job.is_some() || recorded.is_some_and(|job| !job.state.has_ended());
-        let ample = self.run.as_ref().map(|run| run.timing.ample).unwrap_or_default();
-        let guessing = self.run.as_ref().map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
         let orders = Arc::new(Orders {
             term: self.ledger.term,
             live: Arc::new(Live {
@@ -36,14 +29,12 @@ impl Coordinator {
             datasets,
             filing: self.archiving.filing.clone(),
             archive_edition: archive.edition,
-            work: Work { run: self.latest_run, running, snapshot: snapshot.map(|snapshot| snapshot.order), ample },
-            underway: self.run.as_ref().is_some_and(|run| run.is_underway()),
-            guessing,
+            tracks: self.tracks.iter().map(|track| (track.latest.track, self.track_order(track.latest))).collect(),
         });
         // Our own site hears of a snapshot when the others do. Frozen sooner, its values would be the worst of all.
         let mut own_orders = orders.clone();
-        if snapshot.is_some_and(|snapshot| now < snapshot.heard_everywhere) {
-            Arc::make_mut(&mut own_orders).work.snapshot = None;
+        for run in self.runs.values().filter(|run| run.snapshot.as_ref().is_some_and(|it| now < it.heard_everywhere)) {
+            Arc::make_mut(&mut own_orders).tracks.entry(run.order.track).and_modify(|it| it.work.snapshot = None);
         }
         let guesses = self.jobs().filter(|job| !job.state.has_ended()).filter_map(|job| Some((job.guess?.id, job.id)));
         let recalled_by: BTreeMap<_, _> = guesses.filter(|(guess, _)| archive.datasets.contains_key(guess)).collect();
@@ -58,6 +49,22 @@ impl Coordinator {
             post.tell(lead, Notice::Archive(archive.clone()));
             post.tell(lead, Notice::Orders(if lead == self.me { &own_orders } else { &orders }.clone()));
         }
+    }
+
+    fn track_order(&self, latest: RunOrder) -> TrackOrder {
+        let run = self.runs.get(&latest.job).filter(|run| run.order == latest);
+        // A paused job goes on iterating where it can, but not at the others' expense.
+        let job = self.job(latest.job).filter(|job| job.state != JobState::Paused);
+        let work = Work {
+            run: latest,
+            // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
+            running: run.is_some() || self.is_recorded_as_running(&latest),
+            priority: job.map_or(Priority::Low, |job| job.options.priority),
+            snapshot: run.and_then(|run| run.snapshot.as_ref()).map(|snapshot| snapshot.order),
+            ample: run.map(|run| run.timing.ample).unwrap_or_default(),
+        };
+        let guessing = run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
+        TrackOrder { work, underway: run.is_some_and(Run::is_underway), guessing }
     }
 
     /// Every model that is or may come to be in the catalog.
@@ -106,7 +113,7 @@ impl Coordinator {
             need(job.rhs.id, job.model, false, job.rhs_gallery.clone().map(Recipe::Rhs));
         }
         // Even one that is not being kept, since it will be if it passes, and a dead number cannot come back to life.
-        if let Some((run, snapshot)) = self.run.as_ref().and_then(|run| Some((run, run.snapshot.as_ref()?))) {
+        for (run, snapshot) in self.runs.values().filter_map(|run| Some((run, run.snapshot.as_ref()?))) {
             need(snapshot.order.number.into(), run.order.model, snapshot.order.keep, None);
         }
         datasets

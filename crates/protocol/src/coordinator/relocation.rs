@@ -58,7 +58,7 @@ impl Coordinator {
         job.guess.take_if(|_| job.from_job.is_some());
         let text = format!("moved to model {twin}, which has the same data at the sites that are in reach");
         job.add_event(Event { elapsed_s: job.elapsed_s, text });
-        self.run.take_if(|run| run.order.job == id);
+        self.runs.remove(&id);
     }
 }
 

@@ -96,8 +96,9 @@ impl Coordinator {
                 self.update_series(*series, *attempt, *state, note)
             }
             Request::Cluster => {
-                let activity = self.run.as_ref().map(|run| run.activity(now));
-                Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activity })))
+                let activities =
+                    self.running_by_claim(sites).iter().map(|(_, id)| self.runs[id].activity(now)).collect();
+                Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activities })))
             }
             Request::Losses => Ok(Some(Reply::Losses(self.losses(sites)))),
             Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),

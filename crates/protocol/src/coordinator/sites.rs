@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_model::{BlockId, Layout};
 
 use crate::{
-    DatasetId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId, name_blocks,
+    DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId, name_blocks,
     notice::{Progress, RunOrder, SiteState, Tallied},
     post::Post,
     worker::Directory,
@@ -23,7 +23,7 @@ pub(super) struct Site {
     pub reachable: bool,
     pub is_absent: bool,
     pub round_trip: Duration,
-    progress: Option<Progress>,
+    progress: Option<Arc<[Progress]>>,
 }
 
 impl Sites {
@@ -33,7 +33,8 @@ impl Sites {
             let heard = post.heard(lead.worker);
             let state = heard.and_then(|heard| heard.site_state.clone()).filter(|state| state.term == lead.term);
             let reachable = state.is_some() && !post.is_silent(now, lead.worker, 1);
-            let (progress, round_trip) = (heard.and_then(|heard| heard.site_pulse), post.round_trip(lead.worker));
+            let (progress, round_trip) =
+                (heard.and_then(|heard| heard.site_pulse.clone()), post.round_trip(lead.worker));
             if reachable || !heard_at.contains_key(name) {
                 heard_at.insert(name.clone(), now);
             }
@@ -51,8 +52,9 @@ impl Sites {
         layout.distinct_sites().into_iter().filter_map(|site| Some((site, self.state(site)?)))
     }
 
-    pub fn highest_run(&self) -> Option<RunOrder> {
-        self.0.values().filter_map(|site| site.state.as_ref()?.run).max_by_key(RunOrder::rank)
+    /// The highest-ranking run that each site has seen on each track.
+    pub fn runs(&self) -> impl Iterator<Item = RunOrder> {
+        self.0.values().flat_map(|site| &site.state).flat_map(|state| state.runs.values().copied())
     }
 
     pub fn unreachable<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
@@ -94,13 +96,13 @@ impl Sites {
 
     pub fn progress(&self, run: RunId) -> Progress {
         let mut progress = Progress::of(run);
-        self.0.values().filter_map(|site| site.progress.as_ref()).for_each(|site| progress.include(site));
+        self.0.values().filter_map(|site| site.progress.as_deref()).flatten().for_each(|site| progress.include(site));
         progress
     }
 
     /// The sum over sites, once each has a tally. If two of them counted the same block, it is left incomplete.
     pub fn tally(&self, layout: &Layout, snapshot: SnapshotNumber) -> Option<Tallied> {
-        let of = |site| self.state(site)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot);
+        let of = |site| self.state(site)?.tallied.iter().find(|tallied| tallied.snapshot == snapshot);
         let tallies: Vec<_> = layout.distinct_sites().into_iter().map(of).collect::<Option<_>>()?;
         let mut sum = Tallied::new(snapshot);
         let merged = tallies.iter().try_for_each(|tallied| sum.merge(&tallied.tally, &tallied.islands));
@@ -135,9 +137,10 @@ impl Sites {
         lost.any(|(dataset, _)| datasets.contains(dataset))
     }
 
-    /// What some site has been waiting for, and from whom.
-    pub fn awaited(&self, layout: &Layout) -> Option<String> {
-        self.states(layout).find_map(|(site, state)| Some(format!("waiting at {site} for {}", state.awaited.as_ref()?)))
+    /// What a job has been waiting for at some site, and from whom.
+    pub fn awaited(&self, job: JobId, layout: &Layout) -> Option<String> {
+        self.states(layout)
+            .find_map(|(site, state)| Some(format!("waiting at {site} for {}", state.awaited.get(&job)?)))
     }
 
     /// Why some site may be unable to store anything.

@@ -5,7 +5,7 @@ use freewheel_strategy::{Purpose, Sighting};
 
 use super::{Coordinator, sites::Sites};
 use crate::{
-    JobState, Manifest, Time,
+    JobId, JobState, Manifest, Time,
     notice::{self, Aim, SnapshotOrder, Subject},
 };
 
@@ -27,29 +27,29 @@ pub(super) struct Tallied {
 }
 
 impl Coordinator {
-    pub(super) fn tend_snapshot(&mut self, now: Time, sites: &Sites) {
-        self.read_tally(now, sites);
-        self.conclude(now, sites);
-        let Some(run) = &mut self.run else { return };
+    pub(super) fn tend_snapshot(&mut self, now: Time, id: JobId, sites: &Sites) {
+        self.read_tally(now, id, sites);
+        self.conclude(now, id, sites);
+        let Some(run) = self.runs.get_mut(&id) else { return };
         let overdue = |snapshot: &Snapshot| run.vigil.has_waited(now, snapshot.called_at, 4 * run.job.stuck_after);
         if let Some(snapshot) = run.snapshot.take_if(|snapshot| snapshot.is_doubtful || overdue(snapshot)) {
             run.timing.handle_end(now, snapshot.purpose, None, &run.progress);
         }
-        self.call_snapshot(now, sites);
+        self.call_snapshot(now, id, sites);
     }
 
-    fn read_tally(&mut self, now: Time, sites: &Sites) -> Option<()> {
-        let run = self.run.as_ref()?;
+    fn read_tally(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<()> {
+        let run = self.runs.get(&id)?;
         let order = run.snapshot.as_ref().filter(|snapshot| snapshot.tallied.is_none())?.order;
-        match self.handle_tally(now, &sites.tally(&run.layout, order.number)?) {
+        match self.handle_tally(now, id, &sites.tally(&run.layout, order.number)?) {
             Ok(()) => {}
             Err(Void::Miscut(flaw)) => {
                 let why = format!("{flaw}, so they are not one system; cut it and load it again");
-                self.end(now, JobState::NotCertified, Some(why));
+                self.end(now, id, JobState::NotCertified, Some(why));
             }
             Err(void) => {
                 tracing::info!("snapshot {} is void: {void}", order.number);
-                self.run.as_mut()?.snapshot.as_mut()?.is_doubtful = true;
+                self.runs.get_mut(&id)?.snapshot.as_mut()?.is_doubtful = true;
             }
         }
         Some(())
@@ -58,9 +58,10 @@ impl Coordinator {
     fn handle_tally(
         &mut self,
         now: Time,
+        id: JobId,
         notice::Tallied { tally, islands, .. }: &notice::Tallied,
     ) -> Result<(), Void> {
-        let (run, catalog) = (self.run.as_mut().expect("only a run has snapshots"), &self.ledger.wanted);
+        let (run, catalog) = (self.runs.get_mut(&id).expect("only a run has snapshots"), &self.ledger.wanted);
         let (snapshot, manifests) = (run.snapshot.as_mut().expect("it has been tallied"), &catalog.manifests);
         let past = catalog.jobs[&run.order.job].past().map(|past| &*manifests[&past.id]);
         let (layout, rows) = (&run.layout, &manifests[&run.order.rows]);
@@ -71,13 +72,13 @@ impl Coordinator {
             Subject::Guess => {
                 let residual = tally.residual(layout, rows, rhs)?;
                 run.snapshot = None;
-                self.handle_start(now, residual);
+                self.handle_start(now, id, residual);
                 return Ok(());
             }
             Subject::Matrix => {
                 let dominance = tally.dominance(layout, rows)?;
                 run.snapshot = None;
-                self.steer(now, |strategy| strategy.handle_matrix(dominance, islands.whole()));
+                self.steer(now, id, |strategy| strategy.handle_matrix(dominance, islands.whole()));
                 return Ok(());
             }
         };
@@ -104,13 +105,14 @@ impl Coordinator {
     }
 
     /// A tolerance may be relative to the residual of the user's guess, so this makes sure that the vector was that one.
-    fn handle_start(&mut self, now: Time, residual: Residual) {
-        let job = self.edit_running_job(now);
+    fn handle_start(&mut self, now: Time, id: JobId, residual: Residual) {
+        let job = self.edit_running_job(now, id);
         let is_zero = (residual.least_value, residual.greatest_value) == (0.0, 0.0);
         let is_the_guess = job.guess.map_or(is_zero, |guess| guess.hash == residual.vector_hash);
         // If it is not, an earlier coordinator had gone on to a checkpoint that it never recorded.
         self.steer(
             now,
+            id,
             |strategy| if is_the_guess { strategy.handle_start(&residual) } else { strategy.restart(false) },
         );
     }

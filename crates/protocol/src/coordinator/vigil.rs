@@ -94,7 +94,8 @@ impl Vigil {
             }
         }
         let unreachable = sites.unreachable(layout).map(|site| HoldUp::Waiting(format!("waiting for site {site}")));
-        let is_cut_off = layout.sites.iter().filter_map(|site| sites.state(site)).any(|state| state.is_cut_off);
+        let is_cut_off =
+            sites.states(layout).any(|(_, it)| layout.sites.iter().any(|site| it.silent_sites.contains(site)));
         let is_absent = is_cut_off || unreachable.is_some() || matches!(hold_up, Some(HoldUp::Missing(_)));
         let hold_up = if matches!(hold_up, Some(HoldUp::Missing(_))) { hold_up } else { unreachable.or(hold_up) };
         let has_lapsed = now > std::mem::replace(&mut self.observed_at, now) + LAPSE;

@@ -11,9 +11,9 @@ use std::time::Duration;
 use freewheel_iteration::Readiness;
 
 use super::{
-    Host,
     idling::LONGEST_NEGLECT,
     resident::{Need, Resident},
+    troupe::Troupe,
 };
 use crate::{Time, notice::Subject};
 
@@ -39,12 +39,12 @@ pub(super) enum Rank {
     Stale,
 }
 
-impl Host {
+impl Troupe {
     /// Of every unit that could be stepped, as things stand.
     pub(super) fn dues(&self, now: Time) -> impl Iterator<Item = Due<'_>> {
-        let work = &self.briefing.work;
+        let work = &self.work;
         let (rest_ends, sitting_out, called_at) = (self.rest_ends(), self.sitting_out(), self.iterate_called_at());
-        let begun = self.residents.values().filter(|resident| work.run.is_some_and(|run| resident.has_begun(run.run)));
+        let begun = self.residents.values().filter(|resident| resident.has_begun(work.run.run));
         begun.filter_map(move |resident| {
             let due_with_news = match resident.need(work.ample) {
                 Need::Unfinished | Need::Disturbed => now,
@@ -76,12 +76,12 @@ impl Host {
 
     /// How long a block that has done its part waits between sweeps.
     fn sitting_out(&self) -> Duration {
-        self.sweep().mul_f64(ROUNDS_SAT_OUT).min(LONGEST_NEGLECT)
+        self.sweep().mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT)
     }
 
     /// When the snapshot under way was first seen, if it is one of the iterate.
     fn iterate_called_at(&self) -> Option<Time> {
-        let order = self.briefing.work.snapshot.filter(|order| order.subject == Subject::Iterate)?;
+        let order = self.work.snapshot.filter(|order| order.subject == Subject::Iterate)?;
         self.snapshot_heard.filter(|&(number, _)| number == order.number).map(|(_, at)| at)
     }
 }

@@ -2,10 +2,12 @@
 //!
 //! A host waits for nobody. If its lead falls silent, it carries on with its last briefing. Its life is one loop: choose a
 //! [`task`] by the [`schedule`], have the driver run it, take in the [`outcome`], and do its [`reporting`].
+//! Its units of each job are a [`troupe`], and the troupes take turns by [`fair_share`].
 
 mod cut;
 mod due;
 mod effort;
+mod fair_share;
 mod held;
 mod idling;
 mod inventory;
@@ -19,24 +21,24 @@ mod scrub;
 mod shelf;
 mod stake;
 mod task;
+mod troupe;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 pub use effort::Effort;
 use freewheel_iteration::UnitId;
 use freewheel_model::BlockId;
-use idling::Idling;
-use resident::Resident;
-use rest::Rest;
+
 use scrub::Scrub;
 use shelf::Shelf;
 pub use task::{Computed, Task};
+use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, Room, SnapshotNumber, Time, Vitals, WorkerId,
-    notice::{Briefing, Holdings, Progress, Subject},
-    post::{Mailbox, Post},
+    BlobName, Config, DatasetId, Input, Lineage, Output, Room, Time, TrackId, Vitals, WorkerId,
+    notice::{Briefing, Holdings},
+    post::{Mailboxes, Post},
     worker::{Holder, Outputs},
 };
 
@@ -47,7 +49,7 @@ pub(crate) struct Host {
     room: Room,
     drain: Drain,
     briefing: Arc<Briefing>,
-    residents: BTreeMap<UnitId, Resident>,
+    troupes: BTreeMap<TrackId, Troupe>,
     shelf: Shelf,
     holdings: Holdings,
     scrub: Scrub,
@@ -56,24 +58,12 @@ pub(crate) struct Host {
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Option<Computing>,
-    /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
-    credit_s: f64,
-    rest: Rest,
-    /// The latest snapshot, and when the schedule first saw it. Its patience runs from then.
-    snapshot_heard: Option<(SnapshotNumber, Time)>,
-    /// How many steps it has made, of any unit.
-    turns: u64,
-    idling: Idling,
+    /// The [virtual clock](fair_share) of the troupe that last went in its turn.
+    level: f64,
     /// The latest, and when they were taken.
     vitals: (Vitals, Time),
     /// The longest recent wait for its disk, and when that was.
     longest_disk_wait: (f64, Time),
-    /// The part of its progress that belongs to the worker and not to any block, such as the time that it has been busy.
-    effort: Progress,
-    /// In this job.
-    longest_task: Duration,
-    /// When it last added to the run's age.
-    aged_at: Option<Time>,
     /// How many steps its blocks have made.
     steps: u64,
     /// The lead that it last reported to, and whether there is more to report.
@@ -84,6 +74,8 @@ pub(crate) struct Host {
 
 struct Computing {
     since: Time,
+    /// The track that it is for, if any.
+    track: Option<TrackId>,
     /// Cleared if the unit is taken away meanwhile.
     unit: Option<UnitId>,
 }
@@ -104,23 +96,16 @@ impl Host {
             room: Room::default(),
             drain: Drain::No,
             briefing: Arc::default(),
-            residents: BTreeMap::new(),
+            troupes: BTreeMap::new(),
             shelf: Shelf::new(holdings, lineage),
             holdings: Holdings::default(),
             scrub: Scrub::new(config.scrub_interval),
             made: BTreeMap::new(),
             unsaved: Vec::new(),
             computing: None,
-            credit_s: 0.0,
-            rest: Rest::default(),
-            snapshot_heard: None,
-            turns: 0,
-            idling: Idling::default(),
+            level: 0.0,
             vitals: Default::default(),
             longest_disk_wait: (0.0, Time::ZERO),
-            effort: Progress::default(),
-            longest_task: Duration::ZERO,
-            aged_at: None,
             steps: 0,
             reported_to: None,
             changed: true,
@@ -138,16 +123,15 @@ impl Host {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.briefing.work.running
+        self.running().next().is_some()
+    }
+
+    fn running(&self) -> impl Iterator<Item = &Troupe> {
+        self.troupes.values().filter(|troupe| troupe.work.running)
     }
 
     pub fn is_making(&self) -> bool {
         !self.briefing.makes.is_empty()
-    }
-
-    /// How long it takes to sweep each of its blocks once.
-    fn sweep(&self) -> Duration {
-        Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
     }
 
     pub fn unit_computing(&self) -> Option<UnitId> {
@@ -176,34 +160,21 @@ impl Host {
         self.changed = true;
     }
 
-    pub fn brief(&mut self, briefing: Arc<Briefing>, post: &mut Post, mailbox: &mut Mailbox) {
-        let (former, run) = (self.briefing.work.run, briefing.work.run);
-        if Arc::ptr_eq(&briefing, &self.briefing) || run.map(|run| run.rank()) < former.map(|run| run.rank()) {
+    pub fn brief(&mut self, briefing: Arc<Briefing>, post: &mut Post, mailboxes: &mut Mailboxes) {
+        let goes_back = |(track, troupe): (_, &Troupe)| {
+            briefing.tracks.get(track).is_none_or(|new| new.work.run.rank() < troupe.work.run.rank())
+        };
+        if Arc::ptr_eq(&briefing, &self.briefing) || self.troupes.iter().any(goes_back) {
             return;
         }
-        let same_setup = run.map(|run| run.setup) == former.map(|run| run.setup);
-        self.residents.retain(|id, _| same_setup && briefing.duties.contains_key(id));
-        if let Some(computing) = &mut self.computing {
-            computing.unit.take_if(|unit| !self.residents.contains_key(unit));
-        }
-        if let Some(run) = run {
-            mailbox.advance_to(run.setup);
-            for (&id, &duty) in &briefing.duties {
-                self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run.setup)).renew(duty, mailbox);
+        for (&track, assignment) in &briefing.tracks {
+            let troupe = self.troupes.entry(track).or_insert_with(|| Troupe::new(assignment.work));
+            if let Some(computing) = self.computing.as_mut().filter(|computing| computing.track == Some(track)) {
+                let is_new = assignment.work.run.setup != troupe.work.run.setup;
+                computing.unit.take_if(|unit| is_new || !assignment.duties.contains_key(unit));
             }
-            if former.is_none_or(|former| former.job != run.job) {
-                self.longest_task = Duration::ZERO;
-            }
-            if run.run != self.effort.run {
-                self.effort = Progress::of(run.run);
-                self.aged_at = None;
-            }
+            troupe.follow(assignment, mailboxes.of(track));
         }
-        let snapshot = briefing.work.snapshot.map(|order| order.number);
-        if snapshot.is_some() && snapshot != self.briefing.work.snapshot.map(|order| order.number) {
-            self.effort.snapshot_s = 0.0;
-        }
-        self.rest.follow(briefing.work.snapshot);
         self.made.retain(|(dataset, _), _| !briefing.live.omits(dataset.0));
         post.discard_dead(&briefing.live);
         (self.briefing, self.changed) = (briefing, true);
@@ -215,7 +186,7 @@ impl Host {
         beat: bool,
         lead: Option<Holder>,
         post: &mut Post,
-        mailbox: &mut Mailbox,
+        mailboxes: &mut Mailboxes,
         out: &mut Outputs,
     ) {
         for (name, bytes, mirror) in self.unsaved.drain(..) {
@@ -223,7 +194,7 @@ impl Host {
         }
         let has_changed = std::mem::take(&mut self.changed);
         if has_changed | beat | (lead != self.reported_to) {
-            self.age(now);
+            self.troupes.values_mut().for_each(|troupe| troupe.age(now));
             self.tend_storage(now, out);
             if has_changed {
                 self.take_inventory();
@@ -233,45 +204,25 @@ impl Host {
         }
         self.wake = None;
         if self.computing.is_none() {
-            match self.choose(now, &post.library, mailbox, out) {
-                Some((unit, work)) => {
-                    self.computing = Some(Computing { since: now, unit });
+            match self.choose(now, &post.library, mailboxes, out) {
+                Some((owner, work)) => {
+                    let (track, unit) = owner.unzip();
+                    self.computing = Some(Computing { since: now, track, unit });
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
-                None => self.wake = self.is_busy().then(|| self.next_look(now)),
+                None => self.wake = self.running().map(|troupe| troupe.next_look(now)).min(),
             }
         }
-    }
-
-    fn age(&mut self, now: Time) {
-        let since = std::mem::replace(&mut self.aged_at, self.briefing.work.running.then_some(now));
-        self.effort.age_s += since.map_or(0.0, |since| (now - since).as_secs_f64());
     }
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
-        let Briefing { live, work, copies, released, duties, warm, filings, review, .. } = &*self.briefing;
-        for resident in self.residents.values_mut() {
-            resident.cut.take_if(|cut| work.snapshot.is_none_or(|order| order.number > cut.snapshot));
-            if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), work.snapshot)
-                && order.keep
-                && order.number == cut.snapshot
-            {
-                cut.keep(now, block, resident.duty.mirror, &mut self.shelf, out);
-            }
-        }
+        let Briefing { live, copies, released, warm, filings, review, .. } = &*self.briefing;
+        self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
         self.shelf.discard_dead(live, review, out);
         self.scrub.poll(now, self.shelf.on_disk(), out);
-        self.shelf.keep_in_memory(warm.as_ref(), out, |name| {
-            let (Some(run), Some(resident)) = (work.run, self.residents.get(&name.block.into())) else { return false };
-            let is_measured = work.snapshot.is_some_and(|order| order.subject == Subject::Guess);
-            let wanted_guess =
-                duties[&resident.id].guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
-            let snapshot = work.snapshot.map(|order| order.number.into());
-            [Some(run.rows), Some(run.rhs), run.past, run.centre(), snapshot].contains(&Some(name.dataset))
-                || wanted_guess
-        });
+        self.shelf.keep_in_memory(warm.as_ref(), out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
         if *released && self.drain == Drain::Asked {
             self.drain = Drain::Done;
             out.push(Output::Drained);

@@ -1,28 +1,42 @@
 //! Taking in what a task found, and accounting for the time that it took.
 
+use std::time::Duration;
+
 use freewheel_iteration::UnitId;
 
 use super::{
-    Host,
+    Computing, Host,
     held::Held,
     task::{Computed, Done},
+    troupe::Troupe,
 };
-use crate::{Time, notice::Progress, post::Mailbox};
+use crate::{
+    Time,
+    notice::Progress,
+    post::{Mailbox, Mailboxes},
+};
 
 /// How long upper tiers may run ahead of the blocks that share their worker.
 const MOST_CREDIT_S: f64 = 0.05;
 
 impl Host {
-    pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailbox: &mut Mailbox) {
-        let computing = self.computing.take().expect("a task was outstanding");
-        let took = now.saturating_sub(computing.since);
-        self.idling.handle_computed(now);
-        self.longest_task = self.longest_task.max(took);
-        self.account(&done, computing.unit, took.as_secs_f64());
-        let unit = computing.unit.map(|unit| unit.index);
-        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit, "{}", done.describe(computing.unit));
-        match (*done, computing.unit.and_then(|unit| self.residents.get_mut(&unit))) {
-            (Done::Made(make, made), _) => {
+    pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailboxes: &mut Mailboxes) {
+        let Computing { since, track, unit } = self.computing.take().expect("a task was outstanding");
+        let (took, index) = (now.saturating_sub(since), unit.map(|unit| unit.index));
+        tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit = index, "{}", done.describe(unit));
+        self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));
+        for (&id, troupe) in &mut self.troupes {
+            match track {
+                Some(track) if track != id => troupe.share.handle_other_task(took.as_secs_f64()),
+                Some(_) => troupe.share.handle_own_task(now, took.as_secs_f64(), self.level, troupe.work.priority),
+                None => {}
+            }
+            if track.is_none_or(|track| track == id) {
+                troupe.account(now, &done, unit, took);
+            }
+        }
+        match *done {
+            Done::Made(make, made) => {
                 self.made.insert((make.dataset, make.block), (made.as_ref().map(|(name, _)| *name), now));
                 if let Some((name, bytes)) = made {
                     self.shelf.handle_loaded(name, bytes.clone());
@@ -30,15 +44,28 @@ impl Host {
                     self.unsaved.push((name, bytes, make.mirror));
                 }
             }
-            (Done::Checked(name, patch), _) => drop(self.shelf.patches.insert(name, patch)),
-            (_, None) => {}
-            (Done::Begun(Ok(begun)), Some(resident)) => resident.handle_begun(*begun, mailbox),
-            (Done::Begun(Err(reason)), Some(resident)) => {
+            Done::Checked(name, patch) => drop(self.shelf.patches.insert(name, patch)),
+            done => {
+                let Some((track, unit)) = track.zip(unit) else { return };
+                let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
+                self.changed |= matches!(done, Done::Begun(Err(_)) | Done::Froze(..) | Done::Tallied(..));
+                troupe.handle_done(now, done, unit, took, mailboxes.of(track));
+            }
+        }
+    }
+}
+
+impl Troupe {
+    fn handle_done(&mut self, now: Time, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
+        let Some(resident) = self.residents.get_mut(&unit) else { return };
+        match done {
+            Done::Made(..) | Done::Checked(..) => unreachable!("these are for no unit"),
+            Done::Begun(Ok(begun)) => resident.handle_begun(*begun, mailbox),
+            Done::Begun(Err(reason)) => {
                 resident.progress = Progress::default();
                 resident.failure = Some((self.effort.run, format!("{} cannot start: {reason}", resident.id)));
-                self.changed = true;
             }
-            (Done::Stepped(unit, step, updates), Some(resident)) => {
+            Done::Stepped(unit, step, updates) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
                 if resident.is_catching_up() {
@@ -48,31 +75,30 @@ impl Host {
                     self.rest.handle_sweep(now, took, self.residents.len(), frozen);
                 }
             }
-            (Done::Gauged(unit, flows_squared), Some(resident)) => {
+            Done::Gauged(unit, flows_squared) => {
                 resident.unit = Some(unit);
                 resident.handle_flows(flows_squared);
             }
-            (Done::Froze(unit, frozen, snapshot), Some(resident)) => {
+            Done::Froze(unit, frozen, snapshot) => {
                 resident.unit = Some(unit);
                 resident.handle_frozen(snapshot, Held::Vector(frozen), mailbox);
-                self.changed = true;
             }
-            (Done::Held(held, snapshot), Some(resident)) => resident.handle_frozen(snapshot, held, mailbox),
-            (Done::Tallied(tally, snapshot), Some(resident)) => {
+            Done::Held(held, snapshot) => resident.handle_frozen(snapshot, held, mailbox),
+            Done::Tallied(tally, snapshot) => {
                 if let Some(cut) = resident.cut.as_mut().filter(|cut| cut.snapshot == snapshot) {
-                    (cut.tally, self.changed) = (tally.ok(), true);
+                    cut.tally = tally.ok();
                 }
             }
         }
     }
 
-    fn account(&mut self, done: &Done, unit: Option<UnitId>, seconds: f64) {
+    fn account(&mut self, now: Time, done: &Done, unit: Option<UnitId>, took: Duration) {
+        let seconds = took.as_secs_f64();
+        self.idling.handle_computed(now);
+        self.longest_task = self.longest_task.max(took);
         self.effort.busy_s += seconds;
         match done {
-            Done::Stepped(..) if unit.is_some_and(|unit| unit.block().is_some()) => {
-                self.steps += 1;
-                self.credit_s += seconds;
-            }
+            Done::Stepped(..) if unit.is_some_and(|unit| unit.block().is_some()) => self.credit_s += seconds,
             Done::Stepped(..) | Done::Made(..) => self.credit_s -= seconds,
             Done::Froze(..) | Done::Held(..) | Done::Tallied(..) => {
                 self.effort.detection_s += seconds;

@@ -2,10 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use super::{Drain, Host, resident::Resident};
+use super::{Drain, Host, resident::Resident, troupe::Troupe};
 use crate::{
     Time, Vitals,
-    notice::{Holdings, Notice, Profile, Pulse, Tallied},
+    notice::{Holdings, Hosting, Notice, Profile, Pulse, RunPulse, Tallied},
     post::Post,
     worker::Holder,
 };
@@ -16,16 +16,13 @@ impl Host {
     pub(super) fn report(&self, now: Time, beat: bool, lead: Holder, post: &mut Post) {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
-        if let Some(tallied) = self.tallied() {
-            post.tell(lead.worker, Notice::Tallied(Arc::new(tallied)));
-        }
+        post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
         }
     }
 
     fn profile(&self, now: Time, lead: Holder, post: &Post) -> Profile {
-        let failure = self.residents.values().find_map(|resident| resident.failure.clone());
         Profile {
             term: lead.term,
             machine: self.machine.clone(),
@@ -34,34 +31,27 @@ impl Host {
             room: self.room.clone(),
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now),
-            failure: failure.filter(|(run, _)| *run == self.effort.run).map(|(_, why)| why),
+            failure: self.running().find_map(Troupe::failure),
             detours: post.detours(now),
-            run: self.briefing.work.run,
-            units: self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect(),
+            tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),
         }
     }
 
     fn pulse(&self, now: Time) -> Pulse {
-        let mut progress = self.effort;
-        self.residents.values().for_each(|resident| progress.include(&resident.progress));
-        progress.sweep_s = self.sweep().as_secs_f64();
-        let running = self.residents.values().filter(|_| self.briefing.work.run.is_some());
-        let upper_units = running.clone().filter(|resident| resident.id.block().is_none());
-        let upper_units = upper_units.filter(|it| it.is_under_way(progress.run)).map(|it| it.id).collect();
-        let blocks = running.filter_map(|resident| resident.view(now, progress.run)).collect();
-        let waits = |resident: &Resident| self.shelf.is_loading() || !resident.has_begun(progress.run);
-        let needs_its_disk = self.is_busy() && self.residents.values().any(waits);
+        let hosted = self.troupes.values().filter(|troupe| !troupe.residents.is_empty());
+        let waits = |troupe: &Troupe| {
+            let waits = |resident: &Resident| self.shelf.is_loading() || !resident.has_begun(troupe.work.run.run);
+            troupe.residents.values().any(waits)
+        };
         let (steps, (vitals, at), disk_lately_s) = (self.steps, self.vitals, self.disk_lately_s(now));
         Pulse {
-            progress,
+            runs: hosted.map(|troupe| troupe.pulse(now)).collect(),
             steps,
             at,
             vitals,
             stake_s: self.stake(now).as_secs_f64(),
             disk_lately_s,
-            needs_its_disk,
-            upper_units,
-            blocks,
+            needs_its_disk: self.running().any(waits),
         }
     }
 
@@ -76,10 +66,31 @@ impl Host {
         let (wait_s, when) = self.longest_disk_wait;
         wait_s * (-(now - when).div_duration_f64(DISK_HALF_LIFE)).exp2()
     }
+}
+
+impl Troupe {
+    fn hosting(&self) -> Hosting {
+        let units = self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect();
+        Hosting { run: self.work.run, units }
+    }
+
+    fn failure(&self) -> Option<String> {
+        let mut failures = self.residents.values().filter_map(|resident| resident.failure.as_ref());
+        failures.find(|(run, _)| *run == self.work.run.run).map(|(_, why)| why.clone())
+    }
+
+    fn pulse(&self, now: Time) -> RunPulse {
+        let (mut progress, residents) = (self.effort, self.residents.values());
+        residents.clone().for_each(|resident| progress.include(&resident.progress));
+        progress.sweep_s = self.sweep().as_secs_f64() * self.share.stretch();
+        let upper_units = residents.clone().filter(|it| it.id.block().is_none() && it.is_under_way(progress.run));
+        let blocks = residents.filter_map(|resident| resident.view(now, progress.run)).collect();
+        RunPulse { progress, upper_units: upper_units.map(|it| it.id).collect(), blocks }
+    }
 
     /// The first level of the reduction: the sum over this worker's blocks, once it has them all.
     fn tallied(&self) -> Option<Tallied> {
-        let snapshot = self.briefing.work.snapshot?.number;
+        let snapshot = self.work.snapshot?.number;
         let mut sum = Tallied::new(snapshot);
         for resident in self.residents.values().filter(|resident| resident.id.block().is_some()) {
             let cut = resident.cut.as_ref().filter(|cut| cut.snapshot == snapshot)?;

@@ -16,8 +16,8 @@ use super::{
     task::{Begun, Inputs, Work},
 };
 use crate::{
-    BlockView, RunId, SetupId, SnapshotNumber, Time,
-    notice::{Ample, Duty, Progress},
+    BlockView, RunId, SetupId, SnapshotNumber, Time, TrackId,
+    notice::{Ample, Duty, Progress, RunOrder},
     post::{Lane, Letter, Mailbox, Stamp},
 };
 
@@ -27,6 +27,7 @@ const GAUGING_GAIN: f64 = 1e-4;
 pub(super) struct Resident {
     pub id: UnitId,
     pub duty: Duty,
+    track: TrackId,
     setup: SetupId,
     /// Absent before the first run, and while a task has it.
     pub unit: Option<Box<Deferred>>,
@@ -72,10 +73,11 @@ pub(super) enum Need {
 }
 
 impl Resident {
-    pub fn new(id: UnitId, duty: Duty, setup: SetupId) -> Self {
+    pub fn new(id: UnitId, duty: Duty, RunOrder { track, setup, .. }: RunOrder) -> Self {
         Self {
             id,
             duty,
+            track,
             setup,
             unit: None,
             equations: None,
@@ -246,6 +248,6 @@ impl Resident {
     pub fn write(&mut self, to: UnitId, lane: Lane, occasion: u64, payload: Payload, mailbox: &mut Mailbox) {
         self.letters_written += 1;
         let stamp = Stamp { setup: self.setup, occasion, tenure: self.duty.tenure, sequence: self.letters_written };
-        mailbox.deposit(Letter { to, from: self.id, lane, stamp, payload }, true);
+        mailbox.deposit(Letter { track: self.track, to, from: self.id, lane, stamp, payload }, true);
     }
 }

@@ -1,96 +1,91 @@
-//! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for.
+//! Choosing the next task. A worker computes one thing at a time: snapshots first, then whatever others wait for. Among
+//! jobs it goes by [fair shares](super::fair_share), so that one job's waits are another's time to compute.
 
 use freewheel_iteration::{UnitId, next_turn};
 
 use super::{
     Host,
     due::{Due, Rank},
-    shelf::RETRY,
+    shelf::{RETRY, Shelf},
     task::{Beginning, BlockBlobs, Freezing, Work},
+    troupe::Troupe,
 };
 use crate::{
-    BlobName, Time,
+    BlobName, Time, TrackId,
     notice::{Library, Make, RunOrder, SnapshotOrder, Subject},
-    post::Mailbox,
+    post::{Mailbox, Mailboxes},
     worker::Outputs,
 };
 
+/// The work, and the unit that it is for.
+type Choice = (Option<(TrackId, UnitId)>, Work);
+
 impl Host {
-    /// The work, and the unit that it is for.
     pub(super) fn choose(
         &mut self,
         now: Time,
         library: &Library,
-        mailbox: &mut Mailbox,
+        mailboxes: &mut Mailboxes,
         out: &mut Outputs,
-    ) -> Option<(Option<UnitId>, Work)> {
-        let Some(run) = self.briefing.work.run.filter(|_| self.briefing.work.running) else {
+    ) -> Option<Choice> {
+        self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
+        let mut queue = Vec::from_iter(self.running().map(|it| (it.share.clock(self.level), it.work.run.track)));
+        queue.sort_by(|one, other| one.0.total_cmp(&other.0));
+        let Some(&(earliest, _)) = queue.first() else {
             return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
         };
-        if let Some((unit, work)) = self.snapshot(now, run, mailbox, out).or_else(|| self.begin(run, library, out)) {
-            return Some((Some(unit), work));
+        self.level = earliest;
+        let may_jump = |troupe: &Troupe| troupe.share.may_go_out_of_turn(earliest, troupe.work.priority);
+        let jumpers = Vec::from_iter(queue.iter().map(|it| it.1).filter(|track| may_jump(&self.troupes[track])));
+
+        if let Some(choice) = jumpers.iter().find_map(|&track| self.duty(track, now, library, mailboxes, out)) {
+            return Some(choice);
         }
-        // The run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
-        let making_first = self.briefing.makes.iter().any(|make| make.dataset == run.rhs) || self.credit_s >= 0.0;
+        // A run's own right-hand side is wanted at once. Anything else can take turns with the sweeps.
+        let is_wanted = |make: &Make| self.running().any(|troupe| make.dataset == troupe.work.run.rhs);
+        let making_first = self.briefing.makes.iter().any(is_wanted) || self.running().any(|it| it.credit_s >= 0.0);
         if let Some(work) = making_first.then(|| self.make(now, library)).flatten() {
             return Some((None, work));
         }
-        let step = self.step(now, run, mailbox).map(|(unit, work)| (Some(unit), work));
-        step.or_else(|| self.make(now, library).map(|work| (None, work)))
-    }
-
-    fn snapshot(
-        &mut self,
-        now: Time,
-        run: RunOrder,
-        mailbox: &mut Mailbox,
-        out: &mut Outputs,
-    ) -> Option<(UnitId, Work)> {
-        let order @ SnapshotOrder { number, subject, .. } = self.briefing.work.snapshot?;
-        self.snapshot_heard.take_if(|(heard, _)| *heard != number);
-        let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
-        let (is_overdue, ample) = (now >= heard_at + order.patience, self.briefing.work.ample);
-        let mut unfrozen = None;
-        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
-            if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
-                resident.read_letters(mailbox, ample);
-                let is_ready = subject != Subject::Iterate
-                    || resident.seek_accord(number) && !resident.owes_a_sweep(heard_at, ample)
-                    || is_overdue;
-                unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
+        if let Some(choice) = jumpers.iter().find_map(|&track| self.step(track, Rank::Owed, now, mailboxes)) {
+            return Some(choice);
+        }
+        for lowest in [Rank::OutOfCredit, Rank::Stale] {
+            for &(clock, track) in &queue {
+                let duty = (!jumpers.contains(&track)).then(|| self.duty(track, now, library, mailboxes, out));
+                if let Some(choice) = duty.flatten().or_else(|| self.step(track, lowest, now, mailboxes)) {
+                    self.level = clock;
+                    return Some(choice);
+                }
             }
         }
-        // Blocks freeze before any tallies, since the borders have far to go.
-        if let Some(resident) = unfrozen {
-            let equations = resident.aside.clone().or(resident.equations.clone())?;
-            let work = match (subject, run.guess) {
-                (Subject::Iterate, _) => {
-                    let (unit, trimmer) = (resident.unit.take()?, resident.trimmer.clone());
-                    Work::Freeze(Freezing { unit, equations, order, trimmer })
-                }
-                (Subject::Guess, None) => Work::FreezeGuess(None, equations, number),
-                (Subject::Guess, Some(_)) => {
-                    Work::FreezeGuess(Some(self.shelf.fetch(resident.duty.guess?, out)?), equations, number)
-                }
-                (Subject::Centre, _) => {
-                    Work::FreezeGuess(Some(equations.centre()?.bytes().clone()), resident.equations.clone()?, number)
-                }
-                (Subject::Matrix, _) => Work::Weigh(equations, number),
-            };
-            return Some((resident.id, work));
-        }
-        self.residents.values_mut().find_map(|resident| {
-            let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
-            let borders = cut.borders(resident.id, mailbox)?;
-            cut.attempted = true;
-            Some((resident.id, Work::Tally(cut.frozen.clone(), borders, number)))
-        })
+        self.make(now, library).map(|work| (None, work))
+    }
+
+    /// What a track has to do before any step: its part of a snapshot, or the beginning of a run.
+    fn duty(
+        &mut self,
+        track: TrackId,
+        now: Time,
+        library: &Library,
+        mailboxes: &mut Mailboxes,
+        out: &mut Outputs,
+    ) -> Option<Choice> {
+        let snapshot = self.troupes.get_mut(&track)?.snapshot(now, mailboxes.of(track), &mut self.shelf, out);
+        snapshot.or_else(|| self.begin(track, library, out)).map(|(unit, work)| (Some((track, unit)), work))
+    }
+
+    fn step(&mut self, track: TrackId, lowest: Rank, now: Time, mailboxes: &mut Mailboxes) -> Option<Choice> {
+        let (unit, work) = self.troupes.get_mut(&track)?.step(now, lowest, mailboxes.of(track))?;
+        Some((Some((track, unit)), work))
     }
 
     /// Starts reading the blobs of every unit that has yet to begin the run, and picks one that has them all.
-    fn begin(&mut self, run: RunOrder, library: &Library, out: &mut Outputs) -> Option<(UnitId, Work)> {
+    fn begin(&mut self, track: TrackId, library: &Library, out: &mut Outputs) -> Option<(UnitId, Work)> {
+        let Troupe { work, residents, .. } = self.troupes.get(&track)?;
+        let run = work.run;
         let (layout, mut ready) = (library.layouts.get(&run.model)?, None);
-        for resident in self.residents.values().filter(|resident| !resident.has_begun(run.run)) {
+        for resident in residents.values().filter(|resident| !resident.has_begun(run.run)) {
             let (id, duty) = (resident.id, resident.duty);
             if resident.failure.as_ref().is_some_and(|(failed, _)| *failed == run.run) {
                 continue;
@@ -113,12 +108,15 @@ impl Host {
             ready = ready.or(blobs().map(|blobs| (id, Some(blobs))));
         }
         let (id, blobs) = ready?;
-        let resident = self.residents.get_mut(&id)?;
+        // Jobs on one model hold its rows once.
+        let mut peers = self.troupes.values().filter(|troupe| troupe.work.run.rows == run.rows);
+        let shared = peers.find_map(|troupe| Some(troupe.residents.get(&id)?.equations.as_ref()?.patch.clone()));
+        let resident = self.troupes.get_mut(&track)?.residents.get_mut(&id)?;
         let (unit, patch) = (resident.unit.take(), resident.equations.take().map(|equations| equations.patch));
         let checked = |(block, blobs): (_, &BlockBlobs)| {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
-        let patch = patch.or_else(|| checked(id.block().zip(blobs.as_ref())?));
+        let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
         let (RunOrder { run, method, aim, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
         Some((id, Work::Begin(Box::new(Beginning { run, id, method, aim, layout, unit, patch, blobs, late }))))
     }
@@ -139,14 +137,66 @@ impl Host {
         let (name, rows) = self.shelf.unchecked(warm.datasets.rows)?;
         Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }
+}
 
-    /// Of the units that are due, those of the first rank take turns.
-    fn step(&mut self, now: Time, run: RunOrder, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
+impl Troupe {
+    fn snapshot(
+        &mut self,
+        now: Time,
+        mailbox: &mut Mailbox,
+        shelf: &mut Shelf,
+        out: &mut Outputs,
+    ) -> Option<(UnitId, Work)> {
+        let run = self.work.run;
+        let order @ SnapshotOrder { number, subject, .. } = self.work.snapshot?;
+        self.snapshot_heard.take_if(|(heard, _)| *heard != number);
+        let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
+        let (is_overdue, ample) = (now >= heard_at + order.patience, self.work.ample);
+        let mut unfrozen = None;
         for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
-            resident.read_letters(mailbox, self.briefing.work.ample);
+            if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
+                resident.read_letters(mailbox, ample);
+                let is_ready = subject != Subject::Iterate
+                    || resident.seek_accord(number) && !resident.owes_a_sweep(heard_at, ample)
+                    || is_overdue;
+                unfrozen = unfrozen.or((is_ready && resident.equations.is_some()).then_some(resident));
+            }
+        }
+        // Blocks freeze before any tallies, since the borders have far to go.
+        if let Some(resident) = unfrozen {
+            let equations = resident.aside.clone().or(resident.equations.clone())?;
+            let work = match (subject, run.guess) {
+                (Subject::Iterate, _) => {
+                    let (unit, trimmer) = (resident.unit.take()?, resident.trimmer.clone());
+                    Work::Freeze(Freezing { unit, equations, order, trimmer })
+                }
+                (Subject::Guess, None) => Work::FreezeGuess(None, equations, number),
+                (Subject::Guess, Some(_)) => {
+                    Work::FreezeGuess(Some(shelf.fetch(resident.duty.guess?, out)?), equations, number)
+                }
+                (Subject::Centre, _) => {
+                    Work::FreezeGuess(Some(equations.centre()?.bytes().clone()), resident.equations.clone()?, number)
+                }
+                (Subject::Matrix, _) => Work::Weigh(equations, number),
+            };
+            return Some((resident.id, work));
+        }
+        self.residents.values_mut().find_map(|resident| {
+            let cut = resident.cut.as_mut().filter(|cut| cut.snapshot == number && !cut.attempted)?;
+            let borders = cut.borders(resident.id, mailbox)?;
+            cut.attempted = true;
+            Some((resident.id, Work::Tally(cut.frozen.clone(), borders, number)))
+        })
+    }
+
+    /// Of the units that are due, those of the first rank take turns, unless that is below the `lowest`.
+    fn step(&mut self, now: Time, lowest: Rank, mailbox: &mut Mailbox) -> Option<(UnitId, Work)> {
+        let run = self.work.run;
+        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
+            resident.read_letters(mailbox, self.work.ample);
         }
         let due = Vec::from_iter(self.dues(now).filter(|due| due.at <= now));
-        let (first, turn) = (due.iter().map(|due| due.rank).min()?, self.turns + 1);
+        let (first, turn) = (due.iter().map(|due| due.rank).min().filter(|&first| first <= lowest)?, self.turns + 1);
         let claim = |due: &Due| {
             let mut claim = due.resident.claim(turn, self.residents.len());
             claim.residual_squared.take_if(|_| first != Rank::Fresh);
@@ -154,7 +204,7 @@ impl Host {
         };
         let claims = Vec::from_iter(due.iter().filter(|due| due.rank == first).map(claim));
         let resident = self.residents.get_mut(&next_turn(&claims)?)?;
-        if first != Rank::Stale && !resident.has_done_its_part(self.briefing.work.ample) {
+        if first != Rank::Stale && !resident.has_done_its_part(self.work.ample) {
             self.idling.handle_news(now);
         }
         (resident.stepped_at, resident.turn, self.turns) = (now, turn, turn);

@@ -20,10 +20,16 @@ const WHILE_IDLE: Duration = Duration::from_millis(800);
 
 impl Host {
     pub fn stake(&self, now: Time) -> Duration {
-        let Some(run) = self.briefing.work.run.filter(|_| self.is_busy()) else { return WHILE_IDLE };
-        let task = self.computing.as_ref().map_or(Duration::ZERO, |task| now.saturating_sub(task.since));
-        let by_age = Duration::try_from_secs_f64(PART_OF_THE_AGE * (run.began_s + self.effort.age_s));
-        let beyond_sweeps = (LONGEST_TASKS * task.max(self.longest_task)).max(by_age.unwrap_or_default());
-        (SWEEPS * self.sweep()).max(beyond_sweeps.min(MOST_BEYOND_SWEEPS))
+        if !self.is_busy() {
+            return WHILE_IDLE;
+        }
+        let (mut sweep, mut age_s) = (Duration::ZERO, 0.0_f64);
+        let mut task = self.computing.as_ref().map_or(Duration::ZERO, |task| now.saturating_sub(task.since));
+        for troupe in self.running() {
+            (sweep, task) = (sweep + troupe.sweep(), task.max(troupe.longest_task));
+            age_s = age_s.max(troupe.work.run.began_s + troupe.effort.age_s);
+        }
+        let by_age = Duration::try_from_secs_f64(PART_OF_THE_AGE * age_s).unwrap_or_default();
+        (SWEEPS * sweep).max((LONGEST_TASKS * task).max(by_age).min(MOST_BEYOND_SWEEPS))
     }
 }

@@ -25,8 +25,8 @@ impl Lead {
     /// Decides what the workers are to be asked about. This comes before the census, which takes in their answers.
     pub(super) fn look_at_archive(&mut self, now: Time, orders: &Orders, directory: &Directory, post: &Post) {
         let heard = directory.coordinator.and_then(|holder| post.heard(holder.worker));
-        let next_run = heard.and_then(|heard| heard.orders.as_ref()?.work.run);
-        if let Some(guess) = next_run.and_then(|run| self.guess_out_of_view(run, post)) {
+        let next_works = heard.iter().flat_map(|heard| &heard.orders).flat_map(|orders| orders.works());
+        for guess in Vec::from_iter(next_works.filter_map(|work| self.guess_out_of_view(work.run, post))) {
             self.curator.want(now, guess);
         }
         let told = heard.and_then(|heard| heard.archive.as_ref());
@@ -39,7 +39,12 @@ impl Lead {
         });
         self.curator.handle_roll(now, roll.collect::<Roll>());
         let blocks_of = |model| self.placements.get(&model).map_or(0, Placement::blocks);
-        self.curator.aim(now, orders.work.running, LEAST_WINDOW.max(self.census.len() / 4), blocks_of);
+        self.curator.aim(
+            now,
+            orders.works().any(|work| work.running),
+            LEAST_WINDOW.max(self.census.len() / 4),
+            blocks_of,
+        );
     }
 
     /// Files manifests, and repairs the datasets in view. Both come after all other copies.
@@ -80,8 +85,8 @@ impl Lead {
     /// A new run's guess, if it comes from the archive and some worker has yet to say which blocks of it it has. The run
     /// must wait for that, or they would be taken for lost.
     pub(super) fn guess_out_of_view(&self, run: RunOrder, post: &Post) -> Option<DatasetId> {
-        let followed = self.planned.as_ref()?.work.run.map(|run| run.rank());
-        let can_ask = followed < Some(run.rank()) && followed >= self.highest_run.map(|run| run.rank());
+        let followed = self.planned.as_ref()?.tracks.get(&run.track).map(|order| order.work.run.rank());
+        let can_ask = followed < Some(run.rank()) && followed >= self.highest_runs.get(&run.track).map(RunOrder::rank);
         run.guess.filter(|&guess| can_ask && !self.have_all_told_of(guess, post))
     }
 

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{
     Lead,
+    cast::Cast,
     lateness::{SLACK, Sighting, median, sorted},
     placement::{Candidate, Placement},
     placing::candidates,
@@ -41,7 +42,7 @@ impl Lead {
         let former_hung_disks = std::mem::replace(&mut self.hung_disks, hung.map(|&(worker, ..)| worker).collect());
 
         let former_stragglers = std::mem::take(&mut self.lateness.stragglers);
-        self.lateness.reckon(self.highest_run.map(|run| run.job).unwrap_or_default(), &sightings);
+        self.lateness.reckon(self.foremost().map(|cast| cast.work.run.job).unwrap_or_default(), &sightings);
         ailments.extend(self.lateness.ailments());
         ailments.into_iter().for_each(|(worker, ailment)| self.quarantine.note(now, worker, ailment));
         let has_news = !self.lateness.stragglers.is_subset(&former_stragglers) || self.hung_disks != former_hung_disks;
@@ -71,23 +72,27 @@ impl Lead {
 
     /// Whether a worker is set aside, with units that cannot get on there.
     pub(super) fn is_stranded(&self, worker: WorkerId, post: &Post) -> bool {
-        let has_units = || self.members.usable_profile(worker).is_some_and(|profile| !profile.units.is_empty());
+        let hosts_any = |profile: &Profile| profile.tracks.values().any(|hosting| !hosting.units.is_empty());
+        let has_units = || self.members.usable_profile(worker).is_some_and(hosts_any);
         let is_stuck = |pulse: &Pulse| pulse.needs_its_disk || pulse.vitals.disk_wait_s > LONGEST_STALL_S;
         let pulse = || post.heard(worker)?.pulse.as_ref();
         self.members.aside.contains_key(&worker) && has_units() && pulse().is_none_or(is_stuck)
     }
 
     fn sightings(&self, pulses: &[(WorkerId, &Profile, &Pulse)], me: WorkerId) -> Vec<Sighting> {
-        let work = self.planned.as_ref().map(|orders| orders.work).filter(|work| work.running).unwrap_or_default();
-        let placement = work.run.and_then(|run| self.placements.get(&run.model));
-        let weigh = |profile: &Profile| placement.map_or(0.0, |it| it.weight(profile.units.iter().map(|unit| unit.0)));
+        // Jobs on one fleet are spread alike, so the foremost stands for them all.
+        let cast = self.foremost().filter(|cast| cast.work.running);
+        let placement = cast.map(|cast| &cast.placement);
+        let weigh = |profile: &Profile| cast.map_or(0.0, |it| it.placement.weight(profile.units(it.work.run.track)));
         let weights = BTreeMap::from_iter(pulses.iter().map(|&(worker, profile, _)| (worker, weigh(profile))));
         let fair_sweep = placement.map_or(1.0, |it| fair_sweep(it, &candidates(&self.members, me), &weights));
         let sight = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
-            let (progress, weight) = (pulse.progress, weights[&worker]);
-            let has_swept = progress.blocks > 0 && Some(progress.run) == work.run.map(|run| run.run);
-            let is_nearly_done =
-                progress.residual_squared <= NEARLY_DONE.powi(2) * work.ample.residual_squared * weight;
+            let weight = weights[&worker];
+            let is_near_the_end = cast.is_some_and(|Cast { work, .. }| {
+                let progress = pulse.of(work.run.run).map(|it| it.progress).filter(|progress| progress.blocks > 0);
+                let nearly_done = NEARLY_DONE.powi(2) * work.ample.residual_squared * weight;
+                progress.is_some_and(|it| it.residual_squared <= nearly_done) || work.snapshot.is_some_and(|it| it.keep)
+            });
             Sighting {
                 worker,
                 at: pulse.at,
@@ -95,7 +100,7 @@ impl Lead {
                 claimed_speed: profile.speed,
                 overload: weight / profile.speed / fair_sweep,
                 stake_s: (weight > 0.0).then_some(pulse.stake_s),
-                is_near_the_end: has_swept && is_nearly_done || work.snapshot.is_some_and(|order| order.keep),
+                is_near_the_end,
             }
         };
         pulses.iter().map(sight).collect()

@@ -10,6 +10,7 @@ mod awaiting;
 mod cast;
 mod census;
 mod curator;
+mod directing;
 mod health;
 mod hedging;
 mod lateness;
@@ -27,6 +28,7 @@ mod views;
 mod watch;
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
@@ -37,7 +39,7 @@ use cast::Cast;
 use census::Census;
 use curator::Curator;
 use freewheel_iteration::UnitId;
-use freewheel_model::Layout;
+
 use hedging::Arrivals;
 use lateness::Lateness;
 use losses::Losses;
@@ -48,8 +50,8 @@ pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 
 use crate::{
-    BlobName, Config, DatasetId, ModelId, RunId, SetupId, Term, Time, WorkerId,
-    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Tallied},
+    BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
+    notice::{Bulletin, Orders, Routes, RunOrder, Storage, Work},
     post::Post,
     room::SiteRoom,
     worker::Directory,
@@ -75,12 +77,11 @@ pub(crate) struct Lead {
     muster_ends: Time,
     census: Census,
     placements: BTreeMap<ModelId, Placement>,
-    cast: Cast,
-    /// The layout and model of the cast.
-    stage: Option<(ModelId, Arc<Layout>)>,
-    /// The run that the site was in when this lead took over.
-    inherited: Option<RunId>,
-    highest_run: Option<RunOrder>,
+    casts: BTreeMap<TrackId, Cast>,
+    setups_adopted: u64,
+    /// The runs that the site was in when this lead took over.
+    inherited: BTreeSet<RunId>,
+    highest_runs: BTreeMap<TrackId, RunOrder>,
 
     /// The orders that the present plan answers.
     planned: Option<Arc<Orders>>,
@@ -91,7 +92,7 @@ pub(crate) struct Lead {
     hung_disks: BTreeSet<WorkerId>,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
-    routes: Option<Arc<Routes>>,
+    routes: Option<Arc<BTreeMap<TrackId, Routes>>>,
     storage: Storage,
     room: SiteRoom,
     losses: Losses,
@@ -104,10 +105,6 @@ pub(crate) struct Lead {
     short_since: BTreeMap<BlobName, Time>,
     arrivals: BTreeMap<DatasetId, Arrivals>,
     requests: Requests,
-    tallied: Option<Tallied>,
-    /// What the job is waiting for, and since when.
-    awaited: Option<(String, Time)>,
-
     upsets: u64,
     latest_upset: Option<String>,
     lately_lost: Option<WorkerId>,
@@ -129,10 +126,10 @@ impl Lead {
             members: Members { known, ..Members::default() },
             census: Census::default(),
             placements: BTreeMap::new(),
-            cast: Cast::default(),
-            stage: None,
-            inherited: None,
-            highest_run: None,
+            casts: BTreeMap::new(),
+            setups_adopted: 0,
+            inherited: BTreeSet::new(),
+            highest_runs: BTreeMap::new(),
             planned: None,
             plan_is_stale: true,
             next_plan: now,
@@ -152,8 +149,7 @@ impl Lead {
             short_since: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             requests: Requests::new(),
-            tallied: None,
-            awaited: None,
+
             upsets: 0,
             latest_upset: None,
             lately_lost: former,
@@ -174,16 +170,13 @@ impl Lead {
         self.plan_is_stale.then_some(self.next_plan)
     }
 
-    pub fn cast_of(&self) -> SetupId {
-        self.cast.setup
+    /// Rises whenever it may have found a way for letters that had none.
+    pub fn setups_adopted(&self) -> u64 {
+        self.setups_adopted
     }
 
-    /// The site of a unit of the cast.
-    pub fn site_of(&self, unit: UnitId) -> Option<&str> {
-        let (model, layout) = self.stage.as_ref()?;
-        let roles = &self.placements.get(model)?.roles;
-        let role = roles[roles.binary_search_by_key(&unit, |role| role.unit).ok()?];
-        Some(&layout.sites[usize::from(role.site)])
+    pub fn site_of(&self, track: TrackId, unit: UnitId) -> Option<&str> {
+        self.casts.get(&track)?.site_of(unit)
     }
 
     pub fn poll(&mut self, now: Time, beat: Option<Duration>, news: bool, directory: &Directory, post: &mut Post) {
@@ -198,7 +191,7 @@ impl Lead {
         let (newest, planned) = (self.orders(directory, post), self.planned.as_ref().map(Arc::as_ptr));
         self.plan_is_stale |= self.mustering.is_empty() && newest.as_ref().map(Arc::as_ptr) != planned;
         // The whole job waits for new work to be passed on, so that does not wait for the pause between plans.
-        if newest.map(|orders| orders.work) != self.planned.as_ref().map(|orders| orders.work) {
+        if newest.iter().flat_map(|it| it.works()).ne(self.planned.iter().flat_map(|it| it.works())) {
             self.next_plan = self.next_plan.min(now);
         }
         let plan_is_due = self.plan_is_stale && now >= self.next_plan;
@@ -223,10 +216,17 @@ impl Lead {
         }
     }
 
-    /// Whether the job's end may be waiting for nothing but this site's receipts.
+    /// Whether a job's end may be waiting for nothing but this site's receipts.
     fn is_pressed(&self) -> bool {
-        let snapshot = self.planned.as_ref().and_then(|orders| orders.work.snapshot);
-        self.tallied.is_some() && snapshot.is_some_and(|order| order.is_pressing)
+        self.casts.values().any(|cast| cast.tallied.is_some() && cast.work.snapshot.is_some_and(|it| it.is_pressing))
+    }
+
+    /// The cast that matters most here: of the running jobs, the largest of the highest priority, or else the last to run.
+    fn foremost(&self) -> Option<&Cast> {
+        self.casts.values().filter(|cast| !cast.parts.is_empty()).max_by_key(|cast| {
+            let Work { run, running, priority, .. } = cast.work;
+            (running.then_some((priority, cast.layout.active(), Reverse(run.job))), run.run)
+        })
     }
 
     fn upset(&mut self, what: String) {

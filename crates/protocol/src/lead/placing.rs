@@ -1,33 +1,38 @@
 //! Keeping each model's placement in step with the orders and the members.
 //!
-//! This says only where each unit should be. When it may go there is for the [cast](super::cast) to say.
+//! This says only where each unit should be. When it may go there is for [directing](super::directing) to say.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use freewheel_iteration::{Method, UnitId};
+use freewheel_model::Layout;
 
 use super::{
     Lead,
+    cast::Cast,
     census::Census,
     members::Members,
     placement::{Candidate, Placement},
 };
 use crate::{
-    DatasetId, WorkerId,
-    notice::{Orders, Profile},
+    DatasetId, TrackId, WorkerId,
+    notice::{Orders, Profile, Work},
     post::Post,
 };
 
 impl Lead {
     pub(super) fn place(&mut self, orders: &Orders, post: &Post) {
         self.placements.retain(|model, _| orders.models.contains_key(model));
-        self.stage.take_if(|(model, _)| !orders.models.contains_key(model));
-        let mut rooms = self.memory_shares();
-        rooms.retain(|worker, _| {
-            self.members.usable_profile(*worker).is_some() && !self.members.aside.contains_key(worker)
+        self.casts.retain(|track, cast| {
+            let run = orders.tracks.get(track).map(|order| order.work.run);
+            run.is_some_and(|run| run.setup == cast.work.run.setup && orders.models.contains_key(&run.model))
         });
         for (&model, order) in &orders.models {
             let Some(layout) = post.library.layouts.get(&model) else { continue };
-            let run = orders.work.run.filter(|run| run.model == model);
-            let method = run.map_or_else(|| Method::ladder(layout)[0], |run| run.method);
+            let mut works = Vec::from_iter(orders.works().filter(|it| it.run.model == model && !it.run.is_vacant));
+            // The first of them has the say in where the model's data goes.
+            works.sort_by_key(|work| Reverse(work.running));
+            let method = works.first().map_or_else(|| Method::ladder(layout)[0], |work| work.run.method);
             if self.placements.get(&model).is_none_or(|placement| placement.method != method) {
                 // An edited model shares most of its blobs with the one that it came from, so it starts where that is.
                 let is_cut_alike = |other| post.library.layouts.get(other).is_some_and(|it| it.is_cut_like(layout));
@@ -37,22 +42,66 @@ impl Lead {
                 let placement = Placement::new(layout, &self.site, method, former);
                 self.placements.insert(model, placement);
             }
-            if let Some(run) = run.filter(|run| run.setup != self.cast.setup) {
-                self.stage = Some((model, layout.clone()));
-                self.adopt(run);
-            }
+            works.iter().for_each(|work| self.cast(**work, layout));
+
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
+            let first = works.first().map(|work| work.run.track);
+            let rooms = self.memory_left_for(first);
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&candidates, holders);
-            let is_wanted = run.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
+            let is_wanted =
+                first.is_some() || orders.models.last_key_value().is_some_and(|(&newest, _)| newest == model);
             if is_wanted && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
                 placement.settle(&candidates, holders);
             }
-            let host_of = |unit| run.and(self.cast.parts.get(&unit)?.host);
-            if placement.respect_memory(&rooms, host_of, holders) {
+            if placement.respect_memory(&rooms, |unit| self.casts.get(&first?)?.host_of(unit), holders) {
                 placement.settle(&candidates, holders);
             }
+            for track in works.iter().map(|work| work.run.track) {
+                let mut own = self.placements[&model].clone();
+                if Some(track) != first {
+                    let cast = &self.casts[&track];
+                    own = cast.placement.clone();
+                    own.follow(&self.placements[&model]);
+                    own.settle(&candidates, holders);
+                    if own.respect_memory(&self.memory_left_for(Some(track)), |unit| cast.host_of(unit), holders) {
+                        own.settle(&candidates, holders);
+                    }
+                }
+                self.casts.get_mut(&track).expect("it has just been cast").placement = own;
+            }
         }
+    }
+
+    /// Brings a track's cast up to date with its work, or begins one.
+    fn cast(&mut self, work: Work, layout: &Arc<Layout>) {
+        if let Some(cast) = self.casts.get_mut(&work.run.track) {
+            cast.work = work;
+            return;
+        }
+        let of_the_model = self.placements.get_mut(&work.run.model).expect("the run's model is placed");
+        let placement = match of_the_model.method == work.run.method {
+            true => of_the_model.clone(),
+            false => Placement::new(layout, &self.site, work.run.method, Some(of_the_model)),
+        };
+        let cast = Cast::adopt(self.term, work, layout.clone(), placement, &self.members);
+        of_the_model.follow(&cast.placement);
+        self.casts.insert(work.run.track, cast);
+        self.setups_adopted += 1;
+    }
+
+    /// The memory of each worker that may be given units, less what the other tracks take of it. A model with no track has
+    /// only its data placed, and is taken to have the workers to itself.
+    fn memory_left_for(&self, track: Option<TrackId>) -> BTreeMap<WorkerId, u64> {
+        let mut rooms = self.memory_shares();
+        rooms.retain(|worker, _| {
+            self.members.usable_profile(*worker).is_some() && !self.members.aside.contains_key(worker)
+        });
+        let others = self.casts.iter().filter(|(other, _)| track.is_some_and(|track| track != **other));
+        for (host, bytes) in others.flat_map(|(_, cast)| cast.memory()) {
+            rooms.entry(host).and_modify(|room| *room = room.saturating_sub(bytes));
+        }
+        rooms
     }
 }
 

@@ -5,7 +5,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use crate::{BlobName, Time, WorkerId, notice::Briefing};
+use freewheel_iteration::UnitId;
+
+use crate::{
+    BlobName, Time, WorkerId,
+    notice::{Assignment, Briefing, Duty, Work},
+};
 
 /// Copies that one worker is asked for at a time, so that repairs leave it time to iterate. As many again may be late.
 const COPIES_AT_ONCE: usize = 6;
@@ -32,6 +37,11 @@ impl Plan {
 
     pub fn of(&mut self, worker: WorkerId) -> &mut Briefing {
         self.briefings.entry(worker).or_default()
+    }
+
+    pub fn duties(&mut self, worker: WorkerId, work: Work) -> &mut BTreeMap<UnitId, Duty> {
+        let assignment = || Assignment { work, duties: BTreeMap::new() };
+        &mut self.of(worker).tracks.entry(work.run.track).or_insert_with(assignment).duties
     }
 
     /// Asks one of the `holders` to copy a blob to one of the `takers`, the best of each first, unless it has enough to

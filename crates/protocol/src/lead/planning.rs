@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Lead, census::Census, placement::Placement, plan::Plan, share};
+use super::{Lead, cast::Cast, census::Census, plan::Plan, share};
 use crate::{
     DatasetId, Time,
     notice::{Briefing, Notice, Orders, RunOrder, Scope, Warm},
@@ -19,9 +19,7 @@ impl Lead {
         self.place(&orders, post);
 
         let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
-        if let Some(run) = orders.work.run.filter(|run| self.placements.contains_key(&run.model)) {
-            self.direct(&orders, run, post, &mut plan);
-        }
+        self.direct(&orders, post, &mut plan);
         self.lately_lost = None;
         self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
@@ -31,25 +29,26 @@ impl Lead {
         self.tend_archive(now, &orders, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
 
-        self.room = self.site_room(&orders);
+        self.room = self.site_room();
 
-        let routes = share(&mut self.routes, self.cast.routes());
+        let routes = share(&mut self.routes, self.casts.iter().map(|(&track, cast)| (track, cast.routes())).collect());
         let layouts = post.library.layouts.clone();
         for (&worker, member) in &self.members.alive {
             for (&model, layout) in layouts.iter().filter(|(model, _)| self.placements.contains_key(model)) {
                 post.tell(worker, Notice::Layout(model, layout.clone()));
             }
+            orders.works().for_each(|&work| _ = plan.duties(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
             let released = member.profile.draining
-                && own.duties.is_empty()
+                && own.tracks.values().all(|assignment| assignment.duties.is_empty())
                 && self.storage.short_of_copies == 0
                 && !self.awaits_roll_call
                 && self.curator.is_settled_with(worker)
                 && self.curator.archive.edition >= orders.archive_edition
                 && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
-            let (incarnation, live, work) = (member.incarnation, orders.live.clone(), orders.work);
+            let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
-            let briefing = Briefing { incarnation, live, work, review: review.clone(), released, ..own };
+            let briefing = Briefing { incarnation, live, review: review.clone(), released, ..own };
             post.tell(worker, Notice::Briefing(Arc::new(briefing)));
         }
     }
@@ -57,7 +56,6 @@ impl Lead {
     /// The coordinator's orders, or else the last that it could follow.
     pub(super) fn orders(&self, directory: &Directory, post: &Post) -> Option<Arc<Orders>> {
         let can_follow = |orders: &&Arc<Orders>| {
-            let rank = |run: Option<RunOrder>| run.map(|run| run.rank());
             let has_layout =
                 |run: RunOrder| post.library.layouts.contains_key(&run.model) || orders.live.omits(run.model.0);
             // Orders overtake manifests. Without this one, blocks would start as if there were no guess.
@@ -67,7 +65,9 @@ impl Lead {
             let is_known = |run: RunOrder| {
                 has_layout(run) && !run.guess.iter().any(is_on_its_way) && self.guess_out_of_view(run, post).is_none()
             };
-            rank(orders.work.run) >= rank(self.highest_run) && orders.work.run.is_none_or(is_known)
+            let keeps_up =
+                |run: &RunOrder| orders.tracks.get(&run.track).is_some_and(|it| it.work.run.rank() >= run.rank());
+            self.highest_runs.values().all(keeps_up) && orders.works().all(|work| is_known(work.run))
         };
         let newest = directory.coordinator.and_then(|holder| post.heard(holder.worker)?.orders.as_ref());
         newest.filter(can_follow).or(self.planned.as_ref()).cloned()
@@ -76,18 +76,17 @@ impl Lead {
     /// A model that was loaded after the latest job is likely to be the next one's, so it stays in memory.
     fn warm(&self, orders: &Orders, plan: &mut Plan) {
         let newest = orders.models.last_key_value();
-        let next = newest.filter(|(model, _)| orders.work.run.is_none_or(|run| run.job.0 < model.0));
+        let next = newest.filter(|(model, _)| orders.works().all(|work| work.run.job.0 < model.0));
         let Some(((&model, &datasets), placement)) = next.and_then(|next| Some((next, self.placements.get(next.0)?)))
         else {
             return;
         };
-        // Its rows come on top of the set-up that is kept from the latest job.
-        let kept = orders.work.run.and_then(|run| self.placements.get(&run.model)).map(Placement::memory_by_home);
+        // Its rows come on top of the set-ups that are kept from the latest jobs.
         let (mut needs, rooms) = (placement.memory_by_home(), self.memory_shares());
-        needs.retain(|home, need| {
-            let kept = kept.as_ref().and_then(|kept| kept.get(home)).unwrap_or(&0);
-            rooms.get(home).is_some_and(|&room| need.saturating_add(*kept) <= room)
-        });
+        for (host, bytes) in self.casts.values().flat_map(Cast::memory) {
+            needs.entry(host).and_modify(|need| *need = need.saturating_add(bytes));
+        }
+        needs.retain(|home, need| rooms.get(home).is_some_and(|room| *need <= *room));
         let homes = placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?)));
         for (block, home) in homes.filter(|(_, home)| needs.contains_key(home)) {
             plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);

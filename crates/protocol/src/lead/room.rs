@@ -2,10 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Lead, placement::Place};
+use super::{Lead, cast::Cast};
 use crate::{
     WorkerId,
-    notice::Orders,
     room::{SiteRoom, shares},
 };
 
@@ -15,7 +14,7 @@ impl Lead {
     }
 
     /// Workers that are set aside count, since they are soon tried again.
-    pub(super) fn site_room(&self, orders: &Orders) -> SiteRoom {
+    pub(super) fn site_room(&self) -> SiteRoom {
         let usable = Vec::from_iter(self.members.usable());
         let (memories, disks) =
             (self.memory_shares(), shares(usable.iter().map(|(id, it)| (*id, it.room.disk.as_slice()))));
@@ -30,14 +29,13 @@ impl Lead {
         // However large one machine's disk is, the other copies must go elsewhere.
         let (all, largest) = (disk_by_machine.values().sum::<u128>(), disk_by_machine.values().max().unwrap_or(&0));
         let disk = if self.copies > 1 { (all - largest).min(all / self.copies as u128) } else { all };
-        let placement = orders.work.run.filter(|_| orders.work.running).and_then(|run| self.placements.get(&run.model));
-        let is_left_out = |(unit, place): (_, &Place)| {
-            place.is_cramped && self.cast.parts.get(unit).is_none_or(|part| part.host.is_none())
+        let leaves_some_out = |cast: &Cast| {
+            cast.placement.units.iter().any(|(&unit, place)| place.is_cramped && cast.host_of(unit).is_none())
         };
         SiteRoom {
             machines: disk_by_machine.len(),
             disk: disk.try_into().unwrap_or(u64::MAX),
-            is_cramped: placement.is_some_and(|placement| placement.units.iter().any(is_left_out)),
+            is_cramped: self.casts.values().any(|cast| cast.work.running && leaves_some_out(cast)),
             is_everybody_here: self.members.alive.len() == self.members.known.len(),
             ..room
         }

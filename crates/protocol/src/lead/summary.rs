@@ -4,34 +4,33 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use freewheel_model::{BlockId, Hash};
 
-use super::Lead;
+use super::{Lead, cast::Cast, members::Members};
 use crate::{
     DatasetId, Time, WorkerId,
     notice::{Notice, Profile, Progress, SiteState, Tallied},
     post::Post,
 };
 
-impl Lead {
+impl Cast {
     /// Sums the tallies once the present host of every block has sent one. Returns whether that has just happened.
-    pub(super) fn reduce(&mut self, post: &Post) -> bool {
-        let snapshot = self.planned.as_ref().and_then(|orders| orders.work.snapshot).map(|order| order.number);
+    fn reduce(&mut self, members: &Members, post: &Post) -> bool {
+        let snapshot = self.work.snapshot.map(|order| order.number);
         self.tallied.take_if(|tallied| Some(tallied.snapshot) != snapshot);
         let Some(snapshot) = snapshot.filter(|_| self.tallied.is_none()) else { return false };
 
         let tally_of = |&worker: &WorkerId| {
-            let tallied = post.heard(worker)?.tallied.as_ref().filter(|tallied| tallied.snapshot == snapshot)?;
+            let tallied = post.heard(worker)?.tallied.as_ref()?.iter().find(|tallied| tallied.snapshot == snapshot)?;
             Some((worker, tallied))
         };
-        let tallies: Vec<_> = self.members.alive.keys().filter_map(tally_of).collect();
-        let blocks = self.cast.parts.keys().filter(|unit| unit.block().is_some()).count();
+        let tallies: Vec<_> = members.alive.keys().filter_map(tally_of).collect();
+        let blocks = self.parts.keys().filter(|unit| unit.block().is_some()).count();
         if tallies.iter().map(|(_, tallied)| tallied.tally.frozen().len()).sum::<usize>() < blocks.max(1) {
             return false;
         }
         let mut sum = Tallied::new(snapshot);
         for (worker, tallied) in tallies {
-            let Tallied { tally, islands, .. } = &**tallied;
-            let hosts =
-                |&block: &BlockId| self.cast.parts.get(&block.into()).is_some_and(|part| part.host == Some(worker));
+            let Tallied { tally, islands, .. } = tallied;
+            let hosts = |&block: &BlockId| self.host_of(block.into()) == Some(worker);
             if tally.frozen().keys().all(hosts) {
                 sum.merge(tally, islands).expect("a block has one host");
             }
@@ -39,10 +38,21 @@ impl Lead {
         self.tallied = (sum.tally.frozen().len() == blocks).then_some(sum);
         self.tallied.is_some()
     }
+}
 
-    /// Which values count as this block's, if the dataset is the snapshot that has been tallied.
+impl Lead {
+    /// Returns whether some snapshot has just been summed.
+    pub(super) fn reduce(&mut self, post: &Post) -> bool {
+        self.casts.values_mut().map(|cast| cast.reduce(&self.members, post)).filter(|&is_new| is_new).count() > 0
+    }
+
+    fn tallies(&self) -> impl Iterator<Item = &Tallied> {
+        self.casts.values().filter_map(|cast| cast.tallied.as_ref())
+    }
+
+    /// Which values count as this block's, if the dataset is a snapshot that has been tallied.
     pub(super) fn frozen_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
-        let tallied = self.tallied.as_ref().filter(|tallied| DatasetId::from(tallied.snapshot) == dataset)?;
+        let tallied = self.tallies().find(|tallied| DatasetId::from(tallied.snapshot) == dataset)?;
         tallied.tally.frozen().get(&block).copied()
     }
 
@@ -50,19 +60,18 @@ impl Lead {
         let troubled = |(worker, profile): (WorkerId, &Profile)| {
             Some(format!("machine {}: {}", profile.machine, self.trouble_of(now, worker, profile)?))
         };
-        let layout_sites = self.stage.as_ref().map_or(&[][..], |(_, layout)| &layout.sites);
         let state = SiteState {
             term: self.term,
             workers: self.members.usable().count() as u32,
             machines: self.members.usable().map(|(_, profile)| &profile.machine).collect::<BTreeSet<_>>().len() as u32,
             speed: self.members.usable().map(|(_, profile)| profile.speed).sum(),
-            run: self.highest_run,
+            runs: self.highest_runs.clone(),
             upsets: self.upsets,
             latest_upset: self.latest_upset.clone(),
-            is_cut_off: layout_sites.iter().any(|site| self.silent_sites.contains(site)),
+            silent_sites: self.silent_sites.clone(),
             trouble: self.members.fit().find_map(troubled),
-            awaited: self.lasting_wait(now),
-            tallied: self.tallied.clone(),
+            awaited: self.lasting_waits(now),
+            tallied: self.tallies().cloned().collect(),
             storage: self.storage.clone(),
             room: self.room.clone(),
         };
@@ -70,10 +79,14 @@ impl Lead {
     }
 
     pub(super) fn report_progress(&self, coordinator: WorkerId, post: &mut Post) {
-        let Some(run) = self.planned.as_ref().and_then(|orders| orders.work.run) else { return };
-        let mut progress = Progress { snapshot_link_s: post.snapshot_link_s(), ..Progress::of(run.run) };
-        let pulses = self.members.alive.keys().filter_map(|&worker| post.heard(worker)?.pulse.as_ref());
-        pulses.for_each(|pulse| progress.include(&pulse.progress));
-        post.tell(coordinator, Notice::SitePulse(progress));
+        let sum = |cast: &Cast| {
+            let run = cast.work.run.run;
+            let mut progress = Progress { snapshot_link_s: post.snapshot_link_s(), ..Progress::of(run) };
+            let pulses = self.members.alive.keys().filter_map(|&worker| post.heard(worker)?.pulse.as_ref()?.of(run));
+            pulses.for_each(|pulse| progress.include(&pulse.progress));
+            progress
+        };
+        let sums = self.casts.values().filter(|cast| cast.work.running).map(sum).collect();
+        post.tell(coordinator, Notice::SitePulse(sums));
     }
 }

@@ -5,9 +5,12 @@ use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes
 
 impl Lead {
     pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
+        let run = self.foremost().map(|cast| cast.work.run);
         let view = |&id| {
             let heard = post.heard(id)?;
             let (profile, alive) = (heard.profile.as_ref()?, self.members.alive.contains_key(&id));
+            let run = run.filter(|_| alive);
+            let pulse = run.and_then(|run| heard.pulse.as_ref()?.of(run.run));
             Some(WorkerView {
                 id,
                 site: self.site.clone(),
@@ -16,13 +19,13 @@ impl Lead {
                 alive,
                 draining: profile.draining,
                 speed: profile.speed,
-                units: profile.units.iter().filter(|_| alive).map(|&(unit, _)| unit).collect(),
+                units: run.iter().flat_map(|run| profile.units(run.track)).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 trouble: self.trouble_of(now, id, profile).or_else(|| profile.room.killed_at_bytes.map(killed_at)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
-                progress: heard.pulse.iter().filter(|_| alive).flat_map(|pulse| pulse.blocks.clone()).collect(),
+                progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),
             })
         };
         self.members.known.iter().filter_map(view).collect()

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::{Ailment, Lead, members::Turnover, share};
 use crate::{
     Time, WorkerId,
-    notice::{Notice, RunOrder},
+    notice::{Hosting, Notice},
     post::Post,
     worker::Directory,
 };
@@ -15,7 +15,7 @@ impl Lead {
         let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
         for worker in lost {
             tracing::warn!("lost worker {worker}");
-            self.cast.lose(worker);
+            self.casts.values_mut().for_each(|cast| cast.lose(worker));
             self.lately_lost = Some(worker);
         }
         if changed {
@@ -31,10 +31,13 @@ impl Lead {
         self.muster(now, post);
         self.plan_is_stale |= changed;
 
-        let theirs = self.members.alive.values().filter_map(|member| member.profile.run);
-        self.highest_run = self.highest_run.into_iter().chain(theirs).max_by_key(RunOrder::rank);
+        for Hosting { run, .. } in self.members.alive.values().flat_map(|member| member.profile.tracks.values()) {
+            if self.highest_runs.get(&run.track).is_none_or(|highest| highest.rank() < run.rank()) {
+                self.highest_runs.insert(run.track, *run);
+            }
+        }
         if self.planned.is_none() {
-            self.inherited = self.highest_run.map(|run| run.run);
+            self.inherited = self.highest_runs.values().map(|run| run.run).collect();
         }
 
         self.issue_bulletin(now, beat, post);

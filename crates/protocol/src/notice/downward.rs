@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Review;
 use crate::{
-    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, RunId, SetupId, SnapshotNumber, Term,
-    WorkerId, lead::Ailment,
+    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, Priority, RunId, SetupId,
+    SnapshotNumber, Term, TrackId, WorkerId, lead::Ailment,
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,6 +27,17 @@ pub(crate) struct Orders {
     pub filing: BTreeSet<DatasetId>,
     /// That of the [`Archive`](super::Archive) which has the live datasets that these orders leave out.
     pub archive_edition: (Term, u64),
+    pub tracks: BTreeMap<TrackId, TrackOrder>,
+}
+
+impl Orders {
+    pub fn works(&self) -> impl Iterator<Item = &Work> + Clone {
+        self.tracks.values().map(|track| &track.work)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct TrackOrder {
     pub work: Work,
     /// Blocks have swept, so any unit that starts now is late.
     pub underway: bool,
@@ -43,12 +54,13 @@ pub(crate) enum Guessing {
     Strict { gaps: Vec<BlockId> },
 }
 
-/// What every worker should be doing.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// What every worker should be doing on one track.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Work {
     /// The latest run. It stands after its job has ended, so that its units keep their set-up for the next.
-    pub run: Option<RunOrder>,
+    pub run: RunOrder,
     pub running: bool,
+    pub priority: Priority,
     pub snapshot: Option<SnapshotOrder>,
     pub ample: Ample,
 }
@@ -64,6 +76,9 @@ pub(crate) struct Ample {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RunOrder {
+    pub track: TrackId,
+    /// It has no units. It is ordered only to outrank the track's last run, whose memory is then set free.
+    pub is_vacant: bool,
     pub job: JobId,
     pub model: ModelId,
     pub method: Method,
@@ -92,7 +107,7 @@ impl RunOrder {
         self.polishes.unwrap_or(self.method)
     }
 
-    /// A worker never goes back to a lower rank, since it has thrown away that run's letters.
+    /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.
     pub fn rank(&self) -> (SetupId, RunId) {
         (self.setup, self.run)
     }
@@ -175,7 +190,7 @@ pub(crate) struct Bulletin {
     pub aside: BTreeMap<WorkerId, Ailment>,
 }
 
-/// Where a site's units are. Letters for any other unit go to the lead.
+/// Where a site's units of one track are. Letters for any other unit go to the lead.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Routes {
     pub setup: SetupId,
@@ -187,8 +202,7 @@ pub(crate) struct Routes {
 pub(crate) struct Briefing {
     pub incarnation: Incarnation,
     pub live: Arc<Live>,
-    pub work: Work,
-    pub duties: BTreeMap<UnitId, Duty>,
+    pub tracks: BTreeMap<TrackId, Assignment>,
     pub warm: Option<Warm>,
     pub makes: Vec<Make>,
     pub copies: Vec<(BlobName, WorkerId)>,
@@ -197,6 +211,13 @@ pub(crate) struct Briefing {
     pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
+}
+
+/// One worker's part of one track.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Assignment {
+    pub work: Work,
+    pub duties: BTreeMap<UnitId, Duty>,
 }
 
 /// Blocks to keep in memory, since the next job is likely to want them.

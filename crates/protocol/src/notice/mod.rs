@@ -13,7 +13,7 @@ mod archive;
 mod downward;
 mod upward;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use archive::*;
 pub(crate) use downward::*;
@@ -21,7 +21,7 @@ use freewheel_model::Layout;
 use serde::{Deserialize, Serialize};
 pub(crate) use upward::*;
 
-use crate::{DatasetId, Manifest, ModelId, worker::Directory};
+use crate::{DatasetId, Manifest, ModelId, TrackId, worker::Directory};
 
 macro_rules! notices {
     ($($variant:ident $field:ident: $content:ty,)*) => {
@@ -72,22 +72,22 @@ notices! {
     Orders orders: Arc<Orders>,
     Archive archive: Arc<Archive>,
     Bulletin bulletin: Arc<Bulletin>,
-    Routes routes: Arc<Routes>,
+    Routes routes: Arc<BTreeMap<TrackId, Routes>>,
     Briefing briefing: Arc<Briefing>,
     Profile profile: Arc<Profile>,
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
-    Tallied tallied: Arc<Tallied>,
+    Tallied tallied: Arc<[Tallied]>,
     SiteState site_state: Arc<SiteState>,
-    SitePulse site_pulse: Progress,
+    SitePulse site_pulse: Arc<[Progress]>,
 }
 
 /// The layouts and manifests that this worker has been told.
 #[derive(Debug, Default)]
 pub(crate) struct Library {
-    pub layouts: std::collections::BTreeMap<ModelId, Arc<Layout>>,
-    pub manifests: std::collections::BTreeMap<DatasetId, Manifest>,
-    needed_since: std::collections::BTreeMap<DatasetId, u64>,
+    pub layouts: BTreeMap<ModelId, Arc<Layout>>,
+    pub manifests: BTreeMap<DatasetId, Manifest>,
+    needed_since: BTreeMap<DatasetId, u64>,
 }
 
 impl Library {

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Scope, Tenure};
 use crate::{
-    BlobName, BlockView, DatasetId, Room, RunId, SnapshotNumber, Term, Time, Vitals, WorkerId, room::SiteRoom,
+    BlobName, BlockView, DatasetId, JobId, Room, RunId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
+    room::SiteRoom,
 };
 
 /// What a new lead needs in order to carry on where the last one stopped.
@@ -32,7 +33,19 @@ pub(crate) struct Profile {
     pub failure: Option<String>,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
-    pub run: Option<RunOrder>,
+    pub tracks: BTreeMap<TrackId, Hosting>,
+}
+
+impl Profile {
+    pub fn units(&self, track: TrackId) -> impl Iterator<Item = UnitId> {
+        self.tracks.get(&track).into_iter().flat_map(|hosting| &hosting.units).map(|&(unit, _)| unit)
+    }
+}
+
+/// The run that a worker has come to on one track, and its units there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Hosting {
+    pub run: RunOrder,
     pub units: Vec<(UnitId, Tenure)>,
 }
 
@@ -50,7 +63,8 @@ pub(crate) struct Holdings {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Pulse {
-    pub progress: Progress,
+    /// Of each track on which it has units.
+    pub runs: Vec<RunPulse>,
     /// Steps of its blocks since it started.
     pub steps: u64,
     /// When its vitals were taken, on the worker's own clock.
@@ -62,6 +76,17 @@ pub(crate) struct Pulse {
     pub disk_lately_s: f64,
     /// Some unit of its cannot go on until it has stored or read a blob.
     pub needs_its_disk: bool,
+}
+
+impl Pulse {
+    pub fn of(&self, run: RunId) -> Option<&RunPulse> {
+        self.runs.iter().find(|pulse| pulse.progress.run == run)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct RunPulse {
+    pub progress: Progress,
     /// Its middle blocks and tops that have completed a cycle in this run.
     pub upper_units: Vec<UnitId>,
     /// These go no further than the lead, unless a client asks.
@@ -81,7 +106,7 @@ pub(crate) struct Progress {
     pub scale_squared: f64,
     /// The fewest rounds that any has made. A block makes a round by sweeping with news from all of its sources.
     pub rounds: u64,
-    /// The longest that any worker takes to sweep each of its blocks once.
+    /// The longest that any worker takes to sweep each of its blocks once, with the turns of other jobs in between.
     pub sweep_s: f64,
     /// The longest that any worker spent on its latest snapshot.
     pub snapshot_s: f64,
@@ -147,19 +172,19 @@ pub(crate) struct SiteState {
     pub workers: u32,
     pub machines: u32,
     pub speed: f64,
-    /// The highest-ranking run that anyone at the site has seen.
-    pub run: Option<RunOrder>,
+    /// The highest-ranking run of each track that anyone at the site has seen.
+    pub runs: BTreeMap<TrackId, RunOrder>,
     /// Counts the times that a worker or a link fell silent or a unit moved.
     pub upsets: u64,
     pub latest_upset: Option<String>,
-    /// Some other site is silent to it, although the coordinator may hear both.
-    pub is_cut_off: bool,
+    /// The other sites that are silent to it, although the coordinator may hear them.
+    pub silent_sites: BTreeSet<String>,
     /// What is wrong with a worker that the site cannot do without.
     pub trouble: Option<String>,
-    /// What the running job has been waiting for here, for a second or more, and from whom.
-    pub awaited: Option<String>,
-    /// Present once it covers all the site's blocks.
-    pub tallied: Option<Tallied>,
+    /// What each running job has been waiting for here, for a second or more, and from whom.
+    pub awaited: BTreeMap<JobId, String>,
+    /// Those that cover all the site's blocks.
+    pub tallied: Vec<Tallied>,
     pub storage: Storage,
     pub room: SiteRoom,
 }

@@ -41,7 +41,7 @@ mod tests {
         let stamp = Stamp { setup: Default::default(), occasion: 1, tenure: Default::default(), sequence };
         let (to, from, payload) = (BlockId(0).into(), BlockId(1).into(), Payload::Values(vec![].into()));
         let mut bundle = Bundle::default();
-        bundle.put(Letter { to, from, lane, stamp, payload });
+        bundle.put(Letter { track: Default::default(), to, from, lane, stamp, payload });
         bundle
     }
 

@@ -8,7 +8,7 @@ use freewheel_model::Slab;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::Slot;
-use crate::{SetupId, notice::Tenure};
+use crate::{SetupId, TrackId, notice::Tenure};
 
 /// A large site's quick blocks would write more rings than its lead can relay, and all would arrive late.
 const RING_GAP_PER_MEMBER: Duration = Duration::from_micros(160);
@@ -20,6 +20,7 @@ const LONGEST_SHARE_GAP: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Letter {
+    pub track: TrackId,
     pub to: UnitId,
     pub from: UnitId,
     pub lane: Lane,
@@ -57,7 +58,7 @@ impl Letter {
     }
 
     pub fn slot(&self) -> Slot {
-        Slot::Letter { to: self.to, from: self.from, lane: self.lane }
+        Slot::Letter { track: self.track, to: self.to, from: self.from, lane: self.lane }
     }
 }
 

@@ -8,9 +8,13 @@ use std::collections::{BTreeMap, BTreeSet, btree_map::Entry};
 use freewheel_iteration::UnitId;
 
 use super::{Lane, Letter, Post};
-use crate::{SetupId, Time, WorkerId};
+use crate::{SetupId, Time, TrackId, WorkerId};
 
 type Key = (UnitId, UnitId, Lane);
+
+/// One for each track.
+#[derive(Default)]
+pub(crate) struct Mailboxes(BTreeMap<TrackId, Mailbox>);
 
 #[derive(Default)]
 pub(crate) struct Mailbox {
@@ -29,6 +33,25 @@ struct Kept {
     sent_to: Option<(WorkerId, u32)>,
     /// When any letter of this slot was last sent.
     sent_at: Time,
+}
+
+impl Mailboxes {
+    pub fn of(&mut self, track: TrackId) -> &mut Mailbox {
+        self.0.entry(track).or_default()
+    }
+
+    pub fn each(&mut self) -> impl Iterator<Item = &mut Mailbox> {
+        self.0.values_mut()
+    }
+
+    /// Takes in a letter from another worker.
+    pub fn receive(&mut self, letter: Letter) {
+        self.of(letter.track).deposit(letter, false);
+    }
+
+    pub fn reconsider_all(&mut self) {
+        self.each().for_each(Mailbox::reconsider_all);
+    }
 }
 
 impl Mailbox {

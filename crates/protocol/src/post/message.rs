@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Lane, Letter};
 use crate::{
-    Incarnation, Refusal, Reply, Request, RequestId, WorkerId,
+    Incarnation, Refusal, Reply, Request, RequestId, TrackId, WorkerId,
     notice::{Notice, Topic},
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Errand {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Slot {
     Notice(Topic),
-    Letter { to: UnitId, from: UnitId, lane: Lane },
+    Letter { track: TrackId, to: UnitId, from: UnitId, lane: Lane },
     Errand(WorkerId, RequestId),
 }
 

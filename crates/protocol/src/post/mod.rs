@@ -22,7 +22,7 @@ pub(crate) use letter::{Lane, Letter, Stamp};
 pub(crate) use link::Office;
 use link::{Frame, Link, Sender};
 pub use link::{Freshness, MAX_FRAME_BYTES, pieces_of};
-pub(crate) use mailbox::Mailbox;
+pub(crate) use mailbox::{Mailbox, Mailboxes};
 pub use message::Class;
 pub(crate) use message::{Errand, Message, Slot};
 use suspicion::Suspicion;

@@ -19,13 +19,13 @@ use registering::Registering;
 use seat::Seat;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time,
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId,
     coordinator::Coordinator,
     host::Host,
     keys,
     lead::Lead,
     notice::{Bulletin, Routes},
-    post::{Errand, Letter, Mailbox, Message, Post, Relays},
+    post::{Errand, Letter, Mailbox, Mailboxes, Message, Post, Relays},
 };
 
 /// Its driver calls [`Worker::handle`] for everything that has happened, then [`Worker::poll`], carries out the
@@ -41,7 +41,7 @@ struct Running {
     config: Config,
     incarnation: Incarnation,
     post: Post,
-    mailbox: Mailbox,
+    mailboxes: Mailboxes,
     out: Outputs,
 
     host: Host,
@@ -56,7 +56,7 @@ struct Running {
     next_seat_check: Time,
     /// The latest from any lead. They stand in until a new lead has issued its own.
     bulletin: Option<Arc<Bulletin>>,
-    routes: Option<Arc<Routes>>,
+    routes: Arc<BTreeMap<TrackId, Routes>>,
 
     asked: BTreeMap<RequestId, Asked>,
     unanswered: Vec<(Time, Errand)>,
@@ -130,7 +130,7 @@ impl Running {
         Self {
             incarnation,
             post: Post::new(config.id, incarnation, config.shares_memory),
-            mailbox: Mailbox::default(),
+            mailboxes: Mailboxes::default(),
             out: std::mem::take(&mut start.out),
             host: std::mem::replace(&mut start.host, Host::new(&config, Vec::new(), Lineage::default())),
             lead: None,
@@ -141,7 +141,7 @@ impl Running {
             lineage_at_claim: Arc::default(),
             next_seat_check: now,
             bulletin: None,
-            routes: None,
+            routes: Arc::default(),
             asked: start.asked.drain(..).map(ask).collect(),
             unanswered: Vec::new(),
             beat: BUSY_BEAT,
@@ -157,7 +157,7 @@ impl Running {
             Input::Frame { from, frame } => {
                 for message in self.post.handle_packet(now, from, &frame, &mut self.out.list) {
                     match message {
-                        Message::Letter(letter) => self.mailbox.deposit(letter, false),
+                        Message::Letter(letter) => self.mailboxes.receive(letter),
                         Message::Errand(errand) => {
                             self.pass_on(now, *errand);
                             self.stirred = true;
@@ -167,8 +167,8 @@ impl Running {
                 }
                 return;
             }
-            Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailbox.deposit(it, false)),
-            Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailbox),
+            Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailboxes.receive(it)),
+            Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailboxes),
             Input::Vitals(vitals) => return self.host.handle_vitals(now, vitals),
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
@@ -185,7 +185,7 @@ impl Running {
         loop {
             let (news, beat) = (self.post.take_news(), beat && first);
             if news.restart {
-                self.mailbox.reconsider_all();
+                self.mailboxes.reconsider_all();
             }
             let lead_is_due = first && self.lead.as_ref().and_then(Lead::next_wake).is_some_and(|wake| now >= wake);
             if std::mem::take(&mut self.stirred) | news.notices | beat | lead_is_due {
@@ -194,7 +194,7 @@ impl Running {
                 break;
             }
             let lead = self.directory.lead(&self.config.site);
-            self.host.poll(now, beat, lead, &mut self.post, &mut self.mailbox, &mut self.out);
+            self.host.poll(now, beat, lead, &mut self.post, &mut self.mailboxes, &mut self.out);
             first = false;
         }
         self.dispatch_letters(now);
@@ -210,10 +210,10 @@ impl Running {
         self.tend_offices(now);
         self.follow_lead();
         if let Some(lead) = &mut self.lead {
-            let cast = lead.cast_of();
+            let setups = lead.setups_adopted();
             lead.poll(now, beat.then_some(self.beat), plans, &self.directory, &mut self.post);
-            if lead.cast_of() != cast {
-                self.mailbox.reconsider_all();
+            if lead.setups_adopted() != setups {
+                self.mailboxes.reconsider_all();
             }
         }
         self.retry_unanswered(now);
@@ -229,32 +229,37 @@ impl Running {
         let Some(heard) = self.directory.lead(&self.config.site).and_then(|lead| self.post.heard(lead.worker)) else {
             return;
         };
-        if heard.routes.is_some() && heard.routes != self.routes {
-            self.routes = heard.routes.clone();
-            self.mailbox.reconsider_all();
+        if let Some(routes) = heard.routes.as_ref().filter(|routes| **routes != self.routes) {
+            for (&track, _) in routes.iter().filter(|(track, routes)| self.routes.get(track) != Some(routes)) {
+                self.mailboxes.of(track).reconsider_all();
+            }
+            self.routes = routes.clone();
         }
         // A briefing that was meant for an earlier start of this worker has tenures that are used up.
         if let Some(briefing) = heard.briefing.clone().filter(|briefing| briefing.incarnation == self.incarnation) {
-            self.host.brief(briefing, &mut self.post, &mut self.mailbox);
+            self.host.brief(briefing, &mut self.post, &mut self.mailboxes);
         }
     }
 
     fn dispatch_letters(&mut self, now: Time) {
         let own_lead = self.directory.lead(&self.config.site).map(|lead| lead.worker);
         let next_hop = |letter: &Letter| {
-            let routes = self.routes.as_ref().filter(|routes| routes.setup == letter.stamp.setup)?;
+            let routes = self.routes.get(&letter.track).filter(|routes| routes.setup == letter.stamp.setup)?;
             routes.hosts.get(&letter.to).copied().or_else(|| match &self.lead {
-                Some(lead) => Some(self.directory.lead(lead.site_of(letter.to)?)?.worker),
+                Some(lead) => Some(self.directory.lead(lead.site_of(letter.track, letter.to)?)?.worker),
                 None => own_lead,
             })
         };
         let members = self.site_size();
         let gap = |letter: &Letter| {
             let gap = letter.relay_gap(members);
-            let is_relayed = || self.routes.as_ref().is_some_and(|routes| !routes.hosts.contains_key(&letter.to));
+            let is_relayed =
+                || self.routes.get(&letter.track).is_some_and(|routes| !routes.hosts.contains_key(&letter.to));
             if !gap.is_zero() && is_relayed() { gap } else { Duration::ZERO }
         };
-        self.letters_due = self.mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
+        let dispatch =
+            |mailbox: &mut Mailbox| mailbox.dispatch(now, &mut self.post, self.lead.is_some(), next_hop, gap);
+        self.letters_due = self.mailboxes.each().filter_map(dispatch).min();
     }
 
     /// Heirs come first, since they are brisk and keep connections to the other sites open.

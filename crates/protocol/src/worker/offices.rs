@@ -65,7 +65,7 @@ impl Running {
     }
 
     fn note_new_directory(&mut self) {
-        self.mailbox.reconsider_all();
+        self.mailboxes.reconsider_all();
         self.asked.values_mut().for_each(|asked| asked.next_try = Time::ZERO);
     }
 

@@ -36,6 +36,13 @@ impl Auditor {
                 "job {id} paused and did not say why"
             );
         }
+        if job.state == JobState::Queued && last.as_ref().is_some_and(|last| last.state == JobState::Running) {
+            self.count("jobs that gave way to another");
+        }
+        let is_running = |other: &JobRecord| other.id != job.id && other.state == JobState::Running;
+        if job.state == JobState::Converged && self.catalog.jobs.values().any(|other| is_running(other)) {
+            self.count("jobs certified beside another");
+        }
         self.judge_events(job, last.as_ref(), world)?;
         self.judge_end(job, &order, asked_at, world)
     }

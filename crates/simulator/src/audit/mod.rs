@@ -233,6 +233,14 @@ impl Auditor {
         needed.iter().map(|dataset| dataset.id).collect()
     }
 
+    /// The part of the workers' time that a job can count on: none under a higher priority, and else an equal part.
+    pub fn share_of(&self, job: &JobRecord) -> f64 {
+        let others = self.catalog.jobs.values().filter(|other| other.state == JobState::Running && other.id != job.id);
+        let ranks = Vec::from_iter(others.map(|other| other.options.priority.cmp(&job.options.priority)));
+        let equals = ranks.iter().filter(|rank| rank.is_eq()).count();
+        if ranks.iter().any(|rank| rank.is_gt()) { 0.0 } else { 1.0 / (1 + equals) as f64 }
+    }
+
     pub fn paused_order(&self) -> Option<Rc<Order>> {
         let job = self.catalog.jobs.values().find(|job| job.state == JobState::Paused)?;
         Some(self.orders[&job.key].0.clone())

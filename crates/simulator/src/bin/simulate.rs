@@ -12,8 +12,8 @@ use std::{
 
 use clap::Parser;
 use freewheel_simulator::{
-    Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_series, simulate_sickness,
-    simulate_switches,
+    Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_series,
+    simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -40,6 +40,9 @@ struct Arguments {
     /// Gives each seed's fleet a transient run, whose steps are submitted ahead as the members of one series.
     #[arg(long, conflicts_with_all = ["varied", "series", "sick", "switches"])]
     chain: bool,
+    /// Gives each seed's fleet many users, whose jobs run side by side.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain"])]
+    crowd: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -66,8 +69,20 @@ struct Totals {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, varied, series, sick, switches, chain, replay, level, threads, stalls_over, most_failures } =
-        Arguments::parse();
+    let Arguments {
+        seeds,
+        varied,
+        series,
+        sick,
+        switches,
+        chain,
+        crowd,
+        replay,
+        level,
+        threads,
+        stalls_over,
+        most_failures,
+    } = Arguments::parse();
     let seeds = replay.inspect(|_| print_trace(level)).map_or(seeds, |seed| seed..seed + 1);
     let threads = threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let (simulate, command): (fn(_) -> _, _) = match (series, sick, switches) {
@@ -75,6 +90,7 @@ fn main() -> ExitCode {
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
+        _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };
     let step = if varied { VARIED_EVERY } else { 1 };

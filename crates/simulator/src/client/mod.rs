@@ -199,8 +199,12 @@ impl Client {
 
     /// Watches a job to its end. While it or a job ahead of it is paused, does what that job's message advises.
     pub async fn see_through(&self, mut job: JobRecord, order: &Order) -> Result<JobRecord, Breach> {
-        let mut began = self.simulation.now();
+        let (mut began, mut looked_at) = (self.simulation.now(), self.simulation.now());
         while !job.state.has_ended() {
+            // Only the job's own share of the time counts against it.
+            let waited = self.simulation.now() - std::mem::replace(&mut looked_at, self.simulation.now());
+            began = began.max(self.simulation.calm_from().min(looked_at - waited));
+            began += waited.mul_f64(1.0 - self.simulation.auditor().share_of(&job));
             if job.state == JobState::Queued {
                 began = self.simulation.now();
             } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {

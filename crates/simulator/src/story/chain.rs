@@ -80,8 +80,14 @@ async fn draw_steps(simulation: &Simulation, client: &Client, dice: &mut Dice) -
         let (relative, season) = (dice.scale(1e-9, 1e-4), dice.between(0.5, 1.5));
         let max_error = (problem.is_easy && dice.chance(0.1)).then_some(1e-4);
         let tolerance = Tolerance { max_error, ..Tolerance::relative(relative) };
-        let options =
-            JobOptions { tolerance, time_limit_s: None, status_share: None, method: None, audit: dice.chance(0.3) };
+        let options = JobOptions {
+            tolerance,
+            time_limit_s: None,
+            status_share: None,
+            method: None,
+            audit: dice.chance(0.3),
+            priority: Default::default(),
+        };
         let rhs = Source::File(problem.rhs.iter().map(|b| b * season).collect());
         let guess = if index == 0 { Source::Default } else { Source::Predecessor };
         (model, Order { key: String::new(), problem, rhs, guess, options, member: None })

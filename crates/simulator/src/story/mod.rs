@@ -2,6 +2,7 @@
 
 mod backup;
 mod chain;
+mod crowd;
 mod faults;
 #[cfg(test)]
 mod scenes;
@@ -51,6 +52,14 @@ pub fn simulate_switches(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(switches::work_through(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet serves many users at once, in a storm.
+pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (last_fault, storm) = faults::storm(simulation, dice.fork());
+        try_join(crowd::work(simulation, last_fault, dice), storm).await.map(drop)
     })
 }
 

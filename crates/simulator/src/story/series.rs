@@ -29,8 +29,14 @@ pub(super) async fn step_through(simulation: &Simulation, until: Duration, mut d
             (Source::File(problem.rhs.iter().zip(x).map(|(b, x)| b + shift * x).collect()), Source::ResultOf(job.id))
         });
         let tolerance = Tolerance::relative(dice.scale(1e-9, 1e-4));
-        let options =
-            JobOptions { tolerance, time_limit_s: None, status_share: None, method: None, audit: dice.chance(0.5) };
+        let options = JobOptions {
+            tolerance,
+            time_limit_s: None,
+            status_share: None,
+            method: None,
+            audit: dice.chance(0.5),
+            priority: Default::default(),
+        };
         let order = Rc::new(Order { key: format!("step-{step}"), problem, rhs, guess, options, member: None });
 
         let job = client.submit(client.load(&order.problem).await?, &order).await?;

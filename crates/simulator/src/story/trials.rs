@@ -23,7 +23,13 @@ const TIME_TO_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
     let (order, job) = start_job(simulation, client, &mut dice).await?;
-    while client.cluster().await?.activity.is_some_and(|activity| activity.estimated_relative_residual.is_none()) {}
+    while client
+        .cluster()
+        .await?
+        .activities
+        .first()
+        .is_some_and(|activity| activity.estimated_relative_residual.is_none())
+    {}
 
     let hosts = hosts_of_blocks(client, &order).await?;
     let nodes = Vec::from_iter(simulation.world().nodes());

@@ -120,8 +120,14 @@ impl Examiner {
             };
             let tolerance = specimen.tolerance(is_tame, &mut dice);
             let method = Some(dice.pick(&Method::ladder(&problem.layout))).filter(|_| !is_tame && dice.chance(0.3));
-            let options =
-                JobOptions { tolerance, time_limit_s: None, status_share: None, method, audit: dice.chance(0.5) };
+            let options = JobOptions {
+                tolerance,
+                time_limit_s: None,
+                status_share: None,
+                method,
+                audit: dice.chance(0.5),
+                priority: Default::default(),
+            };
             tracing::info!("order {number}: {options:?}");
             let order = Order {
                 key: number.to_string(),

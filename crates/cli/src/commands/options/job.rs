@@ -6,6 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use freewheel_api::json::Submission;
 use freewheel_certificate::Norm;
 use freewheel_iteration::Method;
+use freewheel_protocol::Priority;
 
 use crate::exit::{Failure, Result};
 
@@ -40,12 +41,15 @@ pub struct JobOptions {
     /// Use this method and no other [default: the boldest that works]
     #[arg(long, value_parser = PossibleValuesParser::new(Method::ALL.map(Method::name)).try_map(|name| name.parse::<Method>()))]
     method: Option<Method>,
+    /// On a cluster, start before jobs of a lower priority, and leave them little of the processors [default: normal]
+    #[arg(long, value_parser = PossibleValuesParser::new(Priority::ALL.map(Priority::name)).try_map(|name| name.parse::<Priority>()))]
+    priority: Option<Priority>,
 }
 
 impl JobOptions {
     /// Checked here as well as by the server, so that a slip shows before any work is done.
     pub fn submission(&self, model: &str) -> Result<Submission> {
-        let Self { rtol, atol, reduction, norm, max_error, time_limit, status_share, method, .. } = *self;
+        let Self { rtol, atol, reduction, norm, max_error, time_limit, status_share, method, priority, .. } = *self;
         if let Some(limit) = time_limit.filter(|limit| !(*limit > 0.0 && limit.is_finite())) {
             return Err(Failure::bad_input(format!(
                 "--time-limit is {limit}, but must be a positive number of seconds"
@@ -61,6 +65,7 @@ impl JobOptions {
             time_limit_s: time_limit,
             status_share,
             method,
+            priority,
             ..Submission::default()
         };
         submission.tolerance().map_err(Failure::bad_input)?;

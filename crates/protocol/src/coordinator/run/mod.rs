@@ -1,4 +1,4 @@
-//! The job that is running, and how far its present run has come.
+//! A job that is running, and how far its present run has come.
 
 mod record;
 mod starting;
@@ -17,7 +17,7 @@ use super::{
     vigil::{HoldUp, Vigil},
 };
 use crate::{
-    Activity, Dataset, Event, JobState, Time,
+    Activity, Dataset, Event, JobId, JobState, Time,
     notice::{Aim, Guessing, Progress, RunOrder, Subject},
 };
 
@@ -28,6 +28,8 @@ pub(super) struct Run {
     pub snapshot: Option<Snapshot>,
     pub timing: Timing,
     pub vigil: Vigil,
+    /// Since when it has lacked memory that it has no hope of getting.
+    pub starving_since: Option<Time>,
     /// The blocks of its guess that have no copy. Only the coordinator that began the run knows what they were then.
     gaps: Option<Vec<BlockId>>,
     pub job: JobSoFar,
@@ -117,31 +119,46 @@ impl Run {
 }
 
 impl Coordinator {
-    pub(super) fn tend_run(&mut self, now: Time, sites: &Sites) {
-        let job = self.next_job(sites);
-        self.run.take_if(|run| Some(run.order.job) != job);
-        // A run that outranks ours was ordered by an earlier coordinator, and its workers will not go back.
-        let outranking =
-            sites.highest_run().filter(|theirs| Some(theirs.rank()) > self.latest_run.map(|ours| ours.rank()));
-        self.latest_run = outranking.or(self.latest_run);
-        let (Some(job), true) = (job, self.ledger.has_room()) else { return };
-        match self.run.as_mut().map(|run| outranking.is_some() || run.has_lost_its_origin(sites)) {
-            None => self.start(now, job, sites),
-            Some(true) => self.steer(now, |strategy| strategy.restart(true)),
-            Some(false) => {}
+    pub(super) fn tend_runs(&mut self, now: Time, sites: &Sites) {
+        let ended =
+            Vec::from_iter(self.runs.keys().copied().filter(|&id| self.job(id).is_none_or(|it| it.state.has_ended())));
+        ended.iter().for_each(|id| drop(self.runs.remove(id)));
+        self.tracks.hear(now, sites);
+        self.tend_queue(now, sites);
+        let jobs = Vec::from_iter(self.runs.keys().copied());
+        for &id in &jobs {
+            if self.ledger.has_room() {
+                self.tend_run(now, id, sites);
+            }
         }
-        let has_lost_its_centre =
-            self.run.as_ref().is_some_and(|run| !sites.missing(&run.layout, run.order.centre().as_slice()).is_empty());
-        self.steer(now, |strategy| if has_lost_its_centre { strategy.abandon_centre() } else { strategy.reconsider() });
-        self.observe(now, sites);
-        if self.ledger.wanted.jobs.contains_key(&job) && self.run.is_some() {
-            self.tend_snapshot(now, sites);
-            self.keep_record(now, sites);
+        if self.runs.len() < jobs.len() {
+            self.tend_queue(now, sites);
         }
     }
 
-    fn observe(&mut self, now: Time, sites: &Sites) {
-        let Some(run) = &mut self.run else { return };
+    fn tend_run(&mut self, now: Time, id: JobId, sites: &Sites) {
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        // A run that outranks ours was ordered by an earlier coordinator, and its workers will not go back.
+        if self.tracks[run.order.track].latest != run.order || run.has_lost_its_origin(sites) {
+            self.steer(now, id, |strategy| strategy.restart(true));
+        }
+        let has_lost_its_centre =
+            self.runs.get(&id).is_some_and(|run| !sites.missing(&run.layout, run.order.centre().as_slice()).is_empty());
+        self.steer(
+            now,
+            id,
+            |strategy| if has_lost_its_centre { strategy.abandon_centre() } else { strategy.reconsider() },
+        );
+        self.observe(now, id, sites);
+        if self.ledger.wanted.jobs.contains_key(&id) && self.runs.contains_key(&id) {
+            self.tend_snapshot(now, id, sites);
+            self.keep_record(now, id, sites);
+        }
+    }
+
+    fn observe(&mut self, now: Time, id: JobId, sites: &Sites) {
+        let is_outranked = self.is_outranked(id, sites);
+        let Some(run) = self.runs.get_mut(&id) else { return };
         let guess = run.order.guess.filter(|_| run.is_measuring_its_guess());
         run.progress = sites.progress(run.order.run);
         // The record knows nothing of the time since the last coordinator's last write.
@@ -175,7 +192,8 @@ impl Coordinator {
                 ))
             }),
         };
-        run.vigil.note_awaited(now, sites.awaited(&run.layout));
+        let hold_up = hold_up.or(is_outranked.then(|| HoldUp::Waiting("yielding to jobs of a higher priority".into())));
+        run.vigil.note_awaited(now, sites.awaited(id, &run.layout));
         let observation = run.vigil.observe(now, sites, &run.layout, &run.progress, hold_up);
         run.job.strategy.observe(run.live());
         if observation.upset {

@@ -1,28 +1,28 @@
-//! Keeping the running job's record true.
+//! Keeping a running job's record true.
 
 use crate::{
-    JobRecord, JobState, Time,
+    JobId, JobRecord, JobState, Time,
     coordinator::{Coordinator, sites::Sites, vigil::HoldUp},
     name_blocks,
 };
 
 impl Coordinator {
-    pub(super) fn keep_record(&mut self, now: Time, sites: &Sites) {
-        if let Some(why) = self.starvation(now, sites) {
-            return self.end(now, JobState::NotCertified, Some(why));
+    pub(super) fn keep_record(&mut self, now: Time, id: JobId, sites: &Sites) {
+        if let Some(why) = self.starvation(now, id, sites) {
+            return self.end(now, id, JobState::NotCertified, Some(why));
         }
-        let Some(run) = &mut self.run else { return };
+        let Some(run) = self.runs.get_mut(&id) else { return };
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
-            return self.steer(now, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
+            return self.steer(now, id, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
         }
         if run.progress.unsuited {
-            return self.steer(now, |strategy| strategy.handle_unsuited());
+            return self.steer(now, id, |strategy| strategy.handle_unsuited());
         }
         if run.vigil.is_stuck(now, run.job.stuck_after) {
             run.job.stuck_after *= 2;
             run.note(now, "set everything up anew, since some block had stopped hearing from its neighbours".into());
-            return self.steer(now, |strategy| strategy.restart(true));
+            return self.steer(now, id, |strategy| strategy.restart(true));
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {
@@ -39,24 +39,24 @@ impl Coordinator {
             != (state, &message, &missing, run.order.method_of_job())
             || has_old_news
         {
-            let job = self.edit_running_job(now);
+            let job = self.edit_running_job(now, id);
             (job.state, job.message, job.missing_blocks) = (state, message, missing);
         }
     }
 
-    /// The running job's record, brought up to date.
-    pub(in crate::coordinator) fn edit_running_job(&mut self, now: Time) -> &mut JobRecord {
-        let run = self.run.as_mut().expect("a job is running");
+    /// A running job's record, brought up to date.
+    pub(in crate::coordinator) fn edit_running_job(&mut self, now: Time, id: JobId) -> &mut JobRecord {
+        let run = self.runs.get_mut(&id).expect("a job is running");
         let job = self.ledger.edit_job(run.order.job).expect("it has been acknowledged");
         (job.elapsed_s, job.method) = (run.elapsed_s(now), run.order.method_of_job());
         run.job.events.drain(..).for_each(|event| job.add_event(event));
         job
     }
 
-    pub(in crate::coordinator) fn end(&mut self, now: Time, state: JobState, message: Option<String>) {
+    pub(in crate::coordinator) fn end(&mut self, now: Time, id: JobId, state: JobState, message: Option<String>) {
         tracing::debug!(target: "timeline", "ended");
-        self.edit_running_job(now).end(state, message);
-        self.run = None;
+        self.edit_running_job(now, id).end(state, message);
+        self.runs.remove(&id);
     }
 }
 

@@ -4,12 +4,19 @@ use std::sync::Arc;
 
 use freewheel_strategy::{Findings, Next, Strategy};
 
-use crate::{Dataset, JobState, Time, coordinator::Coordinator};
+use crate::{Dataset, JobId, JobState, Time, coordinator::Coordinator};
 
 impl Coordinator {
-    /// Has the strategy decide, records what it has found and acts on its decision. Does nothing if no job is running.
-    pub(in crate::coordinator) fn steer(&mut self, now: Time, decide: impl FnOnce(&mut Strategy<Dataset>) -> Next) {
-        let Some(run) = &mut self.run else { return };
+    /// Has the strategy decide, records what it has found and acts on its decision. Does nothing if the job is not running.
+    pub(in crate::coordinator) fn steer(
+        &mut self,
+        now: Time,
+        id: JobId,
+        decide: impl FnOnce(&mut Strategy<Dataset>) -> Next,
+    ) {
+        let Some(run) = self.runs.get_mut(&id) else { return };
+        let model = &self.ledger.wanted.models[&run.order.model];
+        run.job.strategy.adopt_amplification(model.amplification, model.witness);
         let before = *run.job.strategy.findings();
         let next = decide(&mut run.job.strategy);
         run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
@@ -20,13 +27,13 @@ impl Coordinator {
             (model.amplification, model.witness) = (amplification, witness);
         }
         if (start, checkpoint, enclosing) != (before.start, before.checkpoint, before.enclosing) {
-            let job = self.edit_running_job(now);
+            let job = self.edit_running_job(now, id);
             (job.start, job.checkpoint, job.enclosing) = (start, checkpoint, enclosing);
         }
         match next {
             Next::CarryOn => {}
-            Next::Begin { set_up_anew } => self.start_again(now, set_up_anew),
-            Next::GiveUp(why) => self.end(now, JobState::NotCertified, Some(why)),
+            Next::Begin { set_up_anew } => self.start_again(now, id, set_up_anew),
+            Next::GiveUp(why) => self.end(now, id, JobState::NotCertified, Some(why)),
         }
     }
 }

@@ -13,7 +13,7 @@ mod runs;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use freewheel_iteration::{Method, Role, UnitId};
 use freewheel_model::Layout;
@@ -22,10 +22,11 @@ use loads::Loads;
 
 use crate::{WorkerId, footprint::Footprint};
 
+#[derive(Clone)]
 pub(super) struct Placement {
     pub method: Method,
     /// The roles of every site's units, in order of unit.
-    pub roles: Vec<Role>,
+    pub roles: Arc<[Role]>,
     pub units: BTreeMap<UnitId, Place>,
     /// This site's blocks, in an order in which any run is a compact region.
     line: Vec<UnitId>,
@@ -69,7 +70,18 @@ impl Placement {
             along.extend(siblings[0].parent.zip(middle));
         }
         units.iter_mut().for_each(|(unit, place)| place.along = along.get(unit).copied().unwrap_or_default());
-        Self { method, roles, units, line }
+        Self { method, roles: roles.into(), units, line }
+    }
+
+    /// Puts its blocks where another placement of the same model has them, and their rows.
+    pub fn follow(&mut self, other: &Self) {
+        for (unit, place) in
+            self.units.iter_mut().filter(|(unit, _)| unit.block().is_some() || self.method == other.method)
+        {
+            if let Some(theirs) = other.units.get(unit) {
+                (place.home, place.mirror) = (theirs.home, theirs.mirror);
+            }
+        }
     }
 
     /// Gives a home and a mirror to every unit that lacks one. `holders` are the workers that have a block's rows.

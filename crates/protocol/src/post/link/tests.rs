@@ -72,7 +72,10 @@ impl Wire {
         let (to, from) = (UnitId { tier: 0, index: 0 }, UnitId { tier: 0, index: from });
         let stamp =
             Stamp { setup: SetupId(1), occasion: 1, tenure: Default::default(), sequence: self.now.as_millis() as u64 };
-        self.ends[end].put_letter(self.now, Letter { to, from, lane, stamp, payload: Payload::Values(values) });
+        self.ends[end].put_letter(
+            self.now,
+            Letter { track: Default::default(), to, from, lane, stamp, payload: Payload::Values(values) },
+        );
     }
 
     fn run(&mut self, ticks: u32) {
@@ -211,7 +214,7 @@ fn a_wide_link_is_kept_busy_although_both_its_ends_have_become_slow_to_look() {
 fn a_path_that_has_become_slow_for_good_carries_more_than_control_messages() {
     let mut wire = Wire { delay: 10 * DELAY, ..Wire::once_idle(25e6, Duration::ZERO) };
     for beat in 0..200 {
-        wire.ends[0].put(Message::Notice(Notice::SitePulse(Progress::default())));
+        wire.ends[0].put(Message::Notice(Notice::SitePulse([Progress::default()].into())));
         wire.write(1, RING, wavy(100, 1.0));
         if beat == 150 {
             wire.write(99, Lane::Border, wavy(100, 1.0));

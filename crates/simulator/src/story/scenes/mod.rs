@@ -52,7 +52,14 @@ fn problem(simulation: &Simulation, name: &str, blocks: usize) -> Rc<Problem> {
 
 fn order(key: &str, problem: &Rc<Problem>) -> Order {
     let tolerance = Tolerance::relative(1e-7);
-    let options = JobOptions { tolerance, time_limit_s: None, status_share: None, method: None, audit: false };
+    let options = JobOptions {
+        tolerance,
+        time_limit_s: None,
+        status_share: None,
+        method: None,
+        audit: false,
+        priority: Default::default(),
+    };
     Order {
         key: key.into(),
         problem: problem.clone(),

@@ -1,0 +1,243 @@
+//! Which jobs run, and on which tracks.
+//!
+//! Jobs start by priority. Among equals, the model with the fewest jobs running goes first, and then the oldest job. As
+//! many run at once as there are tracks and memory for. A job that finds no room takes that of a paused job or of one with
+//! a lower priority, which goes back to the queue and later carries on from its checkpoint.
+
+use std::{cmp::Reverse, time::Duration};
+
+use freewheel_iteration::Method;
+use freewheel_model::Layout;
+
+use super::{Coordinator, sites::Sites, tracks::Track};
+use crate::{JobId, JobRecord, JobState, Priority, RunId, SetupId, Time, TrackId, notice::RunOrder};
+
+/// So many jobs on one model fill each other's waits. More would only take memory, and tracks that other models need.
+const MOST_PER_MODEL: usize = 6;
+/// Units are placed by speed and not by size, so jobs run side by side only if they would fit at this many times theirs.
+const HEADROOM: f64 = 1.25;
+/// A new set-up replaces one that is idle, unless all would fit at this many times their size.
+const AMPLE_ROOM: f64 = 4.0;
+/// How long an idle set-up is kept, unless it is the last that was used.
+const KEEPING: Duration = Duration::from_secs(30);
+/// How long a new coordinator waits to hear whether a run is under way, before it starts one.
+const HEARING: Duration = Duration::from_millis(1500);
+
+/// What the queue has learnt from the sites, when its estimates were too hopeful.
+#[derive(Default)]
+pub(super) struct Crowding {
+    /// The number of the latest order to vacate a track. What a site said before it had that is out of date.
+    vacated: u64,
+    /// These jobs left no room for one more, so none joins them until one has gone.
+    crowd: Vec<JobId>,
+}
+
+/// A job's claim to run. The greater goes first, and `None` is that of a job which lacks blocks.
+type Claim = Option<Priority>;
+
+impl Coordinator {
+    pub(super) fn tend_queue(&mut self, now: Time, sites: &Sites) {
+        self.runs.values().for_each(|run| self.tracks.note_use(now, run.order.track));
+        let mut waiting = self.waiting_jobs(now, sites);
+        // What the workers are running already goes on, before any other job can take its track.
+        for &(id, _) in &waiting {
+            match self.job(id).and_then(|job| self.tracks.latest_run_of(job)) {
+                Some(_) if !self.ledger.has_room() => return,
+                Some(run) => self.start(now, id, run.track, sites),
+                None => {}
+            }
+        }
+        waiting.retain(|(id, _)| !self.runs.contains_key(id));
+
+        let mut passed = None;
+        while self.ledger.has_room()
+            && let Some(at) = (0..waiting.len()).max_by_key(|&at| self.turn(waiting[at]))
+        {
+            let (id, claim) = waiting.swap_remove(at);
+            if self.runs_beside(id, claim) >= MOST_PER_MODEL || passed.is_some_and(|it| self.delays(id, it, sites)) {
+                continue;
+            }
+            if !self.make_room(now, id, claim, sites) {
+                passed.get_or_insert(id);
+            } else if self.ledger.has_room() {
+                self.start(now, id, self.choose_track(id, sites), sites);
+            }
+        }
+        self.free_memory(now, sites);
+    }
+
+    /// The jobs that could start. One that is not yet acknowledged may, once any guess that it was sent is stored.
+    fn waiting_jobs(&self, now: Time, sites: &Sites) -> Vec<(JobId, Claim)> {
+        let is_ready = |job: &&JobRecord| {
+            let layout = &self.ledger.wanted.layouts[&job.model];
+            if let Some(draft) = self.drafts.jobs.get(&job.id) {
+                let awaited = job.guess.filter(|guess| draft.needs.contains(&guess.id));
+                return awaited.is_none_or(|guess| sites.stored(layout, guess.id, draft.wait.since).is_some());
+            }
+            let may_be_running = job.id.0 < self.first_number && self.tracks.latest_run_of(job).is_none();
+            !(may_be_running && sites.unreachable(layout).is_some() && now < self.took_office + HEARING)
+        };
+        let waiting = self.jobs().filter(|job| !job.state.has_ended() && !self.runs.contains_key(&job.id));
+        waiting
+            .filter(|job| !job.awaits_predecessor())
+            .filter(is_ready)
+            .map(|job| (job.id, self.claim(job, sites)))
+            .collect()
+    }
+
+    fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
+        let catalog = &self.ledger.wanted;
+        let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows.id);
+        let lacks_blocks = || {
+            sites.unreachable(layout).is_some()
+                || !sites
+                    .missing(
+                        layout,
+                        &Vec::from_iter([rows, job.rhs.id].into_iter().chain(job.past().map(|past| past.id))),
+                    )
+                    .is_empty()
+        };
+        let is_paused = job.state == JobState::Paused && (self.runs.contains_key(&job.id) || lacks_blocks());
+        (!is_paused).then_some(job.options.priority)
+    }
+
+    fn turn(&self, (id, claim): (JobId, Claim)) -> impl Ord {
+        (claim, Reverse(self.runs_beside(id, claim)), Reverse(id))
+    }
+
+    /// How many jobs are running on this one's model, with as good a claim.
+    fn runs_beside(&self, id: JobId, claim: Claim) -> usize {
+        let model = self.job(id).map(|job| job.model);
+        let running = self.runs.keys().filter_map(|&other| self.job(other));
+        let rivals = running.filter(|job| Some(job.model) == model && job.state != JobState::Paused);
+        rivals.filter(|job| Some(job.options.priority) >= claim).count()
+    }
+
+    /// Whether a job could keep out one that found no room. It cannot if that would fit beside all who came after it.
+    fn delays(&self, id: JobId, passed: JobId, sites: &Sites) -> bool {
+        !self.fit_together(self.runs.keys().copied().filter(|&other| other > passed).chain([id, passed]), sites)
+    }
+
+    /// Whether the job can start, once those with a lesser claim have given way, as few as need to.
+    fn make_room(&mut self, now: Time, id: JobId, claim: Claim, sites: &Sites) -> bool {
+        let mut staying = self.running_by_claim(sites);
+        let has_room = |staying: &[(Claim, JobId)]| {
+            let is_staying = |job: &JobId| staying.iter().any(|(_, other)| other == job);
+            let is_crowded = !self.crowding.crowd.is_empty() && self.crowding.crowd.iter().all(is_staying);
+            let together = staying.iter().map(|&(_, job)| job).chain([id]);
+            staying.is_empty() || !is_crowded && staying.len() < Track::MOST && self.fit_together(together, sites)
+        };
+        let mut leaving = Vec::new();
+        while !has_room(&staying) {
+            match staying.pop().filter(|&(theirs, _)| theirs < claim) {
+                Some((_, job)) => leaving.push(job),
+                None => return false,
+            }
+        }
+        leaving.into_iter().all(|job| {
+            self.ledger.has_room() && {
+                self.preempt(now, job, format!("job {id}"));
+                true
+            }
+        })
+    }
+
+    /// The best claim first, and then the oldest.
+    pub(super) fn running_by_claim(&self, sites: &Sites) -> Vec<(Claim, JobId)> {
+        let mut running =
+            Vec::from_iter(self.runs.keys().filter_map(|&id| Some((self.claim(self.job(id)?, sites), id))));
+        running.sort_by_key(|&(claim, id)| (Reverse(claim), id));
+        running
+    }
+
+    /// Whether a running job shares a site with one that has a better claim, and so may get next to no time there.
+    pub(super) fn is_outranked(&self, id: JobId, sites: &Sites) -> bool {
+        let (Some(job), Some(run)) = (self.job(id), self.runs.get(&id)) else { return false };
+        let neighbours =
+            self.runs.values().filter(|it| it.layout.sites.iter().any(|site| run.layout.sites.contains(site)));
+        let mut rivals = neighbours.filter_map(|it| self.job(it.order.job));
+        rivals.any(|rival| self.claim(rival, sites) > Some(job.options.priority))
+    }
+
+    fn fit_together(&self, jobs: impl Iterator<Item = JobId>, sites: &Sites) -> bool {
+        sites.can_hold_all(&Vec::from_iter(jobs.filter_map(|id| self.setup_of(id))), HEADROOM)
+    }
+
+    fn setup_of(&self, id: JobId) -> Option<(&Layout, Method)> {
+        let job = self.job(id)?;
+        let method = self.runs.get(&id).map_or(job.method, |run| run.order.method);
+        Some((self.ledger.wanted.layouts.get(&job.model)?, method))
+    }
+
+    /// All that the workers hold, for running jobs and for later ones.
+    fn setups(&self) -> Vec<(&Layout, Method)> {
+        let held = self.tracks.iter().map(|track| track.latest).filter(|run| !run.is_vacant);
+        held.filter_map(|run| Some((&**self.ledger.wanted.layouts.get(&run.model)?, run.method))).collect()
+    }
+
+    /// The tracks that keep a set-up for no job, with the least missed first.
+    fn idle_tracks(&self) -> Vec<&Track> {
+        let is_in_use = |track| self.runs.values().any(|run| run.order.track == track);
+        let mut idle =
+            Vec::from_iter(self.tracks.iter().filter(|it| !it.latest.is_vacant && !is_in_use(it.latest.track)));
+        idle.sort_by_key(|it| (self.ledger.wanted.models.contains_key(&it.latest.model), it.is_proven, it.used_at));
+        idle
+    }
+
+    fn choose_track(&self, id: JobId, sites: &Sites) -> TrackId {
+        let (job, idle) = (self.job(id).expect("it was just chosen"), self.idle_tracks());
+        let set_up = idle.iter().rev().find(|it| (it.latest.model, it.latest.method) == (job.model, job.method));
+        let has_ample_room =
+            || sites.can_hold_all(&Vec::from_iter(self.setups().into_iter().chain(self.setup_of(id))), AMPLE_ROOM);
+        let reused = set_up.or(idle.first().filter(|_| self.tracks.vacant().is_none() || !has_ample_room()));
+        reused.map(|it| it.latest.track).or(self.tracks.vacant()).expect("fewer jobs run than there are tracks")
+    }
+
+    /// Drops one idle set-up, if it is stale or in the way. If a site is cramped even without any, the last job gives way.
+    fn free_memory(&mut self, now: Time, sites: &Sites) {
+        let (idle, is_cramped) = (self.idle_tracks(), sites.are_cramped(self.crowding.vacated));
+        // A job whose end is not yet committed, or that this coordinator has yet to take over, is still running there.
+        let idle =
+            Vec::from_iter(idle.into_iter().filter(|track| is_cramped || !self.is_recorded_as_running(&track.latest)));
+        let last_use = self.tracks.iter().filter(|it| !it.latest.is_vacant).map(|track| track.used_at).max();
+        let is_stale = |track: &&&Track| now >= track.used_at + KEEPING && Some(track.used_at) < last_use;
+        let is_tight = || !self.runs.is_empty() && (is_cramped || !sites.can_hold_all(&self.setups(), HEADROOM));
+        if !self.ledger.has_room() {
+        } else if let Some(track) = idle.iter().find(is_stale).or(idle.first().filter(|_| is_tight())) {
+            self.vacate(now, track.latest.track);
+        } else if is_cramped
+            && let [staying @ .., (_, last)] = &self.running_by_claim(sites)[..]
+            && !staying.is_empty()
+        {
+            self.crowding.crowd = staying.iter().map(|&(_, job)| job).collect();
+            self.preempt(now, *last, "the jobs ahead of it, for lack of memory".into());
+        }
+    }
+
+    /// Whether this is the latest run of a job that, for all that is committed, has not ended.
+    pub(super) fn is_recorded_as_running(&self, run: &RunOrder) -> bool {
+        let job = self.ledger.agreed.jobs.get(&run.job).filter(|job| !job.state.has_ended());
+        job.and_then(|job| self.tracks.latest_run_of(job)) == Some(*run)
+    }
+
+    fn preempt(&mut self, now: Time, id: JobId, to: String) {
+        let run = self.runs.get_mut(&id).expect("only a running job gives way");
+        run.note(now, format!("gave way to {to}"));
+        let track = run.order.track;
+        if self.ledger.wanted.jobs.contains_key(&id) {
+            let job = self.edit_running_job(now, id);
+            if job.state == JobState::Running {
+                (job.state, job.message) = (JobState::Queued, None);
+            }
+        }
+        self.runs.remove(&id);
+        self.vacate(now, track);
+    }
+
+    fn vacate(&mut self, now: Time, track: TrackId) {
+        let number = self.ledger.take_number();
+        let (setup, run, last) = (SetupId(number), RunId(number), self.tracks[track].latest);
+        self.tracks.order(now, RunOrder { is_vacant: true, setup, run, guess: None, ..last });
+        self.crowding.vacated = number;
+    }
+}

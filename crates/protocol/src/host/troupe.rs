@@ -1,0 +1,106 @@
+//! A worker's units on one track, and how far they have come in its run.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use freewheel_iteration::UnitId;
+
+use super::{fair_share::Share, idling::Idling, resident::Resident, rest::Rest, shelf::Shelf};
+use crate::{
+    BlobName, SnapshotNumber, Time,
+    notice::{Assignment, Progress, Subject, Work},
+    post::Mailbox,
+    worker::Outputs,
+};
+
+pub(super) struct Troupe {
+    pub work: Work,
+    pub residents: BTreeMap<UnitId, Resident>,
+    pub share: Share,
+    /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
+    pub credit_s: f64,
+    pub rest: Rest,
+    /// The latest snapshot, and when the schedule first saw it. Its patience runs from then.
+    pub snapshot_heard: Option<(SnapshotNumber, Time)>,
+    /// How many steps it has made, of any unit.
+    pub turns: u64,
+    pub idling: Idling,
+    /// The part of its progress that belongs to the worker and not to any block, such as the time that it has been busy.
+    pub effort: Progress,
+    /// In this job.
+    pub longest_task: Duration,
+    /// When it last added to the run's age.
+    aged_at: Option<Time>,
+}
+
+impl Troupe {
+    pub fn new(work: Work) -> Self {
+        Self {
+            work,
+            residents: BTreeMap::new(),
+            share: Share::default(),
+            credit_s: 0.0,
+            rest: Rest::default(),
+            snapshot_heard: None,
+            turns: 0,
+            idling: Idling::default(),
+            effort: Progress::default(),
+            longest_task: Duration::ZERO,
+            aged_at: None,
+        }
+    }
+
+    pub fn follow(&mut self, Assignment { work, duties }: &Assignment, mailbox: &mut Mailbox) {
+        let (former, run) = (std::mem::replace(&mut self.work, *work), work.run);
+        self.residents.retain(|id, _| run.setup == former.run.setup && duties.contains_key(id));
+        mailbox.advance_to(run.setup);
+        for (&id, &duty) in duties {
+            self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run)).renew(duty, mailbox);
+        }
+        if run.job != former.run.job {
+            (self.longest_task, self.share) = (Duration::ZERO, Share::default());
+        }
+        if run.run != self.effort.run {
+            (self.effort, self.aged_at) = (Progress::of(run.run), None);
+        }
+        let snapshot = work.snapshot.map(|order| order.number);
+        if snapshot.is_some() && snapshot != former.snapshot.map(|order| order.number) {
+            self.effort.snapshot_s = 0.0;
+        }
+        self.rest.follow(work.snapshot);
+    }
+
+    /// How long it takes to sweep each of its blocks once, when it has the processor to itself.
+    pub fn sweep(&self) -> Duration {
+        Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
+    }
+
+    pub fn age(&mut self, now: Time) {
+        let since = std::mem::replace(&mut self.aged_at, self.work.running.then_some(now));
+        self.effort.age_s += since.map_or(0.0, |since| (now - since).as_secs_f64());
+    }
+
+    /// Drops the frozen values of snapshots that are over, and stores those of one that is to be kept.
+    pub fn tend_cuts(&mut self, now: Time, shelf: &mut Shelf, out: &mut Outputs) {
+        let snapshot = self.work.snapshot;
+        for resident in self.residents.values_mut() {
+            resident.cut.take_if(|cut| snapshot.is_none_or(|order| order.number > cut.snapshot));
+            if let (Some(cut), Some(block), Some(order)) = (&mut resident.cut, resident.id.block(), snapshot)
+                && order.keep
+                && order.number == cut.snapshot
+            {
+                cut.keep(now, block, resident.duty.mirror, shelf, out);
+            }
+        }
+    }
+
+    /// Whether this blob should stay in memory for its sake.
+    pub fn uses(&self, name: &BlobName) -> bool {
+        let (Work { run, snapshot, .. }, Some(resident)) = (&self.work, self.residents.get(&name.block.into())) else {
+            return false;
+        };
+        let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);
+        let wanted_guess = resident.duty.guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
+        let frozen = snapshot.map(|order| order.number.into());
+        [Some(run.rows), Some(run.rhs), run.past, run.centre(), frozen].contains(&Some(name.dataset)) || wanted_guess
+    }
+}
