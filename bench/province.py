@@ -150,12 +150,15 @@ class Province:
             depth[..., 0] = SPECIFIC_YIELD * wet + SPECIFIC_STORAGE * wet * (height - wet / 2)
         return CELL_AREA * depth * aquifer["active"]
 
-    def gains(self, heads, window, month=None, before=None):
-        """What each cell of a window gains from outside the aquifer and from storage, and what it gains in all."""
-        around = self.basin.around(window)
+    def gains(self, heads, window, month=None, before=None, held=None):
+        """What each cell of a window gains from outside the aquifer and from storage, and what it gains in all.
+
+        The heads cover the window `held`, or else the whole box.
+        """
+        around, held = self.basin.around(window), held or self.basin.whole
         aquifer, (recharge, pumping) = self.aquifer(around), self.stresses(around)
         active, bottom, k = aquifer["active"], aquifer["bottom"], aquifer["k"]
-        heads = np.where(active, heads[around.within(self.basin.whole)], 0).astype(np.longdouble)
+        heads = np.where(active, heads[around.within(held)], 0).astype(np.longdouble)
 
         outer, surface = np.zeros_like(heads), heads[..., 0]
         outer[..., 0], outer[..., PUMPED_LAYER] = recharge * CELL_AREA, -pumping
@@ -164,7 +167,7 @@ class Province:
             if month == 0:
                 before = np.repeat(aquifer["top"][..., None] - INITIAL_DEPTH, LAYERS, axis=-1)
             else:
-                before = before.reshape(-1, self.basin.side, LAYERS)[around.within(self.basin.whole)]
+                before = before.reshape(-1, self.basin.side, LAYERS)[around.within(held)]
             before = np.where(active, before, 0).astype(np.longdouble)
             outer += (self.stored_water(aquifer, before) - self.stored_water(aquifer, heads)) / MONTH
         boundaries = [(aquifer["general_head"], -np.inf, RIVER_BED_CONDUCTANCE)]
@@ -191,14 +194,18 @@ class Province:
             total[far] -= flow
         return outer[window.within(around)], total[window.within(around)]
 
-    def norms(self, heads, month=None, before=None):
+    def squared_norms(self, heads, window=None, held=None, month=None, before=None):
         """Of the cells' imbalances, and of their outer flows: when steady, or in a month that starts from the heads `before`."""
-        heads = heads.reshape(self.basin.side, self.basin.side, LAYERS)
+        heads = heads.reshape(-1, self.basin.side, LAYERS)
 
         def squares(strip):
-            return [np.square(gain).sum() for gain in reversed(self.gains(heads, strip, month, before))]
+            return [np.square(gain).sum() for gain in reversed(self.gains(heads, strip, month, before, held))]
 
-        return tuple(math.sqrt(sum(parts)) for parts in zip(*on_all_cores(squares, self.basin.whole.strips())))
+        strips = (window or self.basin.whole).strips()
+        return tuple(float(sum(parts)) for parts in zip(*on_all_cores(squares, strips)))
+
+    def norms(self, heads, month=None, before=None):
+        return tuple(map(math.sqrt, self.squared_norms(heads, month=month, before=before)))
 
     def relative_residual(self, heads, month=None, before=None):
         imbalance, outer_flows = self.norms(heads, month, before)
@@ -221,12 +228,14 @@ def main():
     for name, choices in {"physics": PHYSICS, "outline": OUTLINES, "geology": GEOLOGIES}.items():
         add(f"--{name}", choices=choices, default=choices[0])
     add("--months", type=int, default=0, help="write a transient model, which bench/months checks")
+    add("--only-stresses", action="store_true", help="write only the night's recharge and wells")
+    add("--as-formula", action="store_true", help="write no chunks, and let the workers compute them; seal it next")
     add("--rtol", type=float, default=1e-8)
     options = parser.parse_args()
 
     province = Province(options.side, options.seed, options.night, options.physics, options.outline, options.geology)
     if options.verb == "write":
-        write(province, options.path, options.months)
+        write(province, options.path, options.months, options.only_stresses, options.as_formula)
         return print(json.dumps({"active_cells": province.active_cells(), "cells": province.basin.unknowns}))
     relative = province.relative_residual(np.load(options.path, mmap_mode="r"))
     print(json.dumps({"relative_residual": relative, "rtol": options.rtol}))

@@ -28,9 +28,19 @@ CONDUCTANCES = {
 }
 
 
-def write(province, path, months=0, only_stresses=False):
-    """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's."""
+def write(province, path, months=0, only_stresses=False, as_formula=False):
+    """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's.
+
+    `as_formula` writes no chunks, but names the formula by which the solver's own copy of the province makes them.
+    Such a store is small at any size. It must be sealed, or its absent chunks are taken for lost.
+    """
     side, times = province.basin.side, MONTH * np.arange(1, months + 1)
+    attributes = {}
+    if as_formula:
+        assert (months, province.outline, province.geology) == (0, "coast", "layers"), "only that one has a formula"
+        linear = str(province.physics == "linear").lower()
+        formula = f"province:side={side},seed={province.seed},night={province.night},linear={linear}"
+        attributes = {"freewheel_formula": formula}
 
     def grids(window):
         """Each variable's dimensions and values."""
@@ -51,7 +61,7 @@ def write(province, path, months=0, only_stresses=False):
         return {name: grid for name, grid in found.items() if months or name != "initial_head"}
 
     def write_chunk(window):
-        for name, (_, values) in grids(window).items():
+        for name, (_, values) in () if as_formula else grids(window).items():
             zarr.open_array(path, path=name)[window.within(province.basin.whole)] = values
         pumping = province.stresses(window)[1]
         rows, columns = np.nonzero(pumping)
@@ -62,7 +72,13 @@ def write(province, path, months=0, only_stresses=False):
         chunks = [{"layer": LAYERS, "time": 1}.get(dimension, CHUNK) for dimension in dimensions]
         shape, fill = (side, side, *sample.shape[2:]), False if sample.dtype == bool else np.nan
         group.create_array(
-            name, shape=shape, dtype=sample.dtype, chunks=chunks, fill_value=fill, dimension_names=dimensions
+            name,
+            shape=shape,
+            dtype=sample.dtype,
+            chunks=chunks,
+            fill_value=fill,
+            dimension_names=dimensions,
+            attributes=attributes,
         )
     spans = [range(side)[start : start + CHUNK] for start in range(0, side, CHUNK)]
     wells = np.hstack(on_all_cores(write_chunk, [Window(rows, columns) for rows in spans for columns in spans]))

@@ -15,6 +15,7 @@ mod balance;
 mod budget;
 mod chunks;
 mod folder;
+mod formula;
 mod ground;
 mod intake;
 mod inventory;

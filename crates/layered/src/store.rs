@@ -15,7 +15,7 @@ use zarrs::{
     group::Group,
 };
 
-use crate::{chunks::RecentChunks, folder::Folder, invalid, seal};
+use crate::{chunks::RecentChunks, folder::Folder, formula, invalid, seal};
 
 /// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
@@ -202,6 +202,9 @@ impl Variable {
                     return self.unpacked(window, |bytes| <$number>::from_ne_bytes(bytes) as f64);
                 }
             )+};
+        }
+        if let Some(formula) = self.attribute(formula::ATTRIBUTE).and_then(Value::as_str) {
+            return formula::values(self, formula, window);
         }
         if self.attribute("_Unsigned").is_some() {
             return Err(invalid!("not supported: the attribute _Unsigned of {}; store it in its own type", self.name));

@@ -44,7 +44,7 @@ pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use fixed_point::Links;
 pub use formats::{Vector, VectorWriter};
-pub use gallery::{Climate, Flow, Gallery, Web};
+pub use gallery::{Climate, Flow, Gallery, Province, Web};
 pub use grid::{Grid, Stencil, Tile};
 pub use hash::{Hash, mix};
 pub use input::{Input, Parts};

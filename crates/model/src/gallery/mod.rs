@@ -10,6 +10,7 @@ mod fishery;
 mod mesh;
 mod name;
 mod noise;
+mod province;
 mod quadtree;
 mod ragged;
 mod transport;
@@ -18,6 +19,7 @@ mod wetland;
 mod whole;
 
 pub use basin::Climate;
+pub use province::Province;
 use serde::{Deserialize, Serialize};
 pub use transport::Flow;
 pub use web::Web;

@@ -1,0 +1,25 @@
+//! A variable that has no chunks, because its attribute `freewheel_formula` names a model whose values are computed as they are read.
+//!
+//! Benchmarks at full size use this, since their machines have no room for a store of 2 billion cells.
+
+use freewheel_model::{Province, Result, Tile};
+use zarrs::array::ArraySubset;
+
+use crate::{invalid, store::Variable};
+
+pub(crate) const ATTRIBUTE: &str = "freewheel_formula";
+
+/// The values of a window that lies within the variable.
+pub(crate) fn values(variable: &Variable, formula: &str, window: &ArraySubset) -> Result<Vec<f64>> {
+    let (province, ranges) = (formula.parse::<Province>()?, window.to_ranges());
+    let shape = ["y", "x", "layer"].into_iter().zip(province.shape());
+    let misfit = || invalid!("{formula} has no variable {} of this shape", variable.name);
+    let fits = shape
+        .zip(&variable.dimensions)
+        .all(|((axis, length), own)| own == axis && variable.length(axis) == Some(length));
+    let [rows, columns, ..] = &ranges[..] else { return Err(misfit()) };
+    let [rows, columns] = [rows, columns].map(|range| range.start as u32..range.end as u32);
+    let values =
+        (fits && !window.is_empty()).then(|| province.variable(&variable.name, &Tile { rows, columns })).flatten();
+    values.filter(|values| values.len() == window.num_elements_usize()).ok_or_else(misfit)
+}

@@ -1,0 +1,62 @@
+"""The steps of bench/fleet, with loopback addresses for machines, on a province whose arrays are computed as they are read."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from lab.build import ROOT
+from province import Province
+from province_store import write
+from support import freewheel
+
+SIDE, SEED = 90, 6
+MACHINES = [f"127.7.{site}.{machine}" for site in (1, 2, 3) for machine in (1, 2)]
+SITES = "/".join(",".join(MACHINES[at : at + 2]) for at in (0, 2, 4))
+
+
+@pytest.fixture(scope="module")
+def fleet(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("fleet")
+    freewheel("authority", folder / "credentials", "--host", ",".join(MACHINES))
+
+    def step(*arguments, me=MACHINES[0], given=None):
+        command = [sys.executable, ROOT / "bench/fleet", *arguments, "--sites", SITES, "--me", me, "--workers", 1]
+        command += ["--credentials", folder / "credentials", "--data", folder / me, "--logs", folder / me / "logs"]
+        command += ["--side", SIDE, "--seed", SEED, "--no-throttle"]
+        return subprocess.run(
+            list(map(str, command)), input=given, stdout=subprocess.PIPE, text=True, check=True
+        ).stdout
+
+    try:
+        for machine in MACHINES:
+            step("start", me=machine)
+        yield step
+    finally:
+        for file in folder.rglob("*.pid"):
+            os.kill(int(file.read_text()), signal.SIGKILL)
+
+
+@pytest.mark.parametrize("physics", ["linear", "table"])
+def test_a_province_by_formula_balances_by_the_check_that_has_its_own(fleet, tmp_path, physics):
+    def night(number):
+        store = tmp_path / f"{number}.zarr"
+        write(Province(SIDE, SEED, number, physics), store, only_stresses=number > 0, as_formula=True)
+        assert not (store / "recharge/c").exists()
+        freewheel("seal", store)
+        return ["--physics", physics, "--night", number, "--store", store]
+
+    def total(job, flags):
+        parts = [fleet("check", job, *flags, "--part", f"{part}/2", me=MACHINES[5 * part]) for part in range(2)]
+        return json.loads(fleet("total", given="".join(parts)))["relative_residual"]
+
+    first, second = night(0), night(1)
+    fleet("load", *first, "--blocks", 6)
+    job = json.loads(fleet("solve", *first))["id"]
+    later = json.loads(fleet("solve", *second, "--from-job", job))["id"]
+    assert total(job, first) <= 1e-8 and total(later, second) <= 1e-8
+    with pytest.raises(subprocess.CalledProcessError):
+        total(job, second)
