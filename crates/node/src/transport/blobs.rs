@@ -20,6 +20,7 @@ use tokio::{
 
 use super::{
     Outbound, Transport,
+    turns::Turns,
     wire::{self, Purpose, invalid, read_message, write_message},
 };
 use crate::storage::{MAX_BLOB_BYTES, off_thread, unpacked, verified};
@@ -45,11 +46,15 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask {
-    /// Answered by whether it is wanted. If so the blob follows, and is answered by whether it was stored.
+    /// Answered by whether it is wanted. If so the blob follows, and is answered by [`Arrived`] and then by
+    /// whether it was stored.
     Offer(BlobName),
     /// Answered by whether it is held. If so the blob follows.
     Fetch(BlobName),
 }
+
+#[derive(Serialize, Deserialize)]
+struct Arrived;
 
 pub struct Transfers {
     lanes: Mutex<HashMap<WorkerId, Arc<Lane>>>,
@@ -57,6 +62,9 @@ pub struct Transfers {
     arriving: Semaphore,
     queued: Semaphore,
     departing: Semaphore,
+    /// Apart, so that a result which a job waits for does not queue behind the repair of rows.
+    fresh: Turns,
+    shelved: Turns,
 }
 
 /// The connections for blobs to one peer.
@@ -74,6 +82,8 @@ impl Transfers {
             arriving,
             queued: Semaphore::new(QUEUED_BYTES),
             departing,
+            fresh: Turns::new(),
+            shelved: Turns::new(),
         }
     }
 
@@ -112,10 +122,11 @@ impl Transport {
         let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name)).await?;
         if wanted {
             match bytes {
-                Some(bytes) => write_blob(&mut stream, &bytes).await?,
+                Some(blob) => self.transfers.fresh.take(blob.bytes.len(), deliver(&mut stream, &blob)).await?,
                 None => {
                     let _departure = self.transfers.departing.acquire().await;
-                    write_blob(&mut stream, &self.shelf.load_packed(name).await.map_err(io::Error::other)?).await?;
+                    let blob = self.shelf.load_packed(name).await.map_err(io::Error::other)?;
+                    self.transfers.shelved.take(blob.bytes.len(), deliver(&mut stream, &blob)).await?;
                 }
             }
             let _stored: bool = timeout(ANSWER_TIMEOUT, read_message(&mut stream)).await??;
@@ -167,6 +178,7 @@ impl Transport {
                     write_message(&mut stream, &wanted).await?;
                     if wanted {
                         let (blob, _room) = self.read_blob(&mut stream, name).await?;
+                        write_message(&mut stream, &Arrived).await?;
                         write_message(&mut stream, &self.shelf.save(name, blob).await.is_ok()).await?;
                     }
                 }
@@ -214,6 +226,11 @@ async fn read_length(stream: &mut (impl AsyncRead + Unpin)) -> io::Result<usize>
         length if length > MAX_BLOB_BYTES => Err(invalid(format!("a blob of {length} bytes is over the limit"))),
         length => Ok(length),
     }
+}
+
+async fn deliver(stream: &mut Outbound, blob: &Packed) -> io::Result<()> {
+    write_blob(stream, blob).await?;
+    timeout(ANSWER_TIMEOUT, read_message(stream)).await?.map(|Arrived| ())
 }
 
 async fn write_blob(stream: &mut (impl AsyncWrite + Unpin), Packed { bytes, plain_length }: &Packed) -> io::Result<()> {

@@ -11,6 +11,7 @@ mod resending;
 mod socket;
 #[cfg(test)]
 mod tests;
+mod turns;
 mod wire;
 
 use std::{
