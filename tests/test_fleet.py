@@ -26,7 +26,7 @@ def fleet(tmp_path_factory):
     def step(*arguments, me=MACHINES[0], given=None):
         command = [sys.executable, ROOT / "bench/fleet", *arguments, "--sites", SITES, "--me", me, "--workers", 1]
         command += ["--credentials", folder / "credentials", "--data", folder / me, "--logs", folder / me / "logs"]
-        command += ["--side", SIDE, "--seed", SEED, "--no-throttle"]
+        command += ["--side", SIDE, "--seed", SEED, "--no-throttle", "--settle", 0]
         return subprocess.run(
             list(map(str, command)), input=given, stdout=subprocess.PIPE, text=True, check=True
         ).stdout

@@ -11,7 +11,8 @@ use crate::Patch;
 /// Every value keeps at least so many significant bits, however little the residual depends on it.
 const LEAST_BITS: i32 = 32;
 
-/// For one block of a symmetric matrix, whose rows show how large its columns are.
+/// For one block of a symmetric matrix, whose rows show how large its columns are. A nonlinear system's matrix is like
+/// its slopes, and serves as well.
 pub struct Trimmer {
     /// The root mean square of each group's column norms.
     stiffness: Vec<f64>,
