@@ -108,6 +108,17 @@ def test_a_budget_is_refused_while_its_store_holds_another_night(connected, tmp_
     assert connected._run("budget", job.id) == budget
 
 
+def test_a_budget_is_refused_while_the_models_own_unsealed_store_holds_other_stresses(connected, tmp_path):
+    model, store = plain(30), tmp_path / "own.zarr"
+    (state,) = layered.simulate(write(model, store), connected)
+    budget = connected._run("budget", state.job.id)
+    write(model.assign(recharge=5 * model.recharge), store, mode="w")
+    with pytest.raises(BadInput, match="own.zarr have changed since job"):
+        connected._run("budget", state.job.id)
+    write(model, store, mode="w")
+    assert connected._run("budget", state.job.id) == budget
+
+
 def test_stresses_that_do_not_fit_are_refused_by_name(connected, tmp_path):
     model, path = plain(60), tmp_path / "night.zarr"
     layered.simulate(write(model, tmp_path / "refusing.zarr"), connected)

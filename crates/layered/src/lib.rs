@@ -30,7 +30,7 @@ pub use intake::{Intake, Night};
 pub use inventory::Inventory;
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
-pub use window::Window;
+pub use window::{Stored, Window};
 
 macro_rules! invalid {
     ($($message:tt)+) => { freewheel_model::Error::Invalid(format!($($message)+)) };

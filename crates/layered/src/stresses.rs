@@ -70,6 +70,12 @@ impl Stresses {
         Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
     }
 
+    /// The same for the store as it was loaded, if the hashes of its variables were taken then.
+    pub fn hash_at_load(origin: &Origin) -> Option<Hash> {
+        let hashes = origin.variables.iter().map(|(name, hash)| Some((name.clone(), (*hash)?)));
+        hashes.collect::<Option<_>>().as_ref().map(Self::hash)
+    }
+
     /// The volume that falls on each place of a tile, if any.
     pub(crate) fn recharge(
         &self,

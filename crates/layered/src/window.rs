@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Error, Grid, Layout, Patch, Result, Slab, Tile, TilePoints,
-    groundwater::Balance,
+    BlockId, Error, Grid, Layout, Patch, Result, Slab, Stencil, Tile, TilePoints,
+    groundwater::{Balance, IslandSearch, LoosePiece},
     kind::{Folding, groundwater::Groundwater},
 };
 
@@ -19,12 +19,20 @@ pub struct Window<'a> {
     pub(crate) grid: Grid,
     layout: &'a Layout,
     points: TilePoints<'a>,
+    own_tile: Tile,
     /// The block's stored cells, and those that touch them.
     tile: Tile,
     pub(crate) ground: Ground<'a>,
     pub(crate) fields: Fields,
     pub(crate) wells: BTreeMap<Cell, Vec<f64>>,
     pub(crate) duration: Option<f64>,
+}
+
+/// A block as it is stored, and those of its pieces that may be parts of islands.
+pub struct Stored {
+    pub rows: Bytes,
+    pub rhs: Slab<f64>,
+    pub loose_pieces: Vec<LoosePiece>,
 }
 
 /// Declares the variables of a window besides its ground. One that the model lacks is `None`, and so costs a cell nothing.
@@ -60,17 +68,22 @@ impl<'a> Window<'a> {
             (Ground::read(aquifer, &tile, step, &active)?, Fields::read(|name| aquifer.field(name, &tile, step))?);
         let wells = aquifer.wells_of(&aquifer.wells(step)?, layout, block, &tile, |cell| ground.at(cell).is_some())?;
         let points = active::points(layout, block, &active, &tile)?;
-        let window = Self { aquifer, grid, layout, points, tile, ground, fields, wells, duration };
+        let own_tile = layout.tile(block).expect("a block with a window is a tile").1.clone();
+        let window = Self { aquifer, grid, layout, points, own_tile, tile, ground, fields, wells, duration };
         let takes_part = |row, column| (0..grid.layers).any(|layer| window.is_active([row, column, layer]));
         aquifer.check_recharge(&window.tile, step, takes_part)?;
         window.check_barriers()?;
         Ok(window)
     }
 
-    /// The block's rows as they are stored, and its right-hand side.
-    pub fn stored(&self) -> Result<(Bytes, Slab<f64>)> {
+    pub fn stored(&self) -> Result<Stored> {
         let mut intake = Intake::new(self.points.stored(), self.grid.layers);
-        let (patch, rhs) = self.assemble_telling(|cell, point, balance| {
+        let (mut search, own_rows) =
+            (IslandSearch::new(self.own_tile.clone(), self.grid.layers), self.points.own_rows());
+        let (patch, rhs) = self.assemble_telling(|cell, point, stencil, balance| {
+            if point < own_rows {
+                search.meet(cell, stencil, balance);
+            }
             let mut rest = balance.unstressed();
             if self.duration.is_some() {
                 let reservoir = balance.reservoir();
@@ -79,15 +92,15 @@ impl<'a> Window<'a> {
             }
             intake.record(cell, point as u32, self.role(cell, balance), rest, balance.withdrawals());
         })?;
-        Ok((intake.stored_with(&patch), rhs))
+        Ok(Stored { rows: intake.stored_with(&patch), rhs, loose_pieces: search.loose_pieces() })
     }
 
     /// The block's rows and its right-hand side.
     pub fn assemble(&self) -> Result<(Patch, Slab<f64>)> {
-        self.assemble_telling(|_, _, _| {})
+        self.assemble_telling(|_, _, _, _| {})
     }
 
-    fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Balance)) -> Result<(Patch, Slab<f64>)> {
+    fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Stencil, &Balance)) -> Result<(Patch, Slab<f64>)> {
         let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
         let (mut rhs, mut terms) = (Vec::with_capacity(self.points.stored_rows()), Folding::new(&Groundwater));
         let patch = self.points.patch(|row, column, layer| {
@@ -95,7 +108,7 @@ impl<'a> Window<'a> {
             if flaw.is_ok() {
                 flaw = self.balance([row, column, layer], &mut balance).map(|made| stencil = made);
             }
-            tell([row, column, layer], rhs.len(), &balance);
+            tell([row, column, layer], rhs.len(), &stencil, &balance);
             rhs.push(terms.push(|numbers| balance.write(numbers)));
             stencil
         });

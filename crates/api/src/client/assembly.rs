@@ -1,19 +1,24 @@
 //! Making a layered model's blocks from its Zarr store, wherever that can be read.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use freewheel_layered::{Aquifer, Intake, Stresses, Window};
-use freewheel_model::{BlockId, Forcing, Layout, Origin, Slab, groundwater::Reservoirs};
+use freewheel_layered::{Aquifer, Intake, Stored, Stresses, Window};
+use freewheel_model::{BlockId, Forcing, Layout, Origin, Slab, groundwater::{LoosePiece, Reservoirs}};
 
 use super::{Client, Reader};
-use crate::{Error, Result, blocking, json::Job};
+use crate::{
+    Error, Result, blocking,
+    json::{Job, LoosePieces},
+};
 
 pub(crate) struct Assembly {
     aquifer: Aquifer,
     layout: Arc<Layout>,
     /// If the right-hand side is to start from a job's heads: those, and the stresses of its time step.
     past: Option<(Reader, Stresses)>,
+    /// Of the blocks that have been made.
+    loose_pieces: Mutex<LoosePieces>,
 }
 
 impl Assembly {
@@ -25,7 +30,7 @@ impl Assembly {
             aquifer.check_origin(origin, true)?;
             let step = Forcing::TimeStep(origin.step.unwrap_or(0));
             let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
-            Ok(Arc::new(Self { aquifer, layout, past }))
+            Ok(Arc::new(Self { aquifer, layout, past, loose_pieces: Mutex::default() }))
         })
         .await
     }
@@ -41,14 +46,15 @@ impl Assembly {
             if let Some(store) = stresses {
                 aquifer = aquifer.under_stresses(&store, &origin)?;
             }
-            Ok(Arc::new(Self { aquifer, layout, past: None }))
+            Ok(Arc::new(Self { aquifer, layout, past: None, loose_pieces: Mutex::default() }))
         })
         .await
     }
 
     /// The block's rows and its right-hand side.
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
-        let (rows, rhs) = self.clone().with_window(block, |window| Ok(window.stored()?)).await?;
+        let Stored { rows, rhs, loose_pieces } = self.clone().with_window(block, |window| Ok(window.stored()?)).await?;
+        self.loose_pieces.lock().expect("no panic holds it").insert(block, loose_pieces);
         let Some((past, _)) = &self.past else { return Ok([rows, rhs.bytes().clone()]) };
         let this = self.clone();
         let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
@@ -60,6 +66,10 @@ impl Assembly {
             Ok([rows, rhs.bytes().clone()])
         })
         .await
+    }
+
+    pub fn take_loose_pieces(&self) -> LoosePieces {
+        std::mem::take(&mut self.loose_pieces.lock().expect("no panic holds it"))
     }
 
     pub(super) async fn with_window<T: Send + 'static>(
@@ -75,6 +85,24 @@ impl Assembly {
 pub(super) fn rhs_of_step(rows: &Bytes, forcing: &[f64], past: &[f64]) -> Result<Slab<f64>> {
     let rhs = Reservoirs::of(rows).and_then(|reservoirs| reservoirs.rhs_after(forcing, past));
     rhs.ok_or_else(|| Error::conflict("the heads before this step do not fit its model; load the model again"))
+}
+
+/// What to tell the user if some cells' heads would mean nothing.
+pub(super) fn warn_of_islands(layout: &Layout, pieces: LoosePieces) -> Option<String> {
+    let islands = LoosePiece::islands(pieces.into_values().flatten().collect());
+    let (largest, cells) = (islands.first()?, islands.iter().map(|island| island.cells).sum::<u64>());
+    let [row, column, layer] = largest.first_cell;
+    let layer = layout.origin.as_ref()?.layers.get(layer as usize)?;
+    let groups = if islands.len() == 1 {
+        "one group, which".into()
+    } else {
+        format!("{} groups, of which the largest", islands.len())
+    };
+    Some(format!(
+        "nothing holds the level of the water in {cells} of the active cells, so their heads will be arbitrary, or there \
+         will be no solution if they get water. They lie in {groups} begins in layer {layer} at y[{row}], x[{column}]. \
+         Give them a boundary, or make them inactive"
+    ))
 }
 
 pub(super) async fn open(store: &str) -> Result<Aquifer> {

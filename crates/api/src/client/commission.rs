@@ -6,10 +6,10 @@ use freewheel_model::{BlockId, Hash, Layout};
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
-use super::{Call, Client, Progress, homes::Homes, upload::Reservation};
+use super::{Call, Client, Progress, assembly::warn_of_islands, homes::Homes, upload::Reservation};
 use crate::{
     Error, Result,
-    json::{BeginLoad, FinishLoad, Loading, Making, Model, Pinned, Place, Recipe},
+    json::{BeginLoad, FinishLoad, Loading, LoosePieces, Made, Making, Model, Pinned, Place, Recipe},
 };
 
 /// No bulk passes through the client, so only its sockets limit this.
@@ -22,11 +22,19 @@ pub(super) struct Commission<'a, const N: usize> {
     datasets: [u64; N],
     homes: Homes<'a>,
     made: BTreeMap<BlockId, Vec<Hash>>,
+    loose_pieces: LoosePieces,
 }
 
 impl<'a, const N: usize> Commission<'a, N> {
     pub fn new(reservation: &'a Reservation, recipe: &'a Recipe, datasets: [u64; N]) -> Self {
-        Self { reservation, recipe, datasets, homes: Homes::new(reservation, datasets[0]), made: BTreeMap::new() }
+        Self {
+            reservation,
+            recipe,
+            datasets,
+            homes: Homes::new(reservation, datasets[0]),
+            made: BTreeMap::new(),
+            loose_pieces: LoosePieces::new(),
+        }
     }
 
     /// Has every block made that the cluster does not have. Called again, it replaces those lost with their worker.
@@ -66,20 +74,21 @@ impl<'a, const N: usize> Commission<'a, N> {
         let order = |(home, blocks): (String, Vec<_>)| async move {
             let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks };
             let call = Call::post("/v1/makings", &making).slow();
-            let hashes: Vec<Vec<Hash>> = homes.ask(&home, client.json_from(&home, &call)).await?;
+            let Made { hashes, loose_pieces } = homes.ask(&home, client.json_from(&home, &call)).await?;
             if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
                 return Err(Error::unavailable(format!("{home} made something else")));
             }
-            Ok(Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)))
+            Ok((Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)), loose_pieces))
         };
         let orders: Vec<_> = batches.into_iter().map(order).collect();
         let (mut orders, mut outcome) = (stream::iter(orders).buffer_unordered(HOMES_AT_ONCE), Ok(()));
         let round = async {
             while let Some(made) = orders.next().await {
                 match made {
-                    Ok(made) => {
+                    Ok((made, loose_pieces)) => {
                         left -= made.len();
                         self.made.extend(made);
+                        self.loose_pieces.extend(loose_pieces);
                     }
                     Err(error) if error.is_passing() => outcome = Err(error),
                     Err(error) => return Err(error),
@@ -118,7 +127,9 @@ impl Client {
             match self.ask_once(&finish).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
-                stored => return stored,
+                Ok(model) => {
+                    return Ok(Model { warning: warn_of_islands(&begin.layout, commission.loose_pieces), ..model });
+                }
             }
         }
     }

@@ -8,6 +8,7 @@ use serde_json::json;
 
 use super::{
     Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy,
+    assembly::warn_of_islands,
     upload::{Contents, Reservation},
 };
 use crate::{
@@ -110,8 +111,10 @@ impl Client {
         match read_by {
             ReadBy::Workers => self.store_made(name, layout, &Recipe::Layered(shared), progress).await,
             ReadBy::Client => {
-                let sent = Sent::Layered(Assembly::open(self, shared).await?);
-                self.store(BeginLoad { name: name.into(), layout, gallery: None }, Some(sent), progress).await
+                let assembly = Assembly::open(self, shared.clone()).await?;
+                let begin = BeginLoad { name: name.into(), layout, gallery: None };
+                let model = self.store(begin, Some(Sent::Layered(assembly.clone())), progress).await?;
+                Ok(Model { warning: warn_of_islands(&shared, assembly.take_loose_pieces()), ..model })
             }
         }
     }

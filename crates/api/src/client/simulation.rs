@@ -35,19 +35,20 @@ impl Client {
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and
-    /// of one that is not certified, which is the last.
+    /// of one that is not certified, which is the last. `warn` is told of any warning from a load that this client follows itself.
     pub async fn simulate<E: From<Error>>(
         &self,
         model: &Layered,
         plan: &Plan,
         afterwards: Afterwards,
+        warn: impl FnMut(String),
         hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
         let is_remote = model.read_by == ReadBy::Workers && matches!(self.shared.transport, Transport::Tls { .. });
         if is_remote && !model.summary.times.is_empty() {
             self.follow_simulation(self.start_simulation(model, plan).await?, model, afterwards, hear).await
         } else {
-            self.take_steps(model, plan, afterwards, hear).await
+            self.take_steps(model, plan, afterwards, warn, hear).await
         }
     }
 
@@ -108,9 +109,11 @@ impl Client {
         model: &Layered,
         plan: &Plan,
         afterwards: Afterwards,
+        warn: impl FnMut(String),
         mut hear: impl AsyncFnMut(usize, &Job) -> Result<(), E>,
     ) -> Result<(), E> {
         let (first, steps) = (self.load_first_step(model, plan).await?, model.summary.times.len().max(1));
+        first.warning.clone().into_iter().for_each(warn);
         let mut before: Option<u64> = None;
         for step in 0..steps {
             let mut submission = Submission { model: first.id.to_string(), from_job: before, ..plan.each.clone() };

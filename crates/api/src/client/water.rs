@@ -51,9 +51,15 @@ impl Reader {
         Ok(budget)
     }
 
-    /// A night's budget is read from the store of its stresses, which may hold another night's by now.
+    /// A budget is read from the store of the job's stresses, which may hold another night's by now.
     async fn check_stresses(&self) -> Result<()> {
-        let Some((store, hash)) = self.job.stresses.as_ref().zip(self.job.stresses_hash) else { return Ok(()) };
+        let origin = origin(&self.layout)?;
+        let (store, hash) = match &self.job.stresses {
+            Some(store) => (store, self.job.stresses_hash),
+            // Every read of a sealed store has been checked already.
+            None => (&origin.store, Stresses::hash_at_load(origin).filter(|_| !origin.is_sealed)),
+        };
+        let Some(hash) = hash else { return Ok(()) };
         if Stresses::hash(&self.rows.client.compare_copies(&self.layout, store).await?) != hash {
             return Err(Error::conflict(format!(
                 "the recharge or the wells in {store} have changed since job {} took them; \
@@ -70,7 +76,7 @@ impl Reader {
         let (pinned, job) = (self.rows.pinned().blob(block).hash, self.job.id);
         let budget = move |window: Window| {
             let vectors = Slab::<f64>::from_bytes(heads).zip(Slab::<f64>::from_bytes(rhs));
-            let (rows, _) = window.stored()?;
+            let rows = window.stored()?.rows;
             let (heads, rhs) = vectors.filter(|_| Hash::of(&rows) == pinned).ok_or_else(|| {
                 Error::conflict(format!(
                     "job {job} has other coefficients than its store: they were edited, or it has changed"

@@ -25,6 +25,9 @@ pub struct Model {
     pub rhs_hash: Hash,
     /// Proved for the first job that asked for `max_error`. Every later job has an error bound at no cost.
     pub amplification: Option<Amplification>,
+    /// Only in the answer to a load: what the user should know before trusting a result.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub warning: Option<String>,
 }
 
 /// No unknown's error exceeds `factor` times the largest `|rᵢ / aᵢᵢ|`, or times `‖r‖₁` if the proof is by columns.
@@ -95,6 +98,7 @@ impl From<&ModelRecord> for Model {
             matrix_hash: record.rows.hash,
             rhs_hash: record.rhs.hash,
             amplification: record.amplification.map(Into::into),
+            warning: None,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
-use freewheel_model::{BlockId, Edit, Forcing, Hash, Layout, TimeStep};
+use freewheel_model::{BlockId, Edit, Forcing, Hash, Layout, TimeStep, groundwater::LoosePiece};
 use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -99,6 +99,17 @@ pub struct Making {
     pub datasets: Vec<u64>,
     pub blocks: Vec<(BlockId, Option<WorkerId>)>,
 }
+
+/// A worker's answer to a [`Making`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Made {
+    /// By block, and then by dataset.
+    pub hashes: Vec<Vec<Hash>>,
+    pub loose_pieces: LoosePieces,
+}
+
+/// For each block that was assembled from a layered model: its groups of cells that touch no boundary.
+pub type LoosePieces = BTreeMap<BlockId, Vec<LoosePiece>>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]

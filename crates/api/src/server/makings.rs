@@ -15,23 +15,23 @@ use super::{Gateway, Routes, Worker};
 use crate::{
     Client, Error, Reader, Result, blocking,
     client::Assembly,
-    json::{Forced, Making, Pinned, Recipe},
+    json::{Forced, LoosePieces, Made, Making, Pinned, Recipe},
 };
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(make))
 }
 
-/// Makes and stores some blocks of reserved datasets. Answers with their hashes, by block and then by dataset.
+/// Makes and stores some blocks of reserved datasets. Answers with their `hashes`, by block and then by dataset.
 #[utoipa::path(post, path = "/v1/makings", tag = "transfer",
-    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Vec<Vec<String>>)))]
+    request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
 async fn make(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
     Json(Making { recipe, datasets, blocks }): Json<Making>,
-) -> Result<Json<Vec<Vec<Hash>>>> {
+) -> Result<Json<Made>> {
     let batch = Batch { gateway: &gateway, datasets, blocks };
-    match recipe {
+    let made = match recipe {
         Recipe::Model { model, edits, step } => {
             let edited = Edited::open(&gateway, model, edits, step).await?;
             batch.each(&edited.layout, |block| edited.clone().model(block)).await
@@ -62,11 +62,13 @@ async fn make(
                     let _turn = turn.lock().await;
                     assembly.clone().block(block).await.map(Vec::from)
                 };
-                batch.each(&layout, &in_turn).await
+                let made = batch.each(&layout, &in_turn).await?;
+                Ok(Made { loose_pieces: assembly.take_loose_pieces(), ..made })
             };
             make.await.map_err(|error| gateway.locate_in(&layout, error))
         }
-    }
+    };
+    made.map(Json)
 }
 
 /// The blocks that one request asks for, each with its mirror.
@@ -82,7 +84,7 @@ impl Batch<'_> {
         &self,
         layout: &Layout,
         make: impl Fn(BlockId) -> F,
-    ) -> Result<Json<Vec<Vec<Hash>>>> {
+    ) -> Result<Made> {
         let one = async |(block, mirror): (BlockId, _)| {
             if block.index() >= layout.blocks.len() {
                 return Err(Error::invalid(format!("the model has no block {block}")));
@@ -92,7 +94,8 @@ impl Batch<'_> {
             try_join_all(Vec::from_iter(made.map(|(&dataset, bytes)| self.save(dataset, block, bytes, mirror)))).await
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
-        stream::iter(blocks).buffered(Gateway::MAKINGS).try_collect().await.map(Json)
+        let hashes = stream::iter(blocks).buffered(Gateway::MAKINGS).try_collect().await?;
+        Ok(Made { hashes, loose_pieces: LoosePieces::new() })
     }
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {

@@ -44,8 +44,6 @@ struct Loaded {
     #[serde(flatten)]
     model: Model,
     load_s: f64,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    warning: Option<String>,
 }
 
 impl Load {
@@ -64,7 +62,9 @@ impl Load {
         let warning = if let Source::Layered(model) = &source { model.summary.warning() } else { None };
         let model = client.load(&name, source, self.input.cut(), &steps.begin("storing")).await?;
         drop(steps);
-        let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64(), warning };
+        model.warning.iter().for_each(display::warn);
+        let model = Model { warning: display::joined(warning.into_iter().chain(model.warning)), ..model };
+        let loaded = Loaded { model, load_s: started.elapsed().as_secs_f64() };
         output.result(&loaded, || {
             let (Model { unknowns, blocks, .. }, took) = (&loaded.model, seconds(loaded.load_s));
             display::done(format!(

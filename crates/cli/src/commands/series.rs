@@ -114,6 +114,7 @@ impl Series {
         }
         let client = embedded(&source, Cut::default(), None)?;
         let model = client.load("system", source, Cut::default(), &steps.begin("cutting")).await?;
+        model.warning.iter().for_each(|warning| steps.aside(|| display::warn(warning)));
         Ok((client, Submission { model: model.name, ..usual }))
     }
 }

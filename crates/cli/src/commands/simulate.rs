@@ -1,6 +1,6 @@
 //! Solving a layered groundwater model in Zarr, and following those that a cluster is solving.
 
-use std::{mem::ManuallyDrop, path::PathBuf};
+use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
     Cut, Layered, Progress, ReadBy, Source,
@@ -93,7 +93,7 @@ impl Simulate {
             None => embedded(&Source::Layered(model.clone()), Cut::default(), None)?,
         };
 
-        let (times, warning) = (&model.summary.times, model.summary.warning());
+        let (times, warnings) = (&model.summary.times, RefCell::new(Vec::from_iter(model.summary.warning())));
         let every = |every: u32| (every - 1..times.len() as u32).step_by(every as usize).collect();
         let plan = Plan {
             each: usual,
@@ -111,6 +111,7 @@ impl Simulate {
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
         let hear = async |step: usize, job: &Job| {
             let time = times.get(step).copied();
+            let warning = display::joined(warnings.borrow().clone());
             let mut state = State { time, job, budget: None, out: None, warning: warning.as_deref() };
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
@@ -126,7 +127,11 @@ impl Simulate {
             steps.aside(|| output.result(&state, text));
             Ok::<_, Failure>(())
         };
-        client.simulate(&model, &plan, self.keeping.afterwards(self.here), hear).await?;
+        let warn = |warning: String| {
+            steps.aside(|| display::warn(&warning));
+            warnings.borrow_mut().push(warning);
+        };
+        client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, hear).await?;
         Ok(exit)
     }
 }

@@ -59,8 +59,9 @@ impl Solve {
 
         let client = embedded(&source, cut, self.workers)?;
         let solve = async {
-            client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
+            let model = client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
             drop(steps);
+            model.warning.into_iter().for_each(display::warn);
             let loaded_s = started.elapsed().as_secs_f64();
             let mut follower = Follower::new(Output { json: output.json && self.live });
             let live = self.live || follower.wants_estimates();

@@ -54,6 +54,11 @@ pub fn warn(text: impl Display) {
     writeln!(stderr(), "{} {text}", style("warning:").for_stderr().yellow().bold()).ok();
 }
 
+/// Several warnings as one, for a field of JSON.
+pub fn joined(warnings: impl IntoIterator<Item = String>) -> Option<String> {
+    warnings.into_iter().reduce(|all, next| format!("{all}. Also, {next}"))
+}
+
 pub fn done(text: impl Display) -> String {
     format!("{} {text}\n", style("✓").green().bold())
 }

@@ -12,6 +12,7 @@ mod balance;
 mod budget;
 mod ground;
 mod reservoirs;
+mod islands;
 mod stress;
 mod unstructured;
 
@@ -19,6 +20,7 @@ pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
 pub use reservoirs::Reservoirs;
+pub use islands::{IslandSearch, LoosePiece};
 pub use stress::{Reservoir, Storage, Stress};
 pub use unstructured::{Account, Connection, Unstructured};
 

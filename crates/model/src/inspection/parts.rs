@@ -46,6 +46,12 @@ impl Forest {
         Self((0..members).collect())
     }
 
+    /// Returns a new member, in a set of its own.
+    pub fn add(&mut self) -> usize {
+        self.0.push(self.0.len());
+        self.0.len() - 1
+    }
+
     pub fn root(&mut self, mut member: usize) -> usize {
         while self.0[member] != member {
             self.0[member] = self.0[self.0[member]];
