@@ -311,6 +311,8 @@ pub struct Location {
     pub copies: Vec<(Hash, Contact)>,
     /// No sound copy is left, not even on a worker that is down.
     pub is_lost: bool,
+    /// Its only copies are on sick disks, which may never give them back. Whoever is uploading it should send it again.
+    pub is_stuck: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

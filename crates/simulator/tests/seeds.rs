@@ -104,3 +104,9 @@ fn the_seeds_that_once_found_bugs_are_clean() {
 fn a_worker_is_not_released_before_the_archive_has_been_seen_with_it() {
     simulate_switches(8060013).unwrap_or_else(|breach| panic!("{breach}"));
 }
+
+/// A disk hangs just after it has synced a new block, whose offer to its mirror was lost.
+#[test]
+fn a_block_whose_only_copy_is_on_a_disk_that_hangs_is_made_again() {
+    simulate_sickness(9160101).unwrap_or_else(|breach| panic!("{breach}"));
+}

@@ -58,8 +58,7 @@ impl<'a, const N: usize> Commission<'a, N> {
         let mut places = try_join_all(self.datasets.map(|dataset| self.reservation.places(dataset))).await?;
         self.homes.go_round_failures(&mut places[0])?;
         let is_held = |block: BlockId| {
-            let holds =
-                |(places, hash): (&Vec<Place>, _)| places[block.index()].copies.iter().any(|it| it.hash == hash);
+            let holds = |(places, hash): (&Vec<Place>, _)| places[block.index()].has(hash);
             self.made.get(&block).is_some_and(|hashes| places.iter().zip(hashes.iter().copied()).all(holds))
         };
         let (mut batches, mut left) = (BTreeMap::<_, Vec<_>>::new(), 0);

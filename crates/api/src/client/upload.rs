@@ -94,10 +94,7 @@ impl Parcel<'_> {
     async fn round(&mut self, progress: &Progress) -> Result<()> {
         let mut places = self.reservation.places(self.dataset).await?;
         self.homes.go_round_failures(&mut places)?;
-        places.retain(|place| {
-            let sent = self.sent.get(&BlockId(place.block));
-            !place.copies.iter().any(|copy| Some(&copy.hash) == sent)
-        });
+        places.retain(|place| self.sent.get(&BlockId(place.block)).is_none_or(|&sent| !place.has(sent)));
         // Neighbouring blocks share a home and a site, so taking them in order would keep only a few workers busy.
         places.sort_by_key(|place| place.block.reverse_bits());
         let mut sent = Vec::new();

@@ -144,6 +144,8 @@ pub struct Place {
     pub copies: Vec<Holder>,
     /// No sound copy is left, not even on a worker that is down.
     pub lost: bool,
+    /// Its only copies are on sick disks, which may never give them back. Whoever is uploading it should send it again.
+    pub stuck: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -240,6 +242,13 @@ impl Recipe {
     }
 }
 
+impl Place {
+    /// Whether the cluster has these bytes where it can copy them from.
+    pub(crate) fn has(&self, hash: Hash) -> bool {
+        !self.stuck && self.copies.iter().any(|copy| copy.hash == hash)
+    }
+}
+
 impl Pinned {
     pub(crate) fn blob(&self, block: BlockId) -> BlobName {
         BlobName { dataset: DatasetId(self.dataset), block, hash: self.blocks[block.index()] }
@@ -253,8 +262,15 @@ impl From<Pinned> for Upload {
 }
 
 impl From<Location> for Place {
-    fn from(Location { block, home, mirror, copies, is_lost }: Location) -> Self {
+    fn from(Location { block, home, mirror, copies, is_lost, is_stuck }: Location) -> Self {
         let copies = copies.into_iter().map(|(hash, holder)| Holder { hash, machine: holder.machine, api: holder.api });
-        Self { block: block.0, home: home.map(|home| home.api), mirror, copies: copies.collect(), lost: is_lost }
+        Self {
+            block: block.0,
+            home: home.map(|home| home.api),
+            mirror,
+            copies: copies.collect(),
+            lost: is_lost,
+            stuck: is_stuck,
+        }
     }
 }

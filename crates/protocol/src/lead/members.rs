@@ -92,6 +92,12 @@ impl Members {
         self.aside.get(&id).is_some_and(|ailment| !ailment.is_of_the_disk())
     }
 
+    /// Whether a blob has holders, and all of them are set aside for their disks, so that none may be able to copy it.
+    pub fn are_all_on_sick_disks(&self, holders: impl Iterator<Item = WorkerId>) -> bool {
+        let is_sick = |id| self.aside.get(&id).is_some_and(|ailment| ailment.is_of_the_disk());
+        holders.map(is_sick).reduce(|all, next| all && next).unwrap_or(false)
+    }
+
     pub fn usable_profile(&self, id: WorkerId) -> Option<&Profile> {
         self.alive.get(&id).map(|member| &*member.profile).filter(|profile| !profile.draining)
     }

@@ -50,7 +50,9 @@ impl Lead {
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
                 let Some(name) = self.held_blob(dataset, block, manifest) else {
                     (receipts, all_have_one) = (None, false);
-                    supply(dataset, block, order, place, plan, &mut storage);
+                    if !make(dataset, block, order, place, plan) && order.pinned {
+                        storage.missing.entry(dataset).or_default().push(block);
+                    }
                     continue;
                 };
                 if self.members.machines(self.census.holders(name)).len() >= self.copies {
@@ -62,6 +64,9 @@ impl Lead {
                         plan.copy(name, &self.sources(name), &self.takers_of(name, place, &takers), ROUTINE_COPY);
                     }
                     continue;
+                }
+                if self.members.are_all_on_sick_disks(self.census.holders(name)) {
+                    make(dataset, block, order, place, plan);
                 }
                 receipts = None;
                 storage.short_of_copies += 1;
@@ -162,20 +167,9 @@ impl Lead {
     }
 }
 
-/// A block of which there is no copy is made, if there is a recipe.
-fn supply(
-    dataset: DatasetId,
-    block: BlockId,
-    order: &DatasetOrder,
-    place: &Place,
-    plan: &mut Plan,
-    storage: &mut Storage,
-) {
-    match (order.recipe.clone(), place.home) {
-        (Some(recipe), Some(home)) => {
-            plan.of(home).makes.push(Make { model: order.model, dataset, block, recipe, mirror: place.mirror });
-        }
-        _ if order.pinned => storage.missing.entry(dataset).or_default().push(block),
-        _ => {}
-    }
+/// Has a block made at its home, for want of a copy that can be read. Returns whether it has a recipe and a home.
+fn make(dataset: DatasetId, block: BlockId, order: &DatasetOrder, place: &Place, plan: &mut Plan) -> bool {
+    let Some((recipe, home)) = order.recipe.clone().zip(place.home) else { return false };
+    plan.of(home).makes.push(Make { model: order.model, dataset, block, recipe, mirror: place.mirror });
+    true
 }

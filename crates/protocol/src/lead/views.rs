@@ -58,6 +58,7 @@ impl Lead {
             // Those who are set aside come last. They must be named, since the others may be the next to fall sick.
             let mut copies = self.census.versions(dataset, block).to_vec();
             copies.sort_by_key(|(_, holder)| self.members.aside.contains_key(holder));
+            let is_stuck = self.members.are_all_on_sick_disks(copies.iter().map(|&(_, holder)| holder));
             let copies = copies
                 .into_iter()
                 .filter_map(|(name, holder)| Some((name.hash, self.members.contact(holder)?)))
@@ -72,6 +73,7 @@ impl Lead {
                 mirror,
                 copies,
                 is_lost: is_lost(block),
+                is_stuck,
             }
         });
         Some(locations.collect())

@@ -180,7 +180,8 @@ impl Client {
             for location in locations.into_iter().filter(|location| location.block != Dataset::MANIFEST) {
                 let (block, mirror) = (location.block, location.mirror.map(Node::of));
                 let name = BlobName { dataset, block, hash: manifest[block.index()] };
-                if let Some(home) = location.home.filter(|_| location.copies.iter().all(|copy| copy.0 != name.hash)) {
+                let is_wanted = location.is_stuck || location.copies.iter().all(|copy| copy.0 != name.hash);
+                if let Some(home) = location.home.filter(|_| is_wanted) {
                     self.simulation.world().upload(Node::of(home.worker), name, blobs[block.index()].clone(), mirror);
                 }
             }
