@@ -67,3 +67,19 @@ def test_the_doctor_tells_of_a_detour_and_warns_against_restarting_a_member_that
     assert_finds(cluster, "only through a third worker")
     cluster.etcd.members[2].wipe()
     assert_finds(cluster, "never restart it: use `freewheel etcd --replace`")
+
+
+def test_the_doctor_finds_cuts_and_crawlers_that_no_job_has_met(cluster):
+    if cluster.lab.shortcomings:
+        pytest.skip("only root can cut a path")
+    leads, coordinator = cluster.leads(), cluster.coordinator()
+    pairs = [[it for it in cluster.workers if it.site == site and it not in leads] for site in range(3)]
+    (one, other), (mute, deaf), (crawler, _) = pairs
+    one.isolate(other=other.address)
+    mute.isolate(incoming=False, other=deaf.address)
+    crawler.throttle(20)
+    coordinator.throttle(20)
+    said = doctor(cluster)
+    cuts = re.findall(r"(\S+) \S+ cannot connect to (\S+)", said)
+    assert sorted(map(sorted, cuts)) == sorted(sorted(worker.name for worker in pair) for pair in pairs[:2]), said
+    assert {crawler.name, coordinator.name} <= {*re.findall(r"(\S+) \S+ computes at", said)}, said

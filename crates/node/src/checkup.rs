@@ -1,4 +1,5 @@
-//! What an operator would check by hand on a worker's machine: its disk, its certificate, and each member of etcd.
+//! What an operator would check by hand on a worker's machine: its disk, its processor, its certificate, and its paths
+//! to other workers and to each member of etcd.
 
 use std::{
     io::{self, Write},
@@ -7,9 +8,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tokio::{sync::Mutex, time::timeout_at};
+use tokio::{net::TcpStream, sync::Mutex, task::JoinHandle, time::timeout_at};
 
-use crate::{NodeOptions, etcd};
+use crate::{NodeOptions, etcd, runtime::present_speed};
 
 /// Time enough to issue new certificates.
 const CERTIFICATE_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -21,6 +22,10 @@ static DISK_TURN: Mutex<()> = Mutex::const_new(());
 
 pub struct Checkup {
     pub disk: io::Result<Disk>,
+    /// How fast it can compute just now. It is 0 if even the measurement took too long.
+    pub speed: f64,
+    /// Those of the peers that it was asked about to which it could not connect.
+    pub out_of_reach: Vec<SocketAddr>,
     /// Whether the other workers will still accept this one's certificate in 30 days.
     pub certificate_lasts: bool,
     /// How long a linearizable read takes through each member, connecting included, or why it failed.
@@ -36,24 +41,37 @@ pub struct Disk {
 
 impl Checkup {
     /// Returns within a few seconds, whatever hangs.
-    pub async fn of(options: &NodeOptions) -> Self {
+    pub async fn of(options: &NodeOptions, peers: &[SocketAddr]) -> Self {
         let deadline = tokio::time::Instant::now() + PATIENCE;
         let probe = |&member| (member, tokio::spawn(etcd::time_a_read(options.credentials.clone(), member)));
         let probes: Vec<_> = options.etcd.iter().map(probe).collect();
+        let call = |&peer| (peer, tokio::spawn(async move { TcpStream::connect(peer).await.is_ok() }));
+        let calls: Vec<_> = peers.iter().map(call).collect();
         let folder = options.folder.clone();
         let disk = async {
             let turn = DISK_TURN.lock().await;
             tokio::task::spawn_blocking(move || (examine_disk(&folder), turn).0).await?
         };
         let hung = || io::Error::other(format!("it has not answered for {} s", PATIENCE.as_secs()));
-        let disk = timeout_at(deadline, disk).await.unwrap_or_else(|_| Err(hung()));
-        let mut etcd = Vec::new();
-        for (member, probe) in probes {
-            let read = timeout_at(deadline, probe).await.ok().and_then(Result::ok);
-            etcd.push((member, read.unwrap_or_else(|| Err("timed out".into()))));
+        let (disk, speed) =
+            tokio::join!(timeout_at(deadline, disk), by(deadline, tokio::task::spawn_blocking(present_speed)));
+        let (disk, speed) = (disk.unwrap_or_else(|_| Err(hung())), speed.unwrap_or(0.0));
+        let (mut etcd, mut out_of_reach) = (Vec::new(), Vec::new());
+        for (peer, call) in calls {
+            out_of_reach.extend((by(deadline, call).await != Some(true)).then_some(peer));
         }
-        Self { disk, certificate_lasts: options.credentials.lasts(CERTIFICATE_NOTICE), etcd }
+        for (member, probe) in probes {
+            etcd.push((member, by(deadline, probe).await.unwrap_or_else(|| Err("timed out".into()))));
+        }
+        Self { disk, speed, out_of_reach, certificate_lasts: options.credentials.lasts(CERTIFICATE_NOTICE), etcd }
     }
+}
+
+/// A task's result, if it has one by the deadline. It is not left running after that.
+async fn by<T>(deadline: tokio::time::Instant, mut task: JoinHandle<T>) -> Option<T> {
+    let result = timeout_at(deadline, &mut task).await;
+    task.abort();
+    result.ok()?.ok()
 }
 
 fn examine_disk(folder: &Path) -> io::Result<Disk> {

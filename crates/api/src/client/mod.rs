@@ -53,7 +53,7 @@ use transport::Transport;
 
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Job, JobPage, Loss, Model},
+    json::{Checkup, Cluster, Examination, Job, JobPage, Loss, Model},
     server::{Gateway, router},
 };
 
@@ -130,9 +130,9 @@ impl Client {
         self.ask(Call::get("/v1/losses")).await
     }
 
-    /// Has the worker at this address examine itself. It is asked only once.
-    pub async fn checkup(&self, api: &str) -> Result<Checkup> {
-        self.json_from(api, &Call::get("/v1/checkup")).await
+    /// Has the worker at this address examine itself, and its paths to the workers with these ids. It is asked only once.
+    pub async fn checkup(&self, api: &str, peers: &[String]) -> Result<Checkup> {
+        self.json_from(api, &Call::get("/v1/checkup").query(Examination { peers: peers.join(",") })).await
     }
 
     pub async fn models(&self) -> Result<Vec<Model>> {

@@ -3,7 +3,15 @@
 use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Examination {
+    /// The ids of other workers to which it should try to connect, with commas between.
+    #[serde(default)]
+    pub peers: String,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Checkup {
@@ -15,6 +23,10 @@ pub struct Checkup {
     pub disk: Option<Disk>,
     /// Why nothing can be written to its data folder.
     pub disk_trouble: Option<String>,
+    /// How fast it can compute just now. Only ratios between workers mean anything.
+    pub speed: f64,
+    /// Those of the `peers` to which it could not connect.
+    pub out_of_reach: Vec<String>,
     /// The members that it was told of, the nearest first.
     pub etcd: Vec<EtcdMember>,
 }
@@ -36,7 +48,9 @@ pub struct EtcdMember {
 }
 
 impl From<freewheel_node::Checkup> for Checkup {
-    fn from(freewheel_node::Checkup { disk, certificate_lasts, etcd }: freewheel_node::Checkup) -> Self {
+    fn from(
+        freewheel_node::Checkup { disk, speed, out_of_reach, certificate_lasts, etcd }: freewheel_node::Checkup,
+    ) -> Self {
         let members = etcd.into_iter().map(|(address, read)| EtcdMember {
             address: address.to_string(),
             read_s: read.as_ref().ok().map(|took| took.as_secs_f64()),
@@ -52,6 +66,8 @@ impl From<freewheel_node::Checkup> for Checkup {
                 total_bytes: disk.total_bytes,
                 sync_s: disk.sync.as_secs_f64(),
             }),
+            speed,
+            out_of_reach: out_of_reach.iter().map(ToString::to_string).collect(),
             etcd: members.collect(),
         }
     }

@@ -15,7 +15,7 @@ mod simulation;
 mod submission;
 mod transfer;
 
-pub use checkup::{Checkup, Disk, EtcdMember};
+pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub use freewheel_model::groundwater::Budget;
 pub use inspection::{Dominance, Finding, Inspection};

@@ -1,10 +1,10 @@
 //! Routes about the cluster, and about the worker that answers.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use axum::{
     Extension, Json,
-    extract::{Path, State},
+    extract::{Path, Query, State},
 };
 use freewheel_node::NodeOptions;
 use freewheel_protocol::{Reply, Request, SiteView, WorkerId};
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Error, Result,
-    json::{Checkup, Cluster, Link, Loss},
+    json::{Checkup, Cluster, Examination, Link, Loss},
 };
 
 /// A site that takes longer is shown without its workers.
@@ -80,10 +80,14 @@ async fn health() -> Json<&'static str> {
     Json("running")
 }
 
-/// This worker's examination of its disk, its certificate and each member of etcd.
-#[utoipa::path(get, path = "/v1/checkup", tag = "cluster", responses((status = 200, body = Checkup)))]
-async fn checkup(Extension(options): Extension<Arc<NodeOptions>>) -> Json<Checkup> {
-    Json(freewheel_node::Checkup::of(&options).await.into())
+/// This worker's examination of its disk, its processor, its certificate, and its paths to etcd and to other workers.
+#[utoipa::path(get, path = "/v1/checkup", tag = "cluster", params(Examination), responses((status = 200, body = Checkup)))]
+async fn checkup(
+    Extension(options): Extension<Arc<NodeOptions>>,
+    Query(Examination { peers }): Query<Examination>,
+) -> Result<Json<Checkup>> {
+    let peers = peers.split_terminator(',').map(address_of_worker).collect::<Result<Vec<_>>>()?;
+    Ok(Json(freewheel_node::Checkup::of(&options, &peers).await.into()))
 }
 
 /// Has this worker hand over its work and data, and then exit.
@@ -104,8 +108,11 @@ async fn drain(State(gateway): Worker) -> Result<Json<()>> {
 #[utoipa::path(delete, path = "/v1/workers/{worker}", tag = "cluster", params(("worker" = String, Path)),
     responses((status = 200, description = "Forgotten")))]
 async fn forget(State(gateway): Worker, Path(id): Path<String>) -> Result<Json<()>> {
-    let id = id.parse().map_err(|_| Error::invalid(format!("{id:?} is not a worker's address")))?;
-    Ok(Json(gateway.handle.forget(WorkerId(id)).await?))
+    Ok(Json(gateway.handle.forget(WorkerId(address_of_worker(&id)?)).await?))
+}
+
+fn address_of_worker(id: &str) -> Result<SocketAddr> {
+    id.parse().map_err(|_| Error::invalid(format!("{id:?} is not a worker's address")))
 }
 
 /// This description.

@@ -24,3 +24,4 @@ pub use handle::Handle;
 pub use huge_pages::try_huge_pages;
 pub use memory::tune_allocator;
 pub use scheduling::wake_promptly;
+pub(crate) use speed::present_speed;

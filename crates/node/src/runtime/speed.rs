@@ -107,6 +107,17 @@ pub fn probe(mut interrupted: impl FnMut() -> bool) -> Option<f64> {
     Some(stopwatch.share())
 }
 
+/// How fast this process can compute just now. It keeps this thread busy for a while, and for longer if the answer is poor.
+pub fn present_speed() -> f64 {
+    let mut share: f64 = 0.0;
+    for _ in 0..2 * READINGS {
+        if share * NOTABLE_RATIO < 1.0 {
+            share = share.max(probe(|| false).expect("nothing interrupts it"));
+        }
+    }
+    rate() * share
+}
+
 /// Billions of multiplications for each second that this thread is given a processor, from a glance at it.
 pub fn rate() -> f64 {
     let kernel = Kernel::new();

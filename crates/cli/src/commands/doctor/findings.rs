@@ -32,6 +32,7 @@ pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], 
     let versions = Vec::from_iter(BTreeSet::from_iter(examined.iter().map(|(_, it)| it.version.as_str())));
     problems.extend((versions.len() > 1).then(|| "the workers' versions differ; run one everywhere".into()));
     problems.extend(cluster.iter().flat_map(ailing_workers));
+    problems.extend(crawling_workers(examined));
     problems.extend(cluster.as_ref().err().map(|error| format!("no coordinator answers ({error}); see to etcd first")));
     let summary = match examined.len() {
         0 => "none answers".into(),
@@ -40,14 +41,20 @@ pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], 
     Finding::new("workers", summary, problems)
 }
 
-fn ailing_workers(cluster: &Cluster) -> Vec<String> {
-    let mut speeds = Vec::from_iter(cluster.workers.iter().filter(|worker| worker.alive).map(|worker| worker.speed));
+fn crawling_workers(examined: &[Examined]) -> impl Iterator<Item = String> {
+    let mut speeds = Vec::from_iter(examined.iter().map(|(_, checkup)| checkup.speed));
     speeds.sort_by(f64::total_cmp);
     let brisk_speed = speeds.get(speeds.len() * 3 / 4).copied().unwrap_or(0.0);
+    examined.iter().filter(move |(_, checkup)| CRAWLING * checkup.speed < brisk_speed).map(move |(name, checkup)| {
+        let percent = 100.0 * checkup.speed / brisk_speed;
+        format!("{name} computes at {percent:.0}% of the usual speed; see to its machine, or drain it")
+    })
+}
+
+fn ailing_workers(cluster: &Cluster) -> Vec<String> {
     // A whole site that is out of reach is one problem, and not one for each worker.
     let is_in_reach = |worker: &&Worker| cluster.sites.iter().all(|site| site.name != worker.site || site.reachable);
     let ailment = |worker: &Worker| {
-        let slowness = brisk_speed / worker.speed;
         let what = match worker {
             Worker { alive: false, draining: true, .. } => return None,
             Worker { alive: false, .. } => {
@@ -57,9 +64,6 @@ fn ailing_workers(cluster: &Cluster) -> Vec<String> {
                 format!("is set aside, since {why}; see to its machine, or drain it")
             }
             Worker { trouble: Some(trouble), .. } => format!("is in trouble: {trouble}"),
-            _ if slowness > CRAWLING => {
-                format!("is {slowness:.0} times slower than most; see to its machine, or drain it")
-            }
             _ => return None,
         };
         Some(format!("{} {what}", name_of(worker)))
@@ -116,15 +120,22 @@ pub fn etcd(examined: &[Examined]) -> Finding {
     Finding::new("etcd", summary, members.iter().filter_map(problem).collect())
 }
 
-pub fn links(cluster: &Cluster) -> Finding {
+pub fn links(cluster: &Cluster, examined: &[Examined]) -> Finding {
     let cut_off = cluster.sites.iter().filter(|site| !site.reachable);
     let cut_off = cut_off.map(|site| {
         let name = &site.name;
         format!("{name} is out of reach; bring it back, or else load its models again and `freewheel forget {name}`")
     });
+    let named = |id: &String| cluster.workers.iter().find(|other| other.id == *id).map_or(id.clone(), name_of);
+    // A worker that answers nobody is a problem of its own.
+    let answering = BTreeSet::from_iter(examined.iter().map(|(name, _)| name));
+    let cuts = examined.iter().flat_map(|(name, checkup)| {
+        let peers = checkup.out_of_reach.iter().map(named).filter(|peer| answering.contains(peer));
+        peers.map(move |peer| format!("{name} cannot connect to {peer}; mend the network between them"))
+    });
     let detours = cluster.workers.iter().filter(|worker| worker.alive).flat_map(|worker| {
         worker.detours.iter().map(|peer| {
-            let peer = cluster.workers.iter().find(|other| other.id == *peer).map_or(peer.clone(), name_of);
+            let peer = named(peer);
             format!("{} reaches {peer} only through a third worker; mend the network between them", name_of(worker))
         })
     });
@@ -136,7 +147,7 @@ pub fn links(cluster: &Cluster) -> Finding {
         }
         None => many(cluster.sites.len() as u64, "site"),
     };
-    Finding::new("links", summary, cut_off.chain(detours).chain(slow).collect())
+    Finding::new("links", summary, cut_off.chain(cuts).chain(detours).chain(slow).collect())
 }
 
 pub fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Finding {

@@ -1,4 +1,4 @@
-//! Checking a cluster from the outside: every worker, its disk and certificate, etcd, the links, and the copies.
+//! Checking a cluster from the outside: every worker, its disk, processor and certificate, etcd, the links, and the copies.
 //!
 //! It is asked when something hangs, so it waits for nothing beyond a deadline. What has not answered by then is a finding.
 
@@ -7,7 +7,10 @@ mod findings;
 use std::time::{Duration, SystemTime};
 
 use findings::{Examined, Finding};
-use freewheel_api::{Client, Error, json::JobPage};
+use freewheel_api::{
+    Client, Error,
+    json::{Cluster, JobPage, Worker},
+};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, timeout_at};
 
@@ -21,9 +24,11 @@ use crate::{
 const FIRST_DEADLINE: Duration = Duration::from_millis(4500);
 const LAST_DEADLINE: Duration = Duration::from_secs(9);
 const WORKERS_AT_ONCE: usize = 256;
+/// Each worker tries its paths to so many others of its site. Up to twice that size, every pair of a site is tried.
+const MATES_TRIED: usize = 64;
 const MOST_CLOCK_ERROR_S: f64 = 60.0;
 
-/// Check the workers, their disks and certificates, etcd, the links and the copies
+/// Check the workers, their disks, processors and certificates, etcd, the links and the copies
 #[derive(clap::Args)]
 #[command(after_help = "\
 Examples:
@@ -54,25 +59,54 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
         cluster => cluster,
     };
     // With no coordinator to name the workers, those that we were told of may show why there is none.
-    let named_apis: Vec<_> = match &cluster {
-        Ok(cluster) => {
-            cluster.workers.iter().filter(|it| it.alive).map(|it| (findings::name_of(it), it.api.clone())).collect()
-        }
-        Err(_) => client.endpoints().iter().map(|api| (api.clone(), api.clone())).collect(),
+    let patients = match &cluster {
+        Ok(cluster) => patients(cluster),
+        Err(_) => client
+            .endpoints()
+            .iter()
+            .map(|api| Patient { name: api.clone(), api: api.clone(), peers: Vec::new() })
+            .collect(),
     };
     let deadline = started + LAST_DEADLINE;
     let of_the_whole = async {
         let (cluster, unended) = (cluster.as_ref().ok()?, JobPage { unended: Some(true), ..JobPage::default() });
         let (losses, jobs) = tokio::join!(by(deadline, client.losses()), by(deadline, client.jobs(unended)));
-        Some([findings::links(cluster), findings::copies(cluster, losses), findings::jobs(jobs)])
+        Some([findings::copies(cluster, losses), findings::jobs(jobs)])
     };
-    let ((examined, problems), of_the_whole) = tokio::join!(check_up(client, named_apis, deadline), of_the_whole);
+    let ((examined, problems), of_the_whole) = tokio::join!(check_up(client, patients, deadline), of_the_whole);
     let mut all = vec![findings::workers(&cluster, &examined, problems)];
     if !examined.is_empty() {
         all.extend([findings::certificates(&examined), findings::disks(&examined), findings::etcd(&examined)]);
     }
+    all.extend(cluster.iter().map(|cluster| findings::links(cluster, &examined)));
     all.extend(of_the_whole.into_iter().flatten());
     Ok(all)
+}
+
+/// A worker that is to examine itself, and the ids of those to which it should try its paths.
+struct Patient {
+    name: String,
+    api: String,
+    peers: Vec<String>,
+}
+
+/// A cut between two workers shows otherwise only while a job gives them something to say to each other.
+fn patients(cluster: &Cluster) -> Vec<Patient> {
+    let (leads, mut patients) = (Vec::from_iter(cluster.sites.iter().map(|site| &site.lead)), Vec::new());
+    let mut workers = Vec::from_iter(cluster.workers.iter().filter(|worker| worker.alive));
+    workers.sort_by_key(|worker| &worker.site);
+    for site in workers.chunk_by(|one, other| one.site == other.site) {
+        for (at, worker @ Worker { id, api, .. }) in site.iter().copied().enumerate() {
+            let mates = site.iter().cycle().skip(at + 1).take(MATES_TRIED.min(site.len() / 2)).map(|mate| &mate.id);
+            let far = leads.iter().copied().filter(|&lead| lead != id && leads.contains(&id));
+            patients.push(Patient {
+                name: findings::name_of(worker),
+                api: api.clone(),
+                peers: mates.chain(far).cloned().collect(),
+            });
+        }
+    }
+    patients
 }
 
 async fn by<T>(deadline: Instant, answer: impl Future<Output = freewheel_api::Result<T>>) -> freewheel_api::Result<T> {
@@ -80,13 +114,9 @@ async fn by<T>(deadline: Instant, answer: impl Future<Output = freewheel_api::Re
 }
 
 /// Has each worker examine itself. Also returns the problems that only we can see: no answer, or a wrong clock.
-async fn check_up(
-    client: &Client,
-    named_apis: Vec<(String, String)>,
-    deadline: Instant,
-) -> (Vec<Examined>, Vec<String>) {
-    let checkups =
-        stream::iter(named_apis).map(async |(name, api)| (name, by(deadline, client.checkup(&api)).await, clock_s()));
+async fn check_up(client: &Client, patients: Vec<Patient>, deadline: Instant) -> (Vec<Examined>, Vec<String>) {
+    let checkups = stream::iter(patients)
+        .map(async |Patient { name, api, peers }| (name, by(deadline, client.checkup(&api, &peers)).await, clock_s()));
     let (mut examined, mut problems) = (Vec::new(), Vec::new());
     for (name, checkup, our_clock_s) in checkups.buffer_unordered(WORKERS_AT_ONCE).collect::<Vec<_>>().await {
         match checkup {
