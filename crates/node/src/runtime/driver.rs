@@ -115,7 +115,7 @@ impl Driver {
                 self.carry_out(output);
             }
             self.speedometer.iter_mut().for_each(|meter| meter.poll(&self.compute));
-            self.surveyor.iter_mut().for_each(Surveyor::poll);
+            self.surveyor.iter_mut().for_each(|surveyor| surveyor.poll(self.worker.load_bytes()));
             self.wait().await;
             // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
             tokio::task::yield_now().await;

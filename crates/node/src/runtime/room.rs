@@ -21,7 +21,7 @@ use super::{
 use crate::{Result, error::Context};
 
 const NOTE: &str = "growth.json";
-const NOTE_BYTES: usize = 100;
+const NOTE_BYTES: usize = 128;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// Free space changes all the time, and each change that is told makes the lead plan again.
@@ -45,8 +45,12 @@ impl Surveyor {
             let (growth, folder) = (growth.clone(), folder.clone());
             move || {
                 let learnt = growth.limit(started.elapsed());
-                let memory = limits::memory(given).into_iter().chain(learnt.map(|(_, room)| limits::own_pool(room)));
-                Room { memory: memory.collect(), disk: limits::disk(&folder), killed_at_bytes: learnt.map(|it| it.0) }
+                let memory = limits::memory(given).into_iter().chain(learnt.map(|it| limits::own_pool(it.load_bytes)));
+                Room {
+                    memory: memory.collect(),
+                    disk: limits::disk(&folder),
+                    killed_at_bytes: learnt.map(|it| it.killed_at_bytes),
+                }
             }
         };
         let told = survey();
@@ -56,13 +60,13 @@ impl Surveyor {
         Ok(Self { started, sampled_at: Duration::ZERO, growth, note: None, notes })
     }
 
-    /// Call it often while the worker is busy.
-    pub fn poll(&mut self) {
+    /// Call it often while the worker is busy, with the memory that its work is expected to take.
+    pub fn poll(&mut self, load_bytes: u64) {
         let now = self.started.elapsed();
         if now >= self.sampled_at + SAMPLE_INTERVAL
             && let Some(bytes) = limits::resident_bytes()
         {
-            let note = self.growth.observe(now, bytes);
+            let note = self.growth.observe(now, bytes, load_bytes);
             self.sampled_at = now;
             if self.note.replace(note) != Some(note) {
                 self.notes.send(note).ok();

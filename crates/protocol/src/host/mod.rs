@@ -130,6 +130,10 @@ impl Host {
         self.troupes.values().filter(|troupe| troupe.work.running)
     }
 
+    pub fn load_bytes(&self) -> u64 {
+        self.briefing.load_bytes
+    }
+
     pub fn is_making(&self) -> bool {
         !self.briefing.makes.is_empty()
     }

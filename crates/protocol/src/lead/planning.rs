@@ -21,6 +21,9 @@ impl Lead {
         let mut plan = Plan::new(now, std::mem::take(&mut self.requests));
         self.direct(&orders, post, &mut plan);
         self.lately_lost = None;
+        if orders.works().any(|work| work.running) {
+            self.casts.values().flat_map(Cast::memory).for_each(|(host, bytes)| plan.of(host).load_bytes += bytes);
+        }
         self.warm(&orders, &mut plan);
         self.planned = Some(orders.clone());
         self.reduce(post);
@@ -91,5 +94,6 @@ impl Lead {
         for (block, home) in homes.filter(|(_, home)| needs.contains_key(home)) {
             plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);
         }
+        needs.into_iter().for_each(|(home, need)| plan.of(home).load_bytes = need);
     }
 }

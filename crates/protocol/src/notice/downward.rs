@@ -204,6 +204,8 @@ pub(crate) struct Briefing {
     pub live: Arc<Live>,
     pub tracks: BTreeMap<TrackId, Assignment>,
     pub warm: Option<Warm>,
+    /// The [footprint](crate::footprint) of all its units, while any job runs or it is to keep blocks warm. Otherwise 0.
+    pub load_bytes: u64,
     pub makes: Vec<Make>,
     pub copies: Vec<(BlobName, WorkerId)>,
     /// Manifests to store as blobs.

@@ -114,6 +114,12 @@ impl Worker {
         running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
     }
 
+    /// How much memory its lead expects its present work to take.
+    pub fn load_bytes(&self) -> u64 {
+        let Stage::Running(running) = &self.0 else { return 0 };
+        running.host.load_bytes()
+    }
+
     /// The unit that the outstanding [`Output::Compute`] is for.
     pub fn unit_computing(&self) -> Option<UnitId> {
         match &self.0 {
