@@ -4,7 +4,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Intake, Stored, Stresses, Window};
-use freewheel_model::{BlockId, Forcing, Layout, Origin, Slab, groundwater::{LoosePiece, Reservoirs}};
+use freewheel_model::{
+    BlockId, Forcing, Layout, Origin, Slab,
+    groundwater::{LoosePiece, Reservoirs},
+};
 
 use super::{Client, Reader};
 use crate::{

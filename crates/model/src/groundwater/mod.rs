@@ -11,16 +11,16 @@
 mod balance;
 mod budget;
 mod ground;
-mod reservoirs;
 mod islands;
+mod reservoirs;
 mod stress;
 mod unstructured;
 
 pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
 pub use ground::{Cell, Direction, Face, Formulation};
-pub use reservoirs::Reservoirs;
 pub use islands::{IslandSearch, LoosePiece};
+pub use reservoirs::Reservoirs;
 pub use stress::{Reservoir, Storage, Stress};
 pub use unstructured::{Account, Connection, Unstructured};
 
