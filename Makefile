@@ -4,10 +4,14 @@ PYTHON := .venv/bin/python
 TARGET := $(abspath $(or $(CARGO_TARGET_DIR),target))
 export PATH := $(PATH):/usr/sbin:$(CURDIR)/.tools/usr/bin
 
-.PHONY: build demo test lint compile test-rust test-processes simulate cc python tools clean
+.PHONY: build wheel demo test lint compile test-rust test-processes simulate cc python tools clean
 
 build: cc
-	cargo build --release --quiet --bins
+	cargo build --release --quiet
+
+# One file in dist/, with the package, the command and the C library. It installs where there is no Rust.
+wheel: cc python
+	PATH=$(CURDIR)/.venv/bin:$$PATH $(PYTHON) -m pip wheel --quiet --no-deps --no-build-isolation --wheel-dir dist .
 
 # Solves a basin on a small three-site cluster, with a live display, and prints the certificate.
 demo: build tools python
@@ -35,7 +39,7 @@ test-rust: compile tools
 
 # They mostly wait for timeouts, so one runs on every five cores. They use copies of the programs, which one rebuilds.
 test-processes: compile tools python
-	install -D -t $(TARGET)/tested $(TARGET)/release/freewheel $(TARGET)/release/freewheel-links
+	install -D -t $(TARGET)/tested $(addprefix $(TARGET)/release/,freewheel freewheel-links libfreewheel.so)
 	FREEWHEEL_PROGRAMS=$(TARGET)/tested $(PYTHON) -m pytest --numprocesses $$(($$(nproc) / 5)) --dist loadfile
 
 # The long forms of what `test` runs a slice of: about two hours of one core.

@@ -68,6 +68,8 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [transport.md](transport.md), [storage.md](storage.md), [runtime.md](runtime.md) | Sockets, disks, memory and threads |
 | [etcd-and-libraries.md](etcd-and-libraries.md) | What we depend on |
 | [api-and-client.md](api-and-client.md), [python-package.md](python-package.md) | What people touch |
+| [library.md](library.md) | The solver object: when to factorise, when to set up again, and one library for every language |
+| [under-modflow.md](under-modflow.md) | Taking the place of MODFLOW's linear solver |
 | [nights.md](nights.md) | Another night's recharge and wells, without the aquifer |
 | [simulations.md](simulations.md) | Time steps that outlive their client, and cost a right-hand side each |
 | [sealing.md](sealing.md) | Telling a lost chunk of Zarr from an empty one, and a stale copy from a true one |

@@ -1,5 +1,7 @@
 # Python: a package that drives the command
 
+Small systems are now solved [in the process](library.md), and the rest of this page still holds for the others.
+
 Figures are from a shared 32-core virtual machine at a load of about 60, with the solver held to six workers.
 
 ## An extension module, or the real binary

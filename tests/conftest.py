@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 
 import freewheel
-from lab.build import ROOT, program
+from lab.build import ROOT, program, tool
 from local_cluster import LocalCluster
 
 
@@ -28,6 +28,14 @@ def shared():
     if not folder.is_dir():
         pytest.skip(f"{folder} is absent; set FREEWHEEL_SHARED to test against it")
     return folder
+
+
+@pytest.fixture
+def libmf6(monkeypatch):
+    """A real MODFLOW 6: `mf6` on the path, and its library beside it, where the command looks for it."""
+    if not (found := tool("mf6")) or not Path(found).with_name("libmf6.so").exists():
+        pytest.skip("MODFLOW 6 and its libmf6.so are missing, and could not be installed")
+    monkeypatch.delenv("FREEWHEEL_LIBMF6", raising=False)
 
 
 @pytest.fixture(scope="module")

@@ -67,7 +67,7 @@ def test_a_dataset_gives_the_heads_and_budget_of_the_same_model_in_modflows_term
     walls = [((0, 2, 3), (0, 2, 4), 1e-3), ((1, 2, 3), (1, 2, 4), 1e-3), ((1, 3, 4), (1, 4, 4), 0.0)]
     mf6.ModflowGwfhfb(flow, stress_period_data=walls)
 
-    result, expected = layered.solve(valley), modflow.run(simulation)
+    result, expected = layered.solve(valley), modflow.solve(simulation)
     assert result["head"].values == pytest.approx(expected.heads, abs=1e-6, nan_ok=True)
     assert result.inflow.sel(boundary="recharge") == pytest.approx(2e-3 * 5000 * 42)
     assert set(result.boundary.values) == set(expected.budget)

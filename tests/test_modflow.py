@@ -43,7 +43,7 @@ def at(column, *values):
 
 
 def heads(simulation, **options):
-    return modflow.run(simulation.sim_path, **options).heads.ravel()
+    return modflow.solve(simulation.sim_path, **options).heads.ravel()
 
 
 # Freyberg's closure is 1e-8 between iterations, which leaves MODFLOW's heads 5.1e-8 from the exact solution
@@ -51,7 +51,7 @@ def heads(simulation, **options):
 @pytest.mark.parametrize(("name", "closure_error"), [("nested_disu", 1e-8), ("freyberg", 1e-7), ("twri_hfb", 1e-3)])
 def test_the_head_file_matches_modflows_own_heads(shared, tmp_path, name, closure_error):
     folder = shared / "real/modflow6" / name
-    run = modflow.run(folder, hds=tmp_path / "out.hds")
+    run = modflow.solve(folder, hds=tmp_path / "out.hds")
     theirs = np.load(folder / "heads.npy")
     with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
         assert abs(file.get_data().reshape(theirs.shape) - theirs).max() <= closure_error
@@ -63,9 +63,9 @@ def test_the_head_file_matches_modflows_own_heads(shared, tmp_path, name, closur
 @pytest.mark.parametrize("name", ["nested_disu", "freyberg", "twri_hfb"])
 def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
     folder = shared / "real/modflow6" / name
-    run = modflow.run(folder, max_error=1e-6)
+    run = modflow.solve(folder, max_error=1e-6)
     assert run.steps[-1].certificate.error_bound <= 1e-6
-    assert np.nanmax(abs(run.heads - modflow.run(folder, rtol=1e-11).heads)) <= 1e-6
+    assert np.nanmax(abs(run.heads - modflow.solve(folder, rtol=1e-11).heads)) <= 1e-6
 
 
 @pytest.mark.filterwarnings("error")
@@ -73,7 +73,7 @@ def test_a_real_models_heads_are_proved_to_a_micrometre(shared, name):
 def test_cells_that_dry_wet_again_and_evaporate_have_modflows_heads(tmp_path, name):
     """MODFLOW rounds off the corners of a cell's wet part over a millionth of its thickness, and we do not."""
     simulation = modflow_cases.hillside(tmp_path, **modflow_cases.CASES[name])
-    run = modflow.run(simulation.sim_path, hds=tmp_path / "ours.hds")
+    run = modflow.solve(simulation.sim_path, hds=tmp_path / "ours.hds")
     with flopy.utils.HeadFile(tmp_path / "ours.hds") as ours, np.load(modflow_cases.RECORDED) as recorded:
         assert abs(ours.get_alldata() - recorded[name]).max() <= 2e-5
     inflow, outflow = np.sum(list(run.budget.values()), axis=0)
@@ -110,7 +110,7 @@ def test_awkward_input_matches_modflow_or_warns_or_is_refused_by_name(shared, tm
         try:
             with warnings.catch_warnings(record=True) as heard:
                 warnings.simplefilter("always", RuntimeWarning)
-                modflow.run(folder, hds=folder / "ours.hds")
+                modflow.solve(folder, hds=folder / "ours.hds")
         except BadInput as refusal:
             refused[folder.name] = str(refusal)
             continue
@@ -128,9 +128,9 @@ def test_a_period_with_no_blank_line_before_it_is_read_or_else_refused(build, tm
     wel = {"stress_period_data": {0: [at(1, -12.0)], 1: [at(1, -24.0)]}}
     build([(1.0, 1, 1.0)] * 2, dis=strip(2), chd=[at(0, 10.0)], wel=wel)
     (tmp_path / "flow.wel").write_text((tmp_path / "flow.wel").read_text().replace("\n\n", "\n"))
-    assert modflow.run(tmp_path).heads.ravel() == pytest.approx([10, 8])
+    assert modflow.solve(tmp_path).heads.ravel() == pytest.approx([10, 8])
     with pytest.raises(BadInput, match="no blank line.*flow.wel"):
-        modflow.run(mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0))
+        modflow.solve(mf6.MFSimulation.load(sim_ws=tmp_path, verbosity_level=0))
 
 
 @pytest.mark.parametrize(("columns", "recharge"), [(10, 1e-6), (10, 1e-10), (40, 2e-5), (40, 2e-2)])
@@ -139,7 +139,7 @@ def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_writt
     dis = dict(nlay=1, nrow=3, ncol=columns, delr=256.0, delc=256.0, top=512.0, botm=511.0)
     simulation = build(dis=dis, npf={"k": 32.0}, chd=[at(0, 512.0)], rcha={"recharge": recharge})
     simulation.get_model().ic.strt = 512.0
-    (step,) = modflow.run(simulation, hds=tmp_path / "out.hds").steps
+    (step,) = modflow.solve(simulation, hds=tmp_path / "out.hds").steps
     with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
         assert np.array_equal(file.get_data(), step.heads)
 
@@ -156,14 +156,14 @@ def test_the_certificate_holds_exactly_for_the_heads_that_are_returned_and_writt
 def test_a_confined_models_tolerance_does_not_depend_on_its_datum(build):
     def certificate(datum):
         dis, chd = strip(30, top=datum + 20, botm=datum), [at(0, datum + 10)]
-        return modflow.run(build(dis=dis, chd=chd, wel=[at(29, -3.0)]), rtol=1e-6).steps[0].certificate
+        return modflow.solve(build(dis=dis, chd=chd, wel=[at(29, -3.0)]), rtol=1e-6).steps[0].certificate
 
     assert [certificate(datum).outer_flows for datum in (0.0, 3000.0)] == pytest.approx([3 * np.sqrt(2)] * 2, rel=1e-5)
 
 
 def test_a_water_table_under_recharge_is_dupuits_ellipse(build):
     chd, npf = [at(0, 10.0), at(100, 10.0)], {"k": 2.0, "icelltype": 1}
-    run = modflow.run(build(dis=strip(101), npf=npf, chd=chd, rcha={"recharge": 1e-3}))
+    run = modflow.solve(build(dis=strip(101), npf=npf, chd=chd, rcha={"recharge": 1e-3}))
     x = 10.0 * np.arange(101)
     assert run.heads.ravel() == pytest.approx(np.sqrt(100 + 1e-3 / 2 * x * (1000 - x)), abs=5e-3)
     assert run.budget["recharge"] == pytest.approx((99 * 30 * 1e-3, 0))
@@ -197,7 +197,7 @@ def test_a_barrier_adds_its_resistance_or_scales_the_conductance(build, characte
 
 def test_perched_water_falls_at_a_rate_that_the_head_below_does_not_change(build):
     dis, npf = strip(1, nlay=2, botm=[10.0, 0.0]), {"k": 1.0, "icelltype": [0, 1], "perched": True}
-    run = modflow.run(build(dis=dis, npf=npf, chd=[at(0, 12.0)], ghb=[((1, 0, 0), 2.0, 2.0)]))
+    run = modflow.solve(build(dis=dis, npf=npf, chd=[at(0, 12.0)], ghb=[((1, 0, 0), 2.0, 2.0)]))
     assert run.heads.ravel() == pytest.approx([12, 2 + 3 * (12 - 10) / 2])
 
 
@@ -239,7 +239,7 @@ def test_a_period_holds_until_the_next_block_even_an_empty_one(build, tmp_path, 
     wel, chd = {1: [at(0, -3.0)], 3: []}, {0: [at(0, 7.0)], 1: []}
     periods = [(1.0, 1, 1.0), (3.0, 2, 2.0), (2.0, 1, 1.0), (1.0, 1, 1.0)]
     simulation = build(periods, dis=strip(1), sto=sto, wel={"stress_period_data": wel}, chd={"stress_period_data": chd})
-    run = modflow.run(simulation if in_memory else tmp_path, hds=tmp_path / "out.hds")
+    run = modflow.solve(simulation if in_memory else tmp_path, hds=tmp_path / "out.hds")
     with flopy.utils.HeadFile(tmp_path / "out.hds") as file:
         assert file.get_times() == [1, 2, 4, 6, 7]
         assert file.get_kstpkper() == [(step.step, step.period) for step in run.steps]
@@ -311,7 +311,7 @@ def test_under_upstream_weighting_a_well_that_runs_dry_takes_what_its_neighbour_
     npf, newton = {"k": 2.0, "icelltype": 1}, {"newtonoptions": "NEWTON UNDER_RELAXATION"}
     simulation = build(dis=strip(2), npf=npf, chd=[at(0, 10.0)], wel=[at(1, -500.0)], model=newton)
     with pytest.warns(RuntimeWarning, match="too dry"):
-        assert modflow.run(simulation).budget["wells"].outflow == pytest.approx(12 * 10 / 20 * 10, rel=1e-3)
+        assert modflow.solve(simulation).budget["wells"].outflow == pytest.approx(12 * 10 / 20 * 10, rel=1e-3)
 
 
 @pytest.mark.parametrize(

@@ -144,12 +144,13 @@ def test_a_cluster_that_is_not_there_is_unavailable(connected):
         freewheel.connect("https://127.0.0.1:1", connected.credentials, patience_s=0.5)
 
 
-def test_pip_installs_a_package_that_finds_its_own_command(tmp_path):
+def test_pip_installs_a_package_that_finds_its_own_command_and_library(tmp_path):
     tools = {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     install = ["install", "--quiet", "--no-deps", "--no-build-isolation", "--ignore-installed", "--prefix", tmp_path]
     subprocess.run([sys.executable, "-m", "pip", *install, ROOT], env=os.environ | tools, check=True)
     (packages,) = tmp_path.glob("lib/*/site-packages")
     assert (packages / "freewheel/py.typed").exists()
-    script = "import freewheel; print(freewheel.solve([[4]], [2]).x)"
+    assert (packages / "freewheel/lib/freewheel.h").exists()
+    script = "import freewheel; print(freewheel.solve([[4]], [2]).x, freewheel.solve([[4]], [2], workers=1).x)"
     bare = {"PYTHONPATH": str(packages), "PATH": ""}
-    assert subprocess.check_output([sys.executable, "-c", script], env=bare, text=True) == "[0.5]\n"
+    assert subprocess.check_output([sys.executable, "-c", script], env=bare, text=True) == "[0.5] [0.5]\n"

@@ -3,7 +3,7 @@
     result = freewheel.solve(A, b, rtol=1e-8)
     result.x, result.certificate
 
-`connect` reaches a cluster, and `series` solves scenarios and time steps.
+`Solver` keeps its set-up between solves, `connect` reaches a cluster, and `series` solves scenarios and time steps.
 `freewheel.modflow` and `freewheel.layered` take groundwater models in place of matrices.
 """
 
@@ -15,6 +15,7 @@ from .forms import FixedPoint, PageRank
 from .inspection import Inspection, inspect
 from .nonlinear import DecisionProcess, Nonlinear
 from .records import Certificate, Job, Model, Result
+from .solver import Solver
 
 __all__ = [
     "BadInput",
@@ -30,6 +31,7 @@ __all__ = [
     "NotCertified",
     "PageRank",
     "Result",
+    "Solver",
     "Unavailable",
     "connect",
     "inspect",

@@ -1,12 +1,20 @@
 """Solving on this machine, with no service."""
 
-import numpy as np
+import time
+from typing import Any
 
-from . import command, forms
+import numpy as np
+from scipy import sparse
+
+from . import arrays, command, forms
 from .errors import NotCertified
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
 from .records import Job, Norm, Result
+from .solver import Solver
+
+MOST_ENTRIES_IN_PROCESS = 1_500_000
+"""Beyond this, more cores gain more than it costs to start the command and hand it the system."""
 
 
 def solve(
@@ -29,10 +37,13 @@ def solve(
 ) -> Result:
     """Solves `A x = b` on this machine's cores, and certifies the answer.
 
+    A small matrix that is already in memory is solved in this process, by a `Solver`. Any other problem, or one that
+    the `Solver` does not certify, goes to the `freewheel` command, which has more methods and uses every core.
+
     Args:
-        A: A square SciPy matrix in any format, with no zero on its diagonal. Or the path of a SciPy, Matrix Market or
-            PETSc file, or a gallery name such as `"basin:side=200"`. Or a `FixedPoint`, a `PageRank`, a
-            `DecisionProcess` or a `Nonlinear` system.
+        A: A square SciPy matrix in any format. Or the path of a SciPy, Matrix Market or PETSc file, or a gallery name
+            such as `"basin:side=200"`. Or a `FixedPoint`, a `PageRank`, a `DecisionProcess` or a `Nonlinear` system.
+            Only a matrix that is solved in this process may have zeros on its diagonal.
         b: The right-hand side. It may be left out only if `A` names something that brings its own.
         rtol, atol, reduction: Certify that `‖b − A x‖ ≤ max(rtol · ‖b‖, atol, reduction · ‖b − A x0‖)`. `rtol` is 1e-8
             unless it, `reduction` or `max_error` is given.
@@ -52,6 +63,27 @@ def solve(
         BadInput: The system or an option is wrong. It is a `ValueError`.
         NotCertified: The tolerance was not reached. An uncertified vector is never returned.
     """
+    tolerance: dict[str, Any] = {
+        "rtol": rtol,
+        "atol": atol,
+        "reduction": reduction,
+        "norm": norm,
+        "max_error": max_error,
+    }
+    is_in_memory = _is_array(A) and _is_array(b) and (x0 is None or _is_array(x0))
+    if is_in_memory and all(option is None for option in (workers, blocks, cells, method)):
+        A, started = arrays.matrix(A), time.monotonic()
+        if A.nnz <= MOST_ENTRIES_IN_PROCESS or not A.diagonal().all():
+            vectors: dict[str, Any] = {"b": b, "x0": x0}
+            try:
+                return Solver(A).solve(
+                    **vectors, **tolerance, time_limit_s=time_limit_s, keep_best=keep_best, progress=progress
+                )
+            except NotCertified:
+                time_limit_s = None if time_limit_s is None else time_limit_s - (time.monotonic() - started)
+                if not A.diagonal().all() or time_limit_s is not None and time_limit_s <= 0:
+                    raise
+
     with temporary_files() as files, Descent(progress) as descent:
         out = files.folder / "x.npy"
         answer = command.run(
@@ -59,11 +91,7 @@ def solve(
             files.matrix(A),
             rhs=files.vector("b", b),
             x0=files.vector("x0", x0),
-            rtol=rtol,
-            atol=atol,
-            reduction=reduction,
-            norm=norm,
-            max_error=max_error,
+            **tolerance,
             time_limit=time_limit_s,
             workers=workers,
             blocks=blocks,
@@ -82,3 +110,7 @@ def solve(
             refusal.best_x = np.load(out) if out.exists() else None
             raise
         return Result(np.load(out), certificate, job)
+
+
+def _is_array(value: object) -> bool:
+    return sparse.issparse(value) or isinstance(value, np.ndarray | list | tuple)

@@ -12,6 +12,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy import sparse
 
+from . import arrays
 from .errors import BadInput
 from .forms import FixedPoint, PageRank
 from .nonlinear import DecisionProcess, Nonlinear
@@ -35,11 +36,7 @@ class Files:
         if isinstance(a, DecisionProcess | Nonlinear):
             a.save(self.folder)
             return str(self.folder)
-        a = a if sparse.issparse(a) else np.asarray(a)
-        if a.ndim != 2:
-            raise BadInput(f"A must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
-        _require_real("A", a.dtype)
-        sparse.save_npz(self.folder / "A.npz", sparse.csr_matrix(a, dtype=np.float64), compressed=False)
+        sparse.save_npz(self.folder / "A.npz", sparse.csr_matrix(arrays.matrix(a)), compressed=False)
         return str(self.folder / "A.npz")
 
     def links(self, links: Values) -> str:
@@ -62,11 +59,7 @@ class Files:
             return None
         if isinstance(values, str | os.PathLike):
             return os.fspath(values)
-        array = np.asarray(values.toarray() if sparse.issparse(values) else values)  # type: ignore[union-attr]
-        _require_real(name, array.dtype)
-        if array.ndim == 0 or array.shape[1:] not in ((), (1,)):
-            raise BadInput(f"{name} must be one vector, but has the shape {array.shape}")
-        np.save(self.folder / f"{name}.npy", array.astype(np.float64, copy=False).ravel())
+        np.save(self.folder / f"{name}.npy", arrays.vector(name, values))
         return str(self.folder / f"{name}.npy")
 
     def json(self, name: str, value: object) -> str:
@@ -86,8 +79,3 @@ def temporary_files() -> Iterator[Files]:
             for name in ("b", "x0", "links", "cells"):
                 message = message.replace(f"{folder}{os.sep}{name}.npy", name)
             raise BadInput(message.replace(folder + os.sep, "").removeprefix(folder + ": ")) from None
-
-
-def _require_real(name: str, dtype: np.dtype[Any]) -> None:
-    if dtype.kind not in "biuf":
-        raise BadInput(f"{name} must hold real numbers, but its type is {dtype}")

@@ -15,15 +15,19 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import xarray as xr
 from numpy.typing import ArrayLike
 
 from . import command
 from .cluster import Cluster
 from .errors import BadInput
+from .extras import needing
 from .files import temporary_files
 from .progress import Count
 from .records import Certificate, Job, Model
+
+with needing("xarray"):
+    import xarray as xr
+    import zarr  # noqa: F401 (xarray would ask for it only later)
 
 AXES = ("y", "x", "layer")
 """In the order in which cells are numbered."""

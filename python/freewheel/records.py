@@ -1,16 +1,19 @@
 """Models, jobs and certificates, with the names that they have in the HTTP API."""
 
 from dataclasses import dataclass, field, fields
-from typing import Any, Literal, Required, Self, TypedDict, TypeVar
+from typing import TYPE_CHECKING, Any, Literal, Required, Self, TypedDict, TypeVar
 
 import numpy as np
 from numpy.typing import NDArray
 
 from .errors import NotCertified
 
+if TYPE_CHECKING:
+    from _typeshed import DataclassInstance
+
 Vector = NDArray[np.float64]
 Norm = Literal["two", "max"]
-Record = TypeVar("Record", "Certificate", "Model")
+Record = TypeVar("Record", bound="DataclassInstance")
 UNENDED = ("queued", "running", "paused")
 Span = int | tuple[int, int]
 """One index, or all from the first up to but not including the second. They count from 0."""
@@ -97,6 +100,7 @@ class Job:
     """A job as it was committed at one moment. It does not change: ask again for news."""
 
     id: int
+    """0 for a solve by a `Solver`, which no cluster has recorded."""
     state: Literal["queued", "running", "paused", "converged", "not-certified", "cancelled"]
     message: str | None
     """Whom the job is waiting for, why it is paused and what to do, or why it was not certified."""

@@ -12,6 +12,8 @@
 //! Step 4 rests on hashes alone. It does not matter how the values were found, how many processes believed that they
 //! held a block, or what was lost on the way.
 //!
+//! A [`WholeMatrix`], which one process holds, needs no snapshot and goes straight to step 5.
+//!
 //! A certificate is about the equations *as they were stored*. From outside this crate it needs the checks that
 //! [`Patch::decode`](freewheel_model::Patch::decode) makes of each block by itself, and for a nonlinear row its kind's
 //! [`value`](freewheel_model::kind::Kind::value). It cannot know whether those are the equations that the user meant:
@@ -40,6 +42,7 @@ mod tally;
 mod time_step;
 mod tolerance;
 mod verdict;
+mod whole;
 
 pub use amplification::{Amplification, Proof};
 pub use dominance::{Dominance, Weighed};
@@ -52,3 +55,4 @@ pub use sums::Size;
 pub use tally::{CountedTwice, Tally, Void};
 pub use tolerance::{Norm, Tolerance};
 pub use verdict::{Certificate, Criterion, Demand, Quantity};
+pub use whole::WholeMatrix;

@@ -3,7 +3,7 @@
 use freewheel_model::Hash;
 use serde::{Deserialize, Serialize};
 
-use crate::{Norm, OuterFlows, Size};
+use crate::{Norm, OuterFlows, Size, sums::Sums};
 
 /// The residual `r = b − A x` of one consistent vector.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -37,6 +37,30 @@ pub struct Residual {
 }
 
 impl Residual {
+    /// From the sums over all rows, and the hashes of the matrix, the right-hand side and the vector.
+    pub(crate) fn of(sums: Sums, outer_flows: Option<OuterFlows>, hashes: [Hash; 3]) -> Self {
+        let [matrix_hash, rhs_hash, vector_hash] = hashes;
+        Self {
+            rows: sums.rows,
+            norm: sums.residual.root(),
+            rhs_norm: sums.rhs.root(),
+            outer_flows,
+            rounding_bound: sums.rounding.root(),
+            worst_row: sums.worst_row,
+            worst_residual: sums.worst_residual,
+            largest_rhs: sums.largest_rhs,
+            largest_rounding: sums.largest_rounding,
+            scaled: sums.scaled,
+            total: sums.total,
+            imbalance: sums.imbalance,
+            least_value: sums.least_value,
+            greatest_value: sums.greatest_value,
+            matrix_hash,
+            rhs_hash,
+            vector_hash,
+        }
+    }
+
     /// The 2-norm over its [scale](Self::scale), or the plain norm if that is 0.
     pub fn relative(&self) -> f64 {
         let scale = self.scale(Norm::Two);
@@ -87,7 +111,7 @@ impl Residual {
     }
 
     /// The exact value of one of its sizes is at most this, and so is one that a checker computes.
-    pub(crate) fn at_most(&self, size: Size) -> f64 {
+    pub fn at_most(&self, size: Size) -> f64 {
         (size.computed + size.rounding) * self.slack()
     }
 

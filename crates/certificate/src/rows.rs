@@ -20,9 +20,7 @@ pub(crate) struct Rows<'a> {
 
 impl<'a> Rows<'a> {
     pub fn new(patch: &'a Patch, rhs: &'a [f64], own: &'a [f64], outside: &'a [f64]) -> Self {
-        // Products of zeros are exact, which lets x = 0 be certified for b = 0.
-        let underflow = if own.iter().chain(outside).all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE };
-        Self { patch, ids: &patch.ids, rhs, own, outside, underflow }
+        Self { patch, ids: &patch.ids, rhs, own, outside, underflow: underflow(own.iter().chain(outside)) }
     }
 
     pub fn sums(&self) -> Sums {
@@ -70,19 +68,7 @@ impl<'a> Rows<'a> {
     #[inline(always)]
     pub fn linear(&self, row: usize, (columns, entries): (&[u32], &[f64])) -> Row {
         let (id, rhs) = (self.ids[row], self.rhs[row]);
-        let (mut residual, mut magnitude, mut diagonal_at) = (rhs, rhs.abs(), 0);
-        for (at, (&column, &entry)) in columns.iter().zip(entries).enumerate() {
-            let term = entry * self.x(column);
-            residual -= term;
-            magnitude += term.abs();
-            diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
-        }
-        // Each operation loses at most u = ε/2 of its result (Higham 2002, §4.2). The k products come to at most the
-        // magnitude m. In any order, no partial sum exceeds that of all the terms of one sign, which is (m + |r|)/2,
-        // and the last is |r|. So the loss is at most (k + 1) u (m + |r|)/2, once for us and once for whoever checks.
-        // The part above a half covers the higher orders.
-        let rounding =
-            (columns.len() + 1) as f64 * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + self.underflow);
+        let (residual, rounding, diagonal_at) = linear(row, (columns, entries), rhs, |j| self.x(j), self.underflow);
         Row { id, rhs, value: self.own[row], diagonal: entries[diagonal_at], residual, rounding }
     }
 
@@ -116,4 +102,34 @@ pub(crate) fn residual_of_zero(rhs: f64, (kind, row): (&dyn Kind, kind::Row), ro
     room.clear();
     room.resize(row.entries.len(), 0.0);
     Rounded::exact(rhs) - kind.value(row, room)
+}
+
+/// What a product with one of these values may lose by underflow.
+pub(crate) fn underflow<'a>(mut x: impl Iterator<Item = &'a f64>) -> f64 {
+    // Products of zeros are exact, which lets x = 0 be certified for b = 0.
+    if x.all(|&value| value == 0.0) { 0.0 } else { f64::MIN_POSITIVE }
+}
+
+/// One linear row's residual, the bound on its rounding, and the place of its diagonal entry (or 0 if it has none).
+#[inline(always)]
+pub(crate) fn linear(
+    row: usize,
+    (columns, entries): (&[u32], &[f64]),
+    rhs: f64,
+    x: impl Fn(u32) -> f64,
+    underflow: f64,
+) -> (f64, f64, usize) {
+    let (mut residual, mut magnitude, mut diagonal_at) = (rhs, rhs.abs(), 0);
+    for (at, (&column, &entry)) in columns.iter().zip(entries).enumerate() {
+        let term = entry * x(column);
+        residual -= term;
+        magnitude += term.abs();
+        diagonal_at = std::hint::select_unpredictable(column as usize == row, at, diagonal_at);
+    }
+    // Each operation loses at most u = ε/2 of its result (Higham 2002, §4.2). The k products come to at most the
+    // magnitude m. In any order, no partial sum exceeds that of all the terms of one sign, which is (m + |r|)/2,
+    // and the last is |r|. So the loss is at most (k + 1) u (m + |r|)/2, once for us and once for whoever checks.
+    // The part above a half covers the higher orders.
+    let rounding = (columns.len() + 1) as f64 * (0.501 * f64::EPSILON * (magnitude + residual.abs()) + underflow);
+    (residual, rounding, diagonal_at)
 }

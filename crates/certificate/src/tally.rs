@@ -80,26 +80,8 @@ impl Tally {
     /// The residual of the whole frozen vector, given each block's pinned `rows` and `rhs`.
     pub fn residual(&self, layout: &Layout, rows: &[Hash], rhs: &[Hash]) -> Result<Residual, Void> {
         self.check(layout, rows, rhs)?;
-        let sums = self.sums;
-        Ok(Residual {
-            rows: sums.rows,
-            norm: sums.residual.root(),
-            rhs_norm: sums.rhs.root(),
-            outer_flows: self.flows.map(FlowSums::norms),
-            rounding_bound: sums.rounding.root(),
-            worst_row: sums.worst_row,
-            worst_residual: sums.worst_residual,
-            largest_rhs: sums.largest_rhs,
-            largest_rounding: sums.largest_rounding,
-            scaled: sums.scaled,
-            total: sums.total,
-            imbalance: sums.imbalance,
-            least_value: sums.least_value,
-            greatest_value: sums.greatest_value,
-            matrix_hash: Hash::of_list(rows),
-            rhs_hash: Hash::of_list(rhs),
-            vector_hash: Hash::of_list(self.frozen.values()),
-        })
+        let hashes = [Hash::of_list(rows), Hash::of_list(rhs), Hash::of_list(self.frozen.values())];
+        Ok(Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes))
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].

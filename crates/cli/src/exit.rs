@@ -60,6 +60,15 @@ impl From<freewheel_node::Error> for Failure {
     }
 }
 
+impl From<freewheel_modflow::Error> for Failure {
+    fn from(error: freewheel_modflow::Error) -> Self {
+        match error {
+            freewheel_modflow::Error::BadInput(message) => Self::bad_input(message),
+            freewheel_modflow::Error::Failed(message) => Self::failed(message),
+        }
+    }
+}
+
 pub trait Context<T> {
     /// Names what was being done, so as to complete "cannot ...".
     fn trying_to(self, action: impl std::fmt::Display) -> Result<T>;

@@ -11,5 +11,5 @@ mod relaxation;
 
 pub use compensated::compensated_residual;
 pub use csr::{Csr, CsrView, Real, prefetch};
-pub use krylov::{Absorbed, ConjugateResiduals, Subspace};
+pub use krylov::{Absorbed, ConjugateResiduals, Subspace, dot};
 pub use relaxation::{Inflow, Relaxation};

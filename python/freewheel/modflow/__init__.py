@@ -1,5 +1,10 @@
-"""Runs a MODFLOW 6 simulation, as FloPy reads it. Install with `pip install '.[modflow]'`."""
+"""MODFLOW 6 simulations.
 
-from .simulation import Run, Step, run
+`run` runs any simulation in MODFLOW's own library, with certified linear solves. `solve` needs no MODFLOW: it takes the
+simpler models into Freewheel's own equations, and certifies those, nonlinear terms included.
+"""
 
-__all__ = ["Run", "Step", "run"]
+from .hosted import Run, Solves, run
+from .own_equations import Solution, Step, solve
+
+__all__ = ["Run", "Solution", "Solves", "Step", "run", "solve"]

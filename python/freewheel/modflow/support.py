@@ -26,7 +26,7 @@ UNDERSTOOD = {
     **dict.fromkeys(["chd", "wel", "riv", "drn", "ghb"], _LIST),
 }
 REPLACED = ("ims", "oc")
-"""MODFLOW's own solver and its choice of output. The arguments of `run` take their place."""
+"""MODFLOW's own solver and its choice of output. The arguments of `solve` take their place."""
 LISTING_ONLY = set(
     "list print_input print_flows save_flows save_specific_discharge save_saturation nogrb "
     "nocheck memory_print_option maxerrors".split()

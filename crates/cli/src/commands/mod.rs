@@ -8,6 +8,7 @@ mod inspect;
 mod jobs;
 mod layered;
 mod models;
+mod modflow;
 mod options;
 mod results;
 mod seal;
@@ -35,6 +36,7 @@ pub enum Command {
     Series(series::Series),
     Simulate(simulate::Simulate),
     Simulations(simulate::Simulations),
+    Modflow(modflow::Modflow),
     Status(jobs::Status),
     Watch(jobs::Watch),
     Jobs(jobs::Jobs),
@@ -80,6 +82,7 @@ impl Command {
             Self::Series(command) => command.run(output).await,
             Self::Simulate(command) => command.run(output).await,
             Self::Simulations(command) => command.run(output).await,
+            Self::Modflow(command) => command.run(output).await,
             Self::Heads(command) => command.run(output).await,
             Self::Budget(command) => command.run(output).await,
             Self::Seal(command) => command.run(output).await,

@@ -2,6 +2,7 @@
 
 mod inspection;
 mod lists;
+mod modflow;
 mod progress;
 mod reports;
 mod table;
@@ -15,6 +16,7 @@ use std::{
 use console::style;
 pub use inspection::inspection;
 pub use lists::{cluster, jobs, models, simulations};
+pub use modflow::modflow;
 pub use progress::{Descent, Steps};
 pub use reports::{ahead, estimate, loss, member, status, verdict, verification};
 use serde::Serialize;

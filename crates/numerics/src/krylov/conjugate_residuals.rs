@@ -23,30 +23,42 @@ impl ConjugateResiduals {
         mut correct: impl FnMut(&[f64], &mut [f64]),
     ) {
         let enough = reduction * reduction * dot(r, r);
-        for step in 0..most_steps {
-            if self.directions.len() == step {
-                self.directions.push((vec![0.0; a.width], vec![0.0; a.height()]));
-            }
-            let ((z, image), earlier) = self.directions[..=step].split_last_mut().expect("there is room for this step");
-            z.fill(0.0);
-            correct(r, z);
-            a.multiply(z, image);
-            for (earlier_z, earlier_image) in earlier {
-                let overlap = dot(image, earlier_image);
-                add(z, -overlap, earlier_z);
-                add(image, -overlap, earlier_image);
-            }
-            let scale = dot(image, image).sqrt().recip();
-            if !scale.is_normal() {
-                return;
-            }
-            z.iter_mut().chain(&mut *image).for_each(|value| *value *= scale);
-            let length = dot(r, image);
-            add(x, length, &z[..a.height()]);
-            add(r, -length, image);
-            if dot(r, r) <= enough {
+        for earlier in 0..most_steps {
+            if self.step(a, (x, r), earlier, &mut correct).is_none() || dot(r, r) <= enough {
                 return;
             }
         }
+    }
+
+    /// One step of [`Self::improve`], which follows so many `earlier` ones on this residual: 0 restarts the method.
+    /// Returns the length and the direction of the step, or `None` if `correct` gave no new direction.
+    pub fn step(
+        &mut self,
+        a: CsrView,
+        (x, r): (&mut [f64], &mut [f64]),
+        earlier: usize,
+        correct: impl FnOnce(&[f64], &mut [f64]),
+    ) -> Option<(f64, &[f64])> {
+        if self.directions.len() == earlier {
+            self.directions.push((vec![0.0; a.width], vec![0.0; a.height()]));
+        }
+        let ((z, image), earlier) = self.directions[..=earlier].split_last_mut().expect("there is room for this step");
+        z.fill(0.0);
+        correct(r, z);
+        a.multiply(z, image);
+        for (earlier_z, earlier_image) in earlier {
+            let overlap = dot(image, earlier_image);
+            add(z, -overlap, earlier_z);
+            add(image, -overlap, earlier_image);
+        }
+        let scale = dot(image, image).sqrt().recip();
+        if !scale.is_normal() {
+            return None;
+        }
+        z.iter_mut().chain(&mut *image).for_each(|value| *value *= scale);
+        let length = dot(r, image);
+        add(x, length, &z[..a.height()]);
+        add(r, -length, image);
+        Some((length, z))
     }
 }

@@ -7,7 +7,7 @@ mod subspace;
 pub use conjugate_residuals::ConjugateResiduals;
 pub use subspace::{Absorbed, Subspace};
 
-fn dot(a: &[f64], b: &[f64]) -> f64 {
+pub fn dot(a: &[f64], b: &[f64]) -> f64 {
     // Several sums at once, since one would wait for each addition in turn.
     let ((a, a_rest), (b, b_rest), mut sums) = (a.as_chunks::<8>(), b.as_chunks::<8>(), [0.0; 8]);
     a.iter().zip(b).for_each(|(a, b)| (0..8).for_each(|k| sums[k] += a[k] * b[k]));

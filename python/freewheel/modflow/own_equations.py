@@ -1,4 +1,4 @@
-"""Steps through a simulation's periods, and writes the heads as MODFLOW would."""
+"""Steps through a simulation's periods in our own equations, and writes the heads as MODFLOW would."""
 
 import os
 import struct
@@ -7,11 +7,11 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
-import flopy
 import numpy as np
 
 from ..cluster import Cluster
 from ..errors import BadInput
+from ..extras import needing
 from ..groundwater import Flow, Solver, State
 from ..records import Vector
 from . import drying, periods, support
@@ -33,7 +33,7 @@ class Step(State):
 
 
 @dataclass(frozen=True, eq=False)
-class Run:
+class Solution:
     steps: list[Step]
     set_aside: list[str]
     """The packages and options that concern only MODFLOW's own solver and output files."""
@@ -51,8 +51,8 @@ class Run:
         return self.steps[-1].budget
 
 
-def run(
-    simulation: str | os.PathLike[str] | flopy.mf6.MFSimulation,
+def solve(
+    simulation: str | os.PathLike[str] | Any,
     *,
     hds: str | os.PathLike[str] | None = None,
     rtol: float | None = None,
@@ -60,7 +60,7 @@ def run(
     time_limit_s: float | None = None,
     cluster: Cluster | None = None,
     progress: bool | None = None,
-) -> Run:
+) -> Solution:
     """Finds the heads and the water budget of every time step.
 
     Args:
@@ -98,13 +98,15 @@ def run(
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
         _write_heads(Path(hds), steps, grid)
-    return Run(steps, set_aside, model)
+    return Solution(steps, set_aside, model)
 
 
 def _load(path: Path) -> Any:
     folder = path.parent if path.name == "mfsim.nam" else path
     if not (folder / "mfsim.nam").is_file():
         raise BadInput(f"{folder} has no mfsim.nam")
+    with needing("modflow"):
+        import flopy
     try:
         # FloPy's faster reader of lists loses a period that has no blank line before it.
         return flopy.mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0, use_pandas=False)

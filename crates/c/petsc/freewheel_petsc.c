@@ -1,0 +1,274 @@
+// Freewheel as a PETSc Krylov method. A program that calls KSPSetFromOptions takes it with no change to its code:
+//
+//     flags="$(pkg-config --cflags --libs petsc) -I INCLUDE -L LIBRARY -lfreewheel -Wl,-rpath,LIBRARY"
+//     mpicc -shared -fPIC freewheel_petsc.c $flags -o libfreewheel_petsc.so
+//     ./program -dll_append ./libfreewheel_petsc.so -ksp_type freewheel
+//
+// The system is gathered on the first rank and solved there. A solve has converged only if it is certified to -ksp_rtol or
+// -ksp_atol, in the 2-norm of the true residual.
+
+#include <float.h>
+#include <petsc/private/kspimpl.h>
+
+#include "freewheel.h"
+
+#if defined(PETSC_USE_COMPLEX) || !defined(PETSC_USE_REAL_DOUBLE)
+#error "Freewheel needs a PETSc of real numbers in double precision"
+#endif
+
+// What the first rank tells the others of a call.
+typedef struct {
+    freewheel_status status;
+    freewheel_certificate certificate;
+    char message[512];
+} Outcome;
+
+typedef struct {
+    // The matrix that the solver holds.
+    PetscObjectId id;
+    PetscObjectState state;
+    PetscBool is_transposed;
+    // These three are on the first rank only.
+    freewheel_solver *solver;
+    int32_t *starts, *columns;
+    // The whole vectors, which are empty on the other ranks.
+    VecScatter gather;
+    Vec b, x;
+    PetscReal max_error;
+    Outcome outcome;
+} Freewheel;
+
+static PetscBool is_first_rank(KSP ksp) {
+    PetscMPIInt rank;
+    MPI_Comm_rank(PetscObjectComm((PetscObject)ksp), &rank);
+    return rank == 0 ? PETSC_TRUE : PETSC_FALSE;
+}
+
+// Hands the first rank's outcome to all, so that they fail together if it has.
+static PetscErrorCode share_outcome(KSP ksp) {
+    Outcome *outcome = &((Freewheel *)ksp->data)->outcome;
+    MPI_Comm comm = PetscObjectComm((PetscObject)ksp);
+
+    PetscFunctionBegin;
+    PetscCall(PetscStrncpy(outcome->message, outcome->status ? freewheel_message() : "", sizeof outcome->message));
+    PetscCallMPI(MPI_Bcast(outcome, sizeof *outcome, MPI_BYTE, 0, comm));
+    PetscCheck(outcome->status == FREEWHEEL_OK || outcome->status == FREEWHEEL_NOT_CERTIFIED, comm, PETSC_ERR_LIB,
+               "Freewheel: %s", outcome->message);
+    PetscFunctionReturn(0);
+}
+
+// Gives the solver a sequential matrix: only its values if the pattern is as it was, which keeps the set-up.
+static PetscErrorCode hand_over(Freewheel *self, Mat whole) {
+    const PetscInt *starts, *columns;
+    const PetscScalar *values;
+    PetscInt rows;
+    PetscBool is_done, is_same = self->solver ? PETSC_TRUE : PETSC_FALSE;
+
+    PetscFunctionBegin;
+    PetscCall(MatGetRowIJ(whole, 0, PETSC_FALSE, PETSC_FALSE, &rows, &starts, &columns, &is_done));
+    PetscCheck(is_done && starts[rows] <= INT32_MAX, PETSC_COMM_SELF, PETSC_ERR_SUP, "The matrix is too large for one rank");
+    PetscCall(MatSeqAIJGetArrayRead(whole, &values));
+    for (PetscInt i = 0; is_same && i <= rows; i++) is_same = (PetscBool)(self->starts[i] == starts[i]);
+    for (PetscInt k = 0; is_same && k < starts[rows]; k++) is_same = (PetscBool)(self->columns[k] == columns[k]);
+    if (is_same) {
+        self->outcome.status = freewheel_set_values(self->solver, values);
+    } else {
+        freewheel_free(self->solver);
+        PetscCall(PetscFree2(self->starts, self->columns));
+        PetscCall(PetscMalloc2(rows + 1, &self->starts, starts[rows], &self->columns));
+        for (PetscInt i = 0; i <= rows; i++) self->starts[i] = (int32_t)starts[i];
+        for (PetscInt k = 0; k < starts[rows]; k++) self->columns[k] = (int32_t)columns[k];
+        self->outcome.status = freewheel_new((int32_t)rows, self->starts, self->columns, values, 0, &self->solver);
+    }
+    PetscCall(MatSeqAIJRestoreArrayRead(whole, &values));
+    PetscCall(MatRestoreRowIJ(whole, 0, PETSC_FALSE, PETSC_FALSE, &rows, &starts, &columns, &is_done));
+    PetscFunctionReturn(0);
+}
+
+// Gathers the operator, unless the solver has it already.
+static PetscErrorCode gather_matrix(KSP ksp) {
+    Freewheel *self = ksp->data;
+    Mat given, sparse, *whole;
+    PetscObjectId id;
+    PetscObjectState state;
+    PetscInt rows;
+    IS all;
+    int has_changed;
+
+    PetscFunctionBegin;
+    PetscCall(KSPGetOperators(ksp, &given, NULL));
+    PetscCall(PetscObjectGetId((PetscObject)given, &id));
+    PetscCall(PetscObjectStateGet((PetscObject)given, &state));
+    has_changed = id != self->id || state != self->state || ksp->transpose_solve != self->is_transposed;
+    PetscCallMPI(MPI_Allreduce(MPI_IN_PLACE, &has_changed, 1, MPI_INT, MPI_LOR, PetscObjectComm((PetscObject)ksp)));
+    if (!has_changed) PetscFunctionReturn(0);
+
+    PetscCall(MatConvert(given, MATAIJ, MAT_INITIAL_MATRIX, &sparse));
+    PetscCall(MatGetSize(sparse, &rows, NULL));
+    PetscCall(ISCreateStride(PETSC_COMM_SELF, is_first_rank(ksp) ? rows : 0, 0, 1, &all));
+    PetscCall(MatCreateSubMatrices(sparse, 1, &all, &all, MAT_INITIAL_MATRIX, &whole));
+    PetscCall(MatDestroy(&sparse));
+    if (is_first_rank(ksp)) {
+        Mat transposed = NULL;
+        if (ksp->transpose_solve) PetscCall(MatTranspose(whole[0], MAT_INITIAL_MATRIX, &transposed));
+        PetscCall(hand_over(self, transposed ? transposed : whole[0]));
+        PetscCall(MatDestroy(&transposed));
+    }
+    PetscCall(MatDestroySubMatrices(1, &whole));
+    PetscCall(ISDestroy(&all));
+    self->id = 0;
+    PetscCall(share_outcome(ksp));
+    self->id = id;
+    self->state = state;
+    self->is_transposed = ksp->transpose_solve;
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode move(VecScatter gather, Vec from, Vec to, ScatterMode mode) {
+    PetscFunctionBegin;
+    PetscCall(VecScatterBegin(gather, from, to, INSERT_VALUES, mode));
+    PetscCall(VecScatterEnd(gather, from, to, INSERT_VALUES, mode));
+    PetscFunctionReturn(0);
+}
+
+static int is_out_of_steps(void *ksp, int steps, double residual) {
+    (void)residual;
+    return ((KSP)ksp)->its + steps >= ((KSP)ksp)->max_it;
+}
+
+// Improves the KSP's solution, which is the guess.
+static PetscErrorCode improve(KSP ksp) {
+    Freewheel *self = ksp->data;
+    // Freewheel would take two tolerances of 0 for a request to use its default.
+    freewheel_options options = {.rtol = ksp->rtol, .atol = PetscMax(ksp->abstol, DBL_MIN), .max_error = self->max_error,
+                                 .monitor = is_out_of_steps, .context = ksp};
+
+    PetscFunctionBegin;
+    PetscCall(move(self->gather, ksp->vec_sol, self->x, SCATTER_FORWARD));
+    if (is_first_rank(ksp)) {
+        const PetscScalar *b;
+        PetscScalar *x;
+        PetscCall(VecGetArrayRead(self->b, &b));
+        PetscCall(VecGetArray(self->x, &x));
+        self->outcome.status = freewheel_solve(self->solver, b, x, &options, &self->outcome.certificate);
+        PetscCall(VecRestoreArray(self->x, &x));
+        PetscCall(VecRestoreArrayRead(self->b, &b));
+    }
+    PetscCall(share_outcome(ksp));
+    PetscCall(move(self->gather, self->x, ksp->vec_sol, SCATTER_REVERSE));
+    ksp->its += (PetscInt)self->outcome.certificate.steps;
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode solve(KSP ksp) {
+    Freewheel *self = ksp->data;
+    const freewheel_certificate *certificate = &self->outcome.certificate;
+    Mat given;
+    MatNullSpace null_space;
+
+    PetscFunctionBegin;
+    PetscCall(gather_matrix(ksp));
+    if (!self->gather) {
+        PetscCall(VecScatterCreateToZero(ksp->vec_rhs, &self->gather, &self->b));
+        PetscCall(VecDuplicate(self->b, &self->x));
+    }
+    PetscCall(move(self->gather, ksp->vec_rhs, self->b, SCATTER_FORWARD));
+    ksp->its = 0;
+    PetscCall(improve(ksp));
+
+    // PETSc's methods return the solution that has no part in the null space. That vector needs its own certificate.
+    PetscCall(KSPGetOperators(ksp, &given, NULL));
+    PetscCall(ksp->transpose_solve ? MatGetTransposeNullSpace(given, &null_space) : MatGetNullSpace(given, &null_space));
+    if (null_space && self->outcome.status == FREEWHEEL_OK) {
+        PetscCall(MatNullSpaceRemove(null_space, ksp->vec_sol));
+        PetscCall(improve(ksp));
+    }
+
+    ksp->rnorm = certificate->absolute_residual;
+    if (certificate->verdict == FREEWHEEL_CERTIFIED) {
+        ksp->reason = ksp->rtol * certificate->rhs_norm >= ksp->abstol ? KSP_CONVERGED_RTOL : KSP_CONVERGED_ATOL;
+    } else {
+        ksp->reason = certificate->verdict == FREEWHEEL_STOPPED ? KSP_DIVERGED_ITS : KSP_DIVERGED_BREAKDOWN;
+    }
+    PetscCall(KSPLogResidualHistory(ksp, ksp->rnorm));
+    PetscCall(KSPMonitor(ksp, ksp->its, ksp->rnorm));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode view(KSP ksp, PetscViewer viewer) {
+    const Outcome *outcome = &((Freewheel *)ksp->data)->outcome;
+    const freewheel_certificate *certificate = &outcome->certificate;
+    PetscBool is_text;
+
+    PetscFunctionBegin;
+    PetscCall(PetscObjectTypeCompare((PetscObject)viewer, PETSCVIEWERASCII, &is_text));
+    if (!is_text || !certificate->verdict) PetscFunctionReturn(0);
+    PetscCall(PetscViewerASCIIPrintf(viewer, "  %s\n", outcome->status ? outcome->message : "certified"));
+    PetscCall(PetscViewerASCIIPrintf(viewer, "  residual=%g, bound on its rounding=%g, bound on the error=%g\n",
+                                     certificate->absolute_residual, certificate->rounding_bound, certificate->error_bound));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode set_from_options(KSP ksp, PetscOptionItems *PetscOptionsObject) {
+    Freewheel *self = ksp->data;
+
+    PetscFunctionBegin;
+    PetscOptionsHeadBegin(PetscOptionsObject, "Freewheel's options");
+    PetscCall(PetscOptionsReal("-ksp_freewheel_max_error", "Also prove that no unknown is further than this from the solution",
+                               NULL, self->max_error, &self->max_error, NULL));
+    PetscOptionsHeadEnd();
+    PetscFunctionReturn(0);
+}
+
+// Freewheel brings its own preconditioners, so PETSc need not set one up.
+static PetscErrorCode set_up(KSP ksp) {
+    PetscFunctionBegin;
+    PetscCall(PCSetType(ksp->pc, PCNONE));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode reset(KSP ksp) {
+    Freewheel *self = ksp->data;
+
+    PetscFunctionBegin;
+    freewheel_free(self->solver);
+    PetscCall(PetscFree2(self->starts, self->columns));
+    PetscCall(VecScatterDestroy(&self->gather));
+    PetscCall(VecDestroy(&self->b));
+    PetscCall(VecDestroy(&self->x));
+    *self = (Freewheel){.max_error = self->max_error};
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode destroy(KSP ksp) {
+    PetscFunctionBegin;
+    PetscCall(reset(ksp));
+    PetscCall(PetscFree(ksp->data));
+    PetscFunctionReturn(0);
+}
+
+static PetscErrorCode create(KSP ksp) {
+    Freewheel *self;
+
+    PetscFunctionBegin;
+    PetscCall(PetscNew(&self));
+    ksp->data = self;
+    ksp->ops->setup = set_up;
+    ksp->ops->solve = solve;
+    ksp->ops->view = view;
+    ksp->ops->setfromoptions = set_from_options;
+    ksp->ops->reset = reset;
+    ksp->ops->destroy = destroy;
+    ksp->ops->buildsolution = KSPBuildSolutionDefault;
+    ksp->ops->buildresidual = KSPBuildResidualDefault;
+    PetscCall(KSPSetSupportedNorm(ksp, KSP_NORM_UNPRECONDITIONED, PC_LEFT, 2));
+    PetscCall(KSPSetSupportedNorm(ksp, KSP_NORM_UNPRECONDITIONED, PC_RIGHT, 1));
+    PetscFunctionReturn(0);
+}
+
+// PETSc finds this function by the name of the library's file.
+PETSC_EXTERN PetscErrorCode PetscDLLibraryRegister_freewheel_petsc(void) {
+    PetscFunctionBegin;
+    PetscCall(KSPRegister("freewheel", create));
+    PetscFunctionReturn(0);
+}

@@ -1,0 +1,83 @@
+//! What a caller may ask of one solve.
+
+use std::{
+    ffi::{c_int, c_void},
+    ops::ControlFlow,
+    time::Instant,
+};
+
+use freewheel_solver::{Error, Norm, Progress, Route, Tolerance};
+
+/// Values of `norm`.
+pub const FREEWHEEL_NORM_TWO: c_int = 0;
+pub const FREEWHEEL_NORM_MAX: c_int = 1;
+
+/// Values of `route`. In a certificate, the first says that the guess needed no route.
+pub const FREEWHEEL_ROUTE_ANY: c_int = 0;
+pub const FREEWHEEL_ROUTE_DIRECT: c_int = 1;
+pub const FREEWHEEL_ROUTE_MULTIGRID: c_int = 2;
+
+/// Asks for `|b - A x| <= max(rtol |b|, atol, reduction |b - A x0|)`. A field that is 0 asks for nothing, and if all four
+/// tolerances are 0 then `rtol` is 1e-8. So start from `freewheel_options options = {0}`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+pub struct freewheel_options {
+    pub rtol: f64,
+    pub atol: f64,
+    pub reduction: f64,
+    /// Also prove that no unknown is further than this from the exact solution. It needs an H-matrix.
+    pub max_error: f64,
+    /// Also go on until a step changes no unknown by more than this. That proves nothing.
+    pub max_change: f64,
+    pub time_limit_s: f64,
+    pub norm: c_int,
+    pub route: c_int,
+    /// Called after every step with `context` and an estimate of `|b - A x|`. It returns 0 to go on.
+    pub monitor: Option<unsafe extern "C" fn(context: *mut c_void, steps: c_int, residual: f64) -> c_int>,
+    pub context: *mut c_void,
+}
+
+impl freewheel_options {
+    pub(crate) fn tolerance(&self) -> Result<Tolerance, Error> {
+        let norm = match self.norm {
+            FREEWHEEL_NORM_TWO => Norm::Two,
+            FREEWHEEL_NORM_MAX => Norm::Max,
+            other => return Err(Error::BadInput(format!("there is no norm with the number {other}"))),
+        };
+        let relative = given(self.rtol).or(given(self.atol).map(|_| 0.0));
+        Ok(Tolerance::of(relative, given(self.atol), given(self.reduction), Some(norm), given(self.max_error)))
+    }
+
+    pub(crate) fn route(&self) -> Result<Option<Route>, Error> {
+        let route =
+            [None, Some(Route::Direct), Some(Route::Multigrid)].into_iter().find(|&it| number(it) == self.route);
+        route.ok_or_else(|| Error::BadInput(format!("there is no route with the number {}", self.route)))
+    }
+
+    pub(crate) fn max_change(&self) -> Option<f64> {
+        given(self.max_change)
+    }
+
+    /// The caller's monitor and the time limit, as one.
+    pub(crate) fn monitor(self) -> impl FnMut(Progress) -> ControlFlow<()> {
+        let started = Instant::now();
+        move |Progress { steps, residual }| {
+            // SAFETY: the caller has given this function for this context.
+            let answer = self.monitor.map_or(0, |monitor| unsafe { monitor(self.context, steps as c_int, residual) });
+            let is_late = given(self.time_limit_s).is_some_and(|limit| started.elapsed().as_secs_f64() > limit);
+            if answer != 0 || is_late { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+    }
+}
+
+pub(crate) fn number(route: Option<Route>) -> c_int {
+    match route {
+        None => FREEWHEEL_ROUTE_ANY,
+        Some(Route::Direct) => FREEWHEEL_ROUTE_DIRECT,
+        Some(Route::Multigrid) => FREEWHEEL_ROUTE_MULTIGRID,
+    }
+}
+
+fn given(value: f64) -> Option<f64> {
+    (value != 0.0).then_some(value)
+}

@@ -1,0 +1,169 @@
+//! One of MODFLOW's *solutions*: the system of equations of some models, which is solved once in each outer iteration.
+
+use std::{ptr::NonNull, slice, time::Instant};
+
+use freewheel_solver::{Aim, Criterion, Csr, CsrView, Error, Norm, Reason, Residual, Solver, Tolerance};
+
+use crate::{Closure, Result, Solves, library::Variables};
+
+/// Where MODFLOW keeps a system. It allocates all of this once, before the first solve.
+#[derive(Clone, Copy)]
+struct Arrays {
+    values: NonNull<f64>,
+    rhs: NonNull<f64>,
+    x: NonNull<f64>,
+    /// Positive for an unknown, 0 for an inactive or dry cell, and negative for a fixed value.
+    status: NonNull<i32>,
+}
+
+pub(crate) struct Solution {
+    arrays: Arrays,
+    /// The system as we solve it. See [`Self::read`].
+    matrix: Csr,
+    b: Vec<f64>,
+    x: Vec<f64>,
+    solver: Option<Solver>,
+    pub solves: Solves,
+    /// Whether the latest solve of this time step, if there has been one, is uncertified.
+    is_in_doubt: bool,
+}
+
+/// How a solve is done if not in this process: see [`Solver::solve_by`].
+pub(crate) type Correct<'a> = &'a mut dyn FnMut(CsrView, &[f64], &mut [f64]);
+
+impl Solution {
+    pub fn new(variables: &Variables, name: &str) -> Result<Self> {
+        let path = |variable: &str| format!("{name}/{variable}");
+        let unknowns = variables.value::<i32>(&path("NEQ"))? as usize;
+        let from_zero = |variable, length| -> Result<Vec<u32>> {
+            // SAFETY: MODFLOW's compressed rows have the lengths that we ask for.
+            let indices = unsafe { slice::from_raw_parts(variables.pointer::<i32>(&path(variable))?.as_ptr(), length) };
+            Ok(indices.iter().map(|&index| (index - 1) as u32).collect())
+        };
+        let starts = from_zero("IA", unknowns + 1)?;
+        let columns = from_zero("JA", starts[unknowns] as usize)?;
+        let matrix = Csr { width: unknowns, starts, values: vec![0.0; columns.len()], columns };
+        let arrays = Arrays {
+            values: variables.pointer(&path("AMAT"))?,
+            rhs: variables.pointer(&path("RHS"))?,
+            x: variables.pointer(&path("X"))?,
+            status: variables.pointer(&path("IACTIVE"))?,
+        };
+        // After INNER_RCLOSE come nothing (0), STRICT (1), L2NORM_RCLOSE (2), RELATIVE_RCLOSE (3) or L2NORM_RELATIVE_RCLOSE.
+        let option: i32 = variables.value(&path("IMSLINEAR/ICNVGOPT"))?;
+        let closure = Closure {
+            inner_rclose: variables.value(&path("IMSLINEAR/RCLOSE"))?,
+            norm: if option < 2 { Norm::Max } else { Norm::Two },
+            is_relative: option == 3,
+            inner_dvclose: variables.value(&path("IMSLINEAR/DVCLOSE"))?,
+        };
+        let (b, x, solves) = (vec![0.0; unknowns], vec![0.0; unknowns], Solves::new(name, unknowns, closure));
+        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt: false })
+    }
+
+    /// Solves the system that MODFLOW has assembled, and returns true. Or returns false and leaves its unknowns alone.
+    pub fn solve(&mut self, elsewhere: Option<Correct>) -> bool {
+        let started = Instant::now();
+        self.read();
+        let outcome = self.certify(elsewhere);
+        (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
+        let (residual, count) = match &outcome {
+            Ok(solved) => (Some(solved.certificate.residual), &mut self.solves.certified),
+            Err(Error::NotCertified(it)) if it.reason == Reason::Rounding => {
+                (Some(it.residual), &mut self.solves.at_rounding)
+            }
+            Err(_) => (None, &mut self.solves.by_modflow),
+        };
+        *count += 1;
+        self.solves.iterations += u64::from(match outcome {
+            Ok(solved) => solved.steps,
+            Err(Error::NotCertified(shortfall)) => shortfall.steps,
+            Err(Error::BadInput(_)) => 0,
+        });
+        if let Some(residual) = residual {
+            self.record(residual);
+            self.write();
+        }
+        self.solves.solve_s += started.elapsed().as_secs_f64();
+        residual.is_some()
+    }
+
+    /// Judges what MODFLOW's own solver has made of a system that [`Self::solve`] could not finish.
+    pub fn judge(&mut self) {
+        self.read();
+        let solver =
+            self.solver.as_mut().and_then(|solver| solver.set_values(&self.matrix.values).is_ok().then_some(solver));
+        let residual = solver.and_then(|solver| solver.residual(&self.b, &self.x).ok());
+        let certificate = residual.and_then(|residual| Criterion::from(self.tolerance()).certify(residual));
+        self.is_in_doubt = certificate.is_none();
+        if let Some(certificate) = certificate {
+            self.solves.certified += 1;
+            self.record(certificate.residual);
+        }
+    }
+
+    pub fn end_time_step(&mut self) {
+        self.solves.uncertified_steps += u64::from(std::mem::take(&mut self.is_in_doubt));
+    }
+
+    fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
+        let aim = Aim { max_change: Some(self.solves.closure.inner_dvclose), ..self.tolerance().into() };
+        let solver = match &mut self.solver {
+            Some(solver) => solver.set_values(&self.matrix.values).map(|()| solver)?,
+            None => self.solver.insert(Solver::new(self.matrix.clone())?),
+        };
+        match elsewhere {
+            Some(correct) => solver.solve_by(&self.b, &mut self.x, aim, correct),
+            None => solver.solve(&self.b, &mut self.x, aim),
+        }
+    }
+
+    fn tolerance(&self) -> Tolerance {
+        let Closure { inner_rclose, norm, is_relative, .. } = self.solves.closure;
+        let limit = inner_rclose.clamp(f64::MIN_POSITIVE, f64::MAX);
+        let (absolute, reduction) = if is_relative { (0.0, limit.min(0.5)) } else { (limit, 0.0) };
+        Tolerance { absolute, reduction, norm, ..Tolerance::default() }
+    }
+
+    fn record(&mut self, residual: Residual) {
+        let bound = residual.at_most(residual.size(self.solves.closure.norm));
+        self.solves.largest_residual = self.solves.largest_residual.max(bound);
+    }
+
+    /// Copies MODFLOW's system, with its sign changed so that the diagonal is positive.
+    ///
+    /// A cell that is not an unknown gets the equation `x = 0`, and its value goes to its neighbours' right-hand sides.
+    /// That keeps the pattern, keeps a symmetric matrix so, and keeps the 1e30 that marks such a cell out of every norm.
+    fn read(&mut self) {
+        let (Csr { width, starts, columns, values }, arrays) = (&mut self.matrix, &self.arrays);
+        // SAFETY: the arrays have these lengths, and MODFLOW is waiting for us.
+        let (theirs, rhs, x, status) = unsafe {
+            let all = |first: NonNull<f64>, length| slice::from_raw_parts(first.as_ptr(), length);
+            let status = slice::from_raw_parts(arrays.status.as_ptr(), *width);
+            (all(arrays.values, values.len()), all(arrays.rhs, *width), all(arrays.x, *width), status)
+        };
+        for (i, ends) in starts.windows(2).enumerate() {
+            let is_unknown = status[i] > 0;
+            (self.b[i], self.x[i]) = if is_unknown { (-rhs[i], x[i]) } else { (0.0, 0.0) };
+            for at in ends[0] as usize..ends[1] as usize {
+                let j = columns[at] as usize;
+                values[at] = if !is_unknown {
+                    f64::from(j == i)
+                } else if status[j] > 0 {
+                    -theirs[at]
+                } else {
+                    self.b[i] += theirs[at] * x[j];
+                    0.0
+                };
+            }
+        }
+    }
+
+    fn write(&self) {
+        let (Arrays { x, status, .. }, length) = (self.arrays, self.x.len());
+        // SAFETY: the arrays have this length, and MODFLOW is waiting for us.
+        let (x, status) =
+            unsafe { (slice::from_raw_parts_mut(x.as_ptr(), length), slice::from_raw_parts(status.as_ptr(), length)) };
+        (0..length).filter(|&i| status[i] > 0).for_each(|i| x[i] = self.x[i]);
+    }
+}

@@ -1,0 +1,91 @@
+//! A hierarchy or a factorisation, which outlives the values that it was made from.
+//!
+//! When the values change it is *stale*, and still worth using: a set-up costs as much as ten or twenty steps. It is given
+//! up once the steps that it has wasted, by converging more slowly than when it was fresh, would have paid for a new one.
+
+use freewheel_direct::Factors;
+use freewheel_numerics::algebraic::Multigrid;
+
+use crate::{Route, prices::Price, search::Guide};
+
+pub(crate) enum Inverse {
+    Factors(Factors),
+    Multigrid(Multigrid),
+}
+
+pub(crate) struct Preconditioner {
+    inverse: Inverse,
+    price: Price,
+    /// The diagonal that it was made from.
+    diagonal: Vec<f64>,
+    /// If it is stale, that diagonal over the present one. Rows are scaled back by this, so that one which has shrunk a
+    /// millionfold, as a cell's does when it dries, is still corrected.
+    row_scales: Option<Vec<f64>>,
+    scaled: Vec<f64>,
+    /// The steps that it took while fresh, and the digits that those gained.
+    fresh_steps: f64,
+    fresh_digits: f64,
+    wasted_steps: f64,
+}
+
+impl Preconditioner {
+    pub fn new(inverse: Inverse, price: Price, diagonal: &[f64]) -> Self {
+        let (diagonal, scaled) = (diagonal.to_vec(), Vec::new());
+        Self {
+            inverse,
+            price,
+            diagonal,
+            row_scales: None,
+            scaled,
+            fresh_steps: 0.0,
+            fresh_digits: 0.0,
+            wasted_steps: 0.0,
+        }
+    }
+
+    pub fn route(&self) -> Route {
+        match self.inverse {
+            Inverse::Factors(_) => Route::Direct,
+            Inverse::Multigrid(_) => Route::Multigrid,
+        }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.row_scales.is_some()
+    }
+
+    /// The matrix has new values, and this diagonal.
+    pub fn grow_stale(&mut self, diagonal: &[f64]) {
+        let scales = self.row_scales.get_or_insert_default();
+        scales.clear();
+        let ratios = self.diagonal.iter().zip(diagonal).map(|(old, new)| old / new);
+        scales.extend(ratios.map(|ratio| if ratio.is_normal() { ratio } else { 1.0 }));
+    }
+}
+
+impl Guide for Preconditioner {
+    fn correct(&mut self, r: &[f64], z: &mut [f64]) {
+        let r = self.row_scales.as_ref().map_or(r, |scales| {
+            self.scaled.clear();
+            self.scaled.extend(r.iter().zip(scales).map(|(r, scale)| r * scale));
+            &self.scaled
+        });
+        match &mut self.inverse {
+            Inverse::Multigrid(multigrid) => multigrid.correct(r, z),
+            Inverse::Factors(factors) => {
+                z.copy_from_slice(r);
+                factors.solve(z);
+            }
+        }
+    }
+
+    fn is_worth_keeping_after(&mut self, digits: f64) -> bool {
+        if !self.is_stale() {
+            (self.fresh_steps, self.fresh_digits) = (self.fresh_steps + 1.0, self.fresh_digits + digits);
+            return true;
+        }
+        let fresh_steps_needed = digits * self.fresh_steps / self.fresh_digits.max(1.0);
+        self.wasted_steps = (self.wasted_steps + 1.0 - fresh_steps_needed).max(0.0);
+        self.wasted_steps * self.price.step < self.price.set_up
+    }
+}

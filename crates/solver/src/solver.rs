@@ -1,0 +1,108 @@
+//! The solver object, which keeps a matrix and all that has been set up for it.
+
+use freewheel_certificate::{Amplification, Certificate, Residual, Tolerance, WholeMatrix};
+use freewheel_numerics::{Csr, CsrView};
+
+use crate::{
+    Aim, Error, Reason, Route, Shortfall, Solved, checks,
+    routes::Routes,
+    search::{Search, Workspace},
+};
+
+/// A matrix, and whatever has been set up to solve it. See [the crate's first page](crate).
+pub struct Solver {
+    matrix: WholeMatrix,
+    routes: Routes,
+    workspace: Workspace,
+    /// Sought when a bound on the error is first asked for, and kept until the values change.
+    amplification: Option<Option<Amplification>>,
+}
+
+impl Solver {
+    /// Checks a square matrix, whose rows may have their entries in any order. The first solve does the set-up.
+    pub fn new(a: Csr) -> Result<Self, Error> {
+        checks::pattern(a.view())?;
+        checks::values(a.view())?;
+        let routes = Routes::new(a.view());
+        Ok(Self { matrix: WholeMatrix::new(a), routes, workspace: Workspace::default(), amplification: None })
+    }
+
+    pub fn matrix(&self) -> CsrView<'_> {
+        self.matrix.rows()
+    }
+
+    /// Replaces the matrix's values, given in the order of its entries. The set-up is kept for as long as that pays.
+    pub fn set_values(&mut self, values: &[f64]) -> Result<(), Error> {
+        if values != self.matrix().values {
+            checks::values(CsrView { values, ..self.matrix() })?;
+            self.matrix.set_values(values);
+            self.routes.handle_new_values(self.matrix.rows());
+            self.amplification = None;
+        }
+        Ok(())
+    }
+
+    /// Solves `A x = b`, from the guess in `x`.
+    pub fn solve<'m>(&mut self, b: &[f64], x: &mut [f64], aim: impl Into<Aim<'m>>) -> Result<Solved, Error> {
+        let aim = aim.into();
+        let only = aim.route;
+        self.search(b, x, aim, |search, routes, a| routes.lead(search, a, only))
+    }
+
+    /// Solves with a preconditioner of the caller's own, such as a solve on a cluster. `correct(A, r, z)` writes a guess at
+    /// `A⁻¹ r` into `z`, which holds zeros. If it leaves them, the solve ends as [stalled](Reason::Stalled).
+    pub fn solve_by<'m>(
+        &mut self,
+        b: &[f64],
+        x: &mut [f64],
+        aim: impl Into<Aim<'m>>,
+        mut correct: impl FnMut(CsrView, &[f64], &mut [f64]),
+    ) -> Result<Solved, Error> {
+        self.search(b, x, aim.into(), |search, _, a| {
+            (search.follow(&mut |r: &[f64], z: &mut [f64]| correct(a, r, z)), None)
+        })
+    }
+
+    /// `b − A x` for any vector, however it was found. A [`Criterion`](crate::Criterion) can then certify it.
+    pub fn residual(&self, b: &[f64], x: &[f64]) -> Result<Residual, Error> {
+        checks::vector("b", b, self.matrix().width)?;
+        checks::vector("x", x, self.matrix().width)?;
+        Ok(self.matrix.residual(b, x, |_, _| ()))
+    }
+
+    fn search(
+        &mut self,
+        b: &[f64],
+        x: &mut [f64],
+        aim: Aim,
+        lead: impl FnOnce(&mut Search, &mut Routes, CsrView) -> (Result<Certificate, Reason>, Option<Route>),
+    ) -> Result<Solved, Error> {
+        checks::vector("b", b, self.matrix().width)?;
+        checks::vector("x0", x, self.matrix().width)?;
+        let wants_bound = aim.tolerance.validate().map_err(Error::BadInput)?.max_error.is_some();
+        let amplification = if wants_bound { self.amplification() } else { None };
+        let mut search = Search::new(&self.matrix, b, x, aim, &mut self.workspace);
+        search.criterion.amplification = amplification;
+        let (verdict, route) = match search.verdict() {
+            _ if wants_bound && amplification.is_none() => (Err(Reason::NoErrorBound), None),
+            Some(verdict) => (verdict, None),
+            None => lead(&mut search, &mut self.routes, self.matrix.rows()),
+        };
+        let Search { residual, steps, .. } = search;
+        let shortfall = |reason| Error::NotCertified(Box::new(Shortfall { reason, residual, route, steps }));
+        verdict.map(|certificate| Solved { certificate, route, steps }).map_err(shortfall)
+    }
+
+    fn amplification(&mut self) -> Option<Amplification> {
+        let find_witness = |comparison: CsrView, diagonal: &[f64]| {
+            let CsrView { width, starts, columns, values } = comparison;
+            let rows = Csr { width, starts: starts.to_vec(), columns: columns.to_vec(), values: values.to_vec() };
+            let (mut witness, aim) =
+                (vec![0.0; width], Aim { max_change: Some(0.05), ..Tolerance::relative(0.1).into() });
+            // However this solve ends, the certificate's code judges what it found.
+            _ = Self::new(rows).and_then(|mut solver| solver.solve(diagonal, &mut witness, aim));
+            witness
+        };
+        *self.amplification.get_or_insert_with(|| self.matrix.amplification(find_witness))
+    }
+}

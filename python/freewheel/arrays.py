@@ -1,0 +1,33 @@
+"""Takes a user's matrix or vector in any of NumPy's and SciPy's forms, and copies it only if its form must change."""
+
+from typing import Any
+
+import numpy as np
+from scipy import sparse
+
+from .errors import BadInput
+from .records import Vector
+
+
+def matrix(a: Any) -> Any:
+    """Compressed sparse rows of float64."""
+    a = a if sparse.issparse(a) else np.asarray(a)
+    if a.ndim != 2:
+        raise BadInput(f"A must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
+    _require_real("A", a.dtype)
+    is_ready = sparse.issparse(a) and a.format == "csr" and a.dtype == np.float64
+    return a if is_ready else sparse.csr_matrix(a, dtype=np.float64)
+
+
+def vector(name: str, values: Any) -> Vector:
+    """Contiguous float64."""
+    array = np.asarray(values.toarray() if sparse.issparse(values) else values)
+    _require_real(name, array.dtype)
+    if array.ndim == 0 or array.shape[1:] not in ((), (1,)):
+        raise BadInput(f"{name} must be one vector, but has the shape {array.shape}")
+    return np.require(array.ravel(), np.float64, ["CONTIGUOUS", "ALIGNED"])
+
+
+def _require_real(name: str, dtype: np.dtype[Any]) -> None:
+    if dtype.kind not in "biuf":
+        raise BadInput(f"{name} must hold real numbers, but its type is {dtype}")

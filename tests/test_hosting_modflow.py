@@ -1,0 +1,168 @@
+"""`freewheel modflow` and `modflow.run` in a real libmf6, judged by what the `mf6` of the same version leaves.
+
+They use the `mf6` that is on the path, if it has `libmf6.so` beside it, and otherwise install MODFLOW 6.2.1.
+"""
+
+import shutil
+import subprocess
+from pathlib import Path
+
+import numpy as np
+import pytest
+from flopy import mf6, utils
+
+import modflow_cases
+from freewheel import BadInput, NotCertified, modflow
+from support import BAD_INPUT, NOT_CERTIFIED, freewheel
+
+TIGHT = dict(outer_dvclose=1e-9, inner_dvclose=1e-10, rcloserecord=1e-7, outer_maximum=200, inner_maximum=300)
+
+
+def by_both(folder, **options):
+    """Runs a copy by `mf6` and the original by us, and checks that they leave the same files and the same values."""
+    theirs = shutil.copytree(folder, folder.with_name(folder.name + "-theirs"))
+    subprocess.run(["mf6"], cwd=theirs, check=True, stdout=subprocess.DEVNULL)
+    run = modflow.run(folder, **options)
+    assert sorted(file.name for file in folder.iterdir()) == sorted(file.name for file in theirs.iterdir())
+    saved = [
+        (file.name, text) for text, ending in [("head", "hds"), ("conc", "ucn")] for file in folder.glob(f"*.{ending}")
+    ]
+    assert saved
+    for name, text in saved:
+        ours, expected = (utils.HeadFile(it / name, text=text).get_alldata() for it in (folder, theirs))
+        assert ours == pytest.approx(expected, abs=1e-6, nan_ok=True)
+    for file in folder.glob("*.cbc"):
+        ours, expected = (utils.CellBudgetFile(it / file.name, precision="double") for it in (folder, theirs))
+        assert np.ravel(ours.get_data(text="FLOW-JA")) == pytest.approx(
+            np.ravel(expected.get_data(text="FLOW-JA")), abs=1e-4
+        )
+    return run
+
+
+def simulation(folder, periods=((1.0, 1, 1.0),), options={}, **closure):
+    made = mf6.MFSimulation(sim_ws=folder, verbosity_level=0, **options)
+    mf6.ModflowTdis(made, nper=len(periods), perioddata=list(periods))
+    mf6.ModflowIms(made, **TIGHT | closure)
+    return made
+
+
+def plain(made, name="flow", side=40, idomain=1, shore=True):
+    """Two layers of uneven ground under rain, with a water table, and a shore along the first column."""
+    flow = mf6.ModflowGwf(made, modelname=name, save_flows=True)
+    mf6.ModflowGwfdis(
+        flow, nlay=2, nrow=side, ncol=side, delr=20.0, delc=20.0, top=30.0, botm=[0, -20], idomain=idomain
+    )
+    k = np.random.default_rng(side).lognormal(2, 1, (2, side, side))
+    mf6.ModflowGwfnpf(flow, k=k, icelltype=[1, 0])
+    mf6.ModflowGwfic(flow, strt=20.0)
+    mf6.ModflowGwfrcha(flow, recharge=1e-3)
+    if shore:
+        mf6.ModflowGwfchd(flow, stress_period_data=[((0, row, 0), 15.0) for row in range(side)])
+    saved = [("head", "all"), ("budget", "all")]
+    mf6.ModflowGwfoc(flow, head_filerecord=f"{name}.hds", budget_filerecord=f"{name}.cbc", saverecord=saved)
+    return flow
+
+
+def written(made):
+    made.write_simulation(silent=True)
+    return Path(made.sim_path)
+
+
+# MODFLOW 6.2.1 by itself does not converge on the thin sheet.
+@pytest.mark.parametrize("name", [name for name in modflow_cases.CASES if name != "thin sheet"])
+def test_cells_that_dry_and_wet_again_have_modflows_own_heads(libmf6, tmp_path, name):
+    modflow_cases.hillside(tmp_path / "hill", **modflow_cases.CASES[name])
+    (solves,) = by_both(tmp_path / "hill").solutions
+    assert solves.certified + solves.at_rounding == solves.solves > 1 and solves.by_modflow == 0
+
+
+def test_flow_and_transport_are_each_solved_and_certified(libmf6, tmp_path):
+    made = simulation(tmp_path / "plume", [(1e-3, 1, 1.0), (400.0, 4, 1.5)], print_option="all")
+    plain(made, idomain=[np.ones((40, 40)), np.tri(40)])
+    transport = mf6.ModflowGwt(made, modelname="salt")
+    made.register_ims_package(mf6.ModflowIms(made, linear_acceleration="bicgstab", filename="t.ims", **TIGHT), ["salt"])
+    grid = {
+        name: getattr(made.get_model("flow").dis, name).array
+        for name in "nlay nrow ncol delr delc top botm idomain".split()
+    }
+    mf6.ModflowGwtdis(transport, **grid)
+    mf6.ModflowGwtic(transport, strt=0.0)
+    mf6.ModflowGwtadv(transport, scheme="tvd")
+    mf6.ModflowGwtdsp(transport, alh=10.0, ath1=1.0)
+    mf6.ModflowGwtmst(transport, porosity=0.2)
+    mf6.ModflowGwtssm(transport)
+    mf6.ModflowGwtcnc(transport, stress_period_data=[((0, 20, 25), 1.0)])
+    mf6.ModflowGwtoc(transport, concentration_filerecord="salt.ucn", saverecord=[("concentration", "all")])
+    mf6.ModflowGwfgwt(made, exgtype="GWF6-GWT6", exgmnamea="flow", exgmnameb="salt")
+    run = by_both(written(made))
+    assert run.time_steps == 5 and [it.certified == it.solves >= 5 for it in run.solutions] == [True, True]
+
+
+def test_two_models_in_one_solution_and_a_period_of_no_length(libmf6, tmp_path):
+    made = simulation(tmp_path / "pair", [(0.0, 1, 1.0), (1.0, 1, 1.0)], rcloserecord="1e-3 relative_rclose")
+    plain(made, "west", 12), plain(made, "east", 12, shore=False)
+    faces = [((1, row, 11), (1, row, 0), 1, 10.0, 10.0, 20.0) for row in range(12)]
+    mf6.ModflowGwfgwf(made, exgtype="GWF6-GWF6", exgmnamea="west", exgmnameb="east", nexg=12, exchangedata=faces)
+    run = by_both(written(made))
+    assert run.time_steps == 2 and run.solutions[0].unknowns == 2 * 2 * 12 * 12
+
+
+def test_the_certified_residual_is_the_imbalance_of_modflows_own_flows(libmf6, tmp_path):
+    made = simulation(tmp_path, outer_dvclose=1e9, inner_dvclose=1e9, rcloserecord=1e-3)
+    flow = plain(made)
+    flow.npf.icelltype = 0
+    run = modflow.run(written(made))
+    starts = mf6.utils.MfGrdFile(tmp_path / "flow.dis.grb", verbose=False).ia
+    flows = np.ravel(flow.output.budget().get_data(text="FLOW-JA"))
+    flows[starts[:-1]] = 0
+    gains = np.add.reduceat(flows, starts[:-1]).reshape(2, 40, 40) + np.array([1e-3 * 20 * 20, 0])[:, None, None]
+    gains[0, :, 0] = 0
+    assert (
+        abs(gains).max() == pytest.approx(run.solutions[0].largest_residual, rel=1e-3)
+        and 1e-7 < abs(gains).max() < 1e-3
+    )
+    assert np.array_equal(run.heads, flow.output.head().get_data())
+
+
+def test_a_system_with_no_solution_is_left_to_modflow_and_never_called_certified(libmf6, tmp_path):
+    records = dict(print_option="all", csv_inner_output_filerecord="inner.csv", outer_maximum=3, inner_maximum=5)
+    made = simulation(tmp_path, [(1.0, 6, 1.0)], {"continue_": True}, **records)
+    plain(made, side=6, shore=False).npf.icelltype = 0
+    report = freewheel("modflow", written(made), "--json").json(NOT_CERTIFIED)
+    (solves,) = report["solutions"]
+    assert report["finished"] and report["time_steps"] == 6 and not report["certified"]
+    assert solves["by_modflow"] == solves["solves"] and solves["uncertified_steps"] == 6 and solves["certified"] == 0
+
+
+def test_a_step_that_does_not_converge_ends_the_run(libmf6, tmp_path):
+    made = simulation(tmp_path, [(1.0, 3, 1.0)], outer_maximum=2)
+    plain(made, side=6)
+    outcome = freewheel("modflow", written(made))
+    assert outcome.status == NOT_CERTIFIED and "did not converge in time step 1, and stopped" in outcome.stdout
+    with pytest.raises(NotCertified, match="did not converge"):
+        modflow.run(made)
+
+
+def test_input_that_modflow_refuses_is_refused_in_its_words(libmf6, tmp_path):
+    made = simulation(tmp_path)
+    plain(made, side=6).npf.k = -1.0
+    with pytest.raises(BadInput, match="(?s)^MODFLOW refused.*K is <= 0"):
+        modflow.run(written(made))
+    with pytest.raises(BadInput, match="has no mfsim.nam"):
+        modflow.run(tmp_path / "nowhere")
+
+
+def test_without_the_library_it_says_how_to_get_it(tmp_path, monkeypatch):
+    monkeypatch.delenv("FREEWHEEL_LIBMF6", raising=False)
+    outcome = freewheel("modflow", tmp_path, PATH="", LD_LIBRARY_PATH="", HOME=str(tmp_path))
+    assert outcome.status == BAD_INPUT and "get-modflow" in outcome.stderr
+
+
+def test_a_cluster_does_the_solves_and_is_left_as_it_was(libmf6, tmp_path, connected):
+    made = simulation(tmp_path / "plain", outer_dvclose=1e-7)
+    plain(made, side=30, idomain=[np.ones((30, 30)), np.tri(30)])
+    before = connected.load("before", "basin:side=4")
+    (solves,) = by_both(written(made), cluster=connected).solutions
+    assert solves.certified == solves.solves and solves.by_modflow == 0
+    after = connected.load("after", "basin:side=4")
+    assert after.id > before.id + solves.solves and connected.models() == [before, after] and not connected.jobs()
