@@ -143,3 +143,11 @@ fn a_newcomer_is_given_its_share() {
     site.placement.even_out(&BTreeSet::new(), &candidates(&site.machines, &site.speeds), holders);
     assert!((4..=5).contains(&site.units_of(8).len()));
 }
+
+#[test]
+fn at_full_size_every_unit_fits_on_workers_of_1_6_gb() {
+    let mut site = Site::full_size();
+    let (rooms, holders) = ((0..336).map(|number| (worker(number), 1_600_000_000)).collect(), site.holders());
+    site.placement.respect_memory(&rooms, |_| None, holders);
+    assert!(site.placement.units.values().all(|place| !place.is_cramped));
+}
