@@ -31,6 +31,7 @@ A right-hand side has forgotten which part was recharge and which a well, and a 
 river. Labels in every patch would cost the main job's format something. Instead each block's holder reads its window again and
 evaluates the very same terms at the certified heads. It first makes the rows again and compares their hash with the job's,
 so a store that has changed gives a refusal and not a wrong budget. The price is that a budget costs about as much as a load.
+That price was too high for twelve months, and [this way is gone](files-to-files.md#the-budget).
 
 ## Measured
 

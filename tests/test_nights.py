@@ -91,7 +91,7 @@ def test_an_edit_cannot_set_a_fixed_head(connected, tmp_path, physics):
 
 
 @pytest.mark.parametrize("finish", [layered.seal, lambda store: None], ids=["sealed", "unsealed"])
-def test_a_budget_is_refused_while_its_store_holds_another_night(connected, tmp_path, finish):
+def test_a_budget_is_that_of_its_own_night_whatever_has_become_of_the_stores(connected, tmp_path, finish):
     model, name, store = plain(30), tmp_path.name, tmp_path / "tonight.zarr"
     layered.simulate(write(model, tmp_path / "model.zarr"), connected, name=name)
 
@@ -100,22 +100,18 @@ def test_a_budget_is_refused_while_its_store_holds_another_night(connected, tmp_
 
     rain(2)
     job = layered.night(name, store, connected).job
-    budget = connected._run("budget", job.id)
     rain(5)
-    with pytest.raises(BadInput, match="tonight.zarr have changed since job"):
-        connected._run("budget", job.id)
-    rain(2)
-    assert connected._run("budget", job.id) == budget
+    shutil.rmtree(tmp_path / "model.zarr")
+    budget = connected._run("budget", job.id)
+    assert budget["recharge"]["inflow"] == pytest.approx(2 * float((model.recharge * model.dx * 80).sum()))
+    assert sum(it["inflow"] for it in budget.values()) == pytest.approx(sum(it["outflow"] for it in budget.values()))
 
 
-def test_a_budget_is_refused_while_the_models_own_unsealed_store_holds_other_stresses(connected, tmp_path):
+def test_a_budget_stays_the_same_when_the_models_own_unsealed_store_gets_other_stresses(connected, tmp_path):
     model, store = plain(30), tmp_path / "own.zarr"
     (state,) = layered.simulate(write(model, store), connected)
     budget = connected._run("budget", state.job.id)
     write(model.assign(recharge=5 * model.recharge), store, mode="w")
-    with pytest.raises(BadInput, match="own.zarr have changed since job"):
-        connected._run("budget", state.job.id)
-    write(model, store, mode="w")
     assert connected._run("budget", state.job.id) == budget
 
 

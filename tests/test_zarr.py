@@ -165,8 +165,10 @@ def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_ed
     edited = connected.watch(connected.submit("windows", edits=[{"row": 9, "column": 9, "layer": 1, "add": -70}]))
     assert connected._run("budget", edited.id)["edits"] == pytest.approx({"inflow": 0, "outflow": 70})
     write(model.assign(k=2 * model.k), tmp_path / "windows.zarr", mode="w")
-    with pytest.raises(BadInput, match="it has changed"):
-        connected._run("budget", state.job.id)
+    assert [it["outflow"] for it in connected._run("budget", state.job.id).values()] == list(state.budget.outflow)
+    stiffer = connected.watch(connected.submit("windows", edits=[{"row": 9, "column": 9, "scale_couplings": 2}]))
+    with pytest.raises(BadInput, match="coefficients were not edited"):
+        connected._run("budget", stiffer.id)
     write(model.isel(y=slice(None, None, -1)), tmp_path / "windows.zarr", mode="w")
     with pytest.raises(BadInput, match="grid has changed"):
         state.at_wells(**wells)

@@ -113,7 +113,7 @@ class State:
 
     @functools.cached_property
     def budget(self) -> xr.Dataset:
-        """`inflow` and `outflow` by kind of `boundary`. The workers read the model's store again to find it."""
+        """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
         return _budget(self.cluster._run("budget", self.job.id))
 
     def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:

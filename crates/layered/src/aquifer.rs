@@ -131,12 +131,6 @@ impl Aquifer {
         Ok(stresses)
     }
 
-    /// The same aquifer under the recharge and the wells of another store.
-    pub fn under_stresses(mut self, path: &str, origin: &Origin) -> Result<Self> {
-        self.store.replace(is_stress, Self::open_stresses(path, origin)?.store);
-        Ok(self)
-    }
-
     pub fn grid(&self) -> Grid {
         let count = |values: &[f64]| values.len() as u32;
         Grid { rows: count(&self.y.centres), columns: count(&self.x.centres), layers: count(&self.layers) }
@@ -173,13 +167,11 @@ impl Aquifer {
         Ok(cells.map(|cell| k.at(cell)).collect())
     }
 
-    /// Refuses a store that is not the sealed one from which a model's layout was made. Its stresses may differ if
-    /// they are to be replaced.
-    pub fn check_origin(&self, origin: &Origin, with_stresses: bool) -> Result<()> {
+    /// Refuses a store that is not the sealed one from which a model's layout was made.
+    pub fn check_origin(&self, origin: &Origin) -> Result<()> {
         let (wanted, found) = (&origin.variables, self.hashes());
         let names = BTreeSet::from_iter(wanted.keys().chain(found.keys()));
-        let mut names = names.into_iter().filter(|name| origin.is_sealed && (with_stresses || !is_stress(name)));
-        match names.find(|&name| wanted.get(name) != found.get(name)) {
+        match names.into_iter().find(|&name| origin.is_sealed && wanted.get(name) != found.get(name)) {
             Some(name) => Err(invalid!("the store's {name} is not the model's: this copy is stale, or it has changed")),
             None => Ok(()),
         }

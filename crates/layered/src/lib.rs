@@ -2,9 +2,10 @@
 //! assembles. docs/python.md lists the variables.
 //!
 //! Opening an [`Aquifer`] reads only its coordinates and its list of wells. Each block is then made from its own
-//! [`Window`] of the arrays, wherever it is to be stored. The water budget comes from the very same equations.
+//! [`Window`] of the arrays, wherever it is to be stored.
 //!
 //! A stored model takes the [`Stresses`] of another night or time step through each block's [`Intake`], with no need of its aquifer.
+//! The water budget comes from there too.
 //!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
 
@@ -26,6 +27,7 @@ mod window;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
+pub use budget::Vectors;
 pub use intake::{Intake, Night};
 pub use inventory::Inventory;
 pub use seal::{Sealed, check_seal, seal};

@@ -94,12 +94,6 @@ impl Store {
         self.get(name).ok_or_else(|| invalid!("the model needs a variable {name}"))
     }
 
-    /// Takes some variables from another store, in place of its own.
-    pub fn replace(&mut self, is_taken: impl Fn(&str) -> bool, other: Self) {
-        self.variables.retain(|name, _| !is_taken(name));
-        self.variables.extend(other.variables.into_iter().filter(|(name, _)| is_taken(name)));
-    }
-
     pub fn variables(&self) -> impl Iterator<Item = &Variable> {
         self.variables.values()
     }

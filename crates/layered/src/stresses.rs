@@ -30,7 +30,7 @@ impl Stresses {
     fn of_step(layout: &Layout, step: u32) -> Result<Aquifer> {
         let origin = layout.origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?;
         let store = Aquifer::open(&origin.store)?;
-        store.check_origin(origin, true)?;
+        store.check_origin(origin)?;
         let rows_of_step = store.rows_of_step();
         let [wanted, own] = [Some(step), origin.step].map(|step| rows_of_step.get(step? as usize));
         if wanted.is_none() || wanted != own || !store.has_grid_of(origin) {
@@ -68,12 +68,6 @@ impl Stresses {
     pub fn hash(found: &BTreeMap<String, Hash>) -> Hash {
         let stresses = found.iter().filter(|(name, _)| is_stress(name));
         Hash::of_list(&Vec::from_iter(stresses.flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
-    }
-
-    /// The same for the store as it was loaded, if the hashes of its variables were taken then.
-    pub fn hash_at_load(origin: &Origin) -> Option<Hash> {
-        let hashes = origin.variables.iter().map(|(name, hash)| Some((name.clone(), (*hash)?)));
-        hashes.collect::<Option<_>>().as_ref().map(Self::hash)
     }
 
     /// The volume that falls on each place of a tile, if any.

@@ -5,17 +5,17 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use freewheel_model::{
     BlockId, Error, Grid, Layout, Patch, Result, Slab, Stencil, Tile, TilePoints,
-    groundwater::{Balance, IslandSearch, LoosePiece},
+    groundwater::{Balance, Exchange, IslandSearch, LoosePiece},
     kind::{Folding, groundwater::Groundwater},
 };
 
-use crate::{Aquifer, Intake, active, ground::Ground, intake::Role, invalid, store::Field};
+use crate::{Aquifer, Intake, active, budget::Sources, ground::Ground, intake::Role, invalid, store::Field};
 
 /// A row, a column and a layer.
 pub(crate) type Cell = [u32; 3];
 
 pub struct Window<'a> {
-    pub(crate) aquifer: &'a Aquifer,
+    aquifer: &'a Aquifer,
     pub(crate) grid: Grid,
     layout: &'a Layout,
     points: TilePoints<'a>,
@@ -31,7 +31,7 @@ pub struct Window<'a> {
 /// A block as it is stored, and those of its pieces that may be parts of islands.
 pub struct Stored {
     pub rows: Bytes,
-    pub rhs: Slab<f64>,
+    pub rhs: Bytes,
     pub loose_pieces: Vec<LoosePiece>,
 }
 
@@ -77,22 +77,33 @@ impl<'a> Window<'a> {
     }
 
     pub fn stored(&self) -> Result<Stored> {
-        let mut intake = Intake::new(self.points.stored(), self.grid.layers);
-        let (mut search, own_rows) =
-            (IslandSearch::new(self.own_tile.clone(), self.grid.layers), self.points.own_rows());
+        let (mut intake, mut sources) = (Intake::new(&self.points, self.grid.layers), Sources::default());
+        let mut search = IslandSearch::new(self.own_tile.clone(), self.grid.layers);
         let (patch, rhs) = self.assemble_telling(|cell, point, stencil, balance| {
-            if point < own_rows {
+            let (mut rest, is_own) = (balance.unstressed(), point < intake.own_rows);
+            if is_own {
                 search.meet(cell, stencil, balance);
             }
-            let mut rest = balance.unstressed();
             if self.duration.is_some() {
                 let reservoir = balance.reservoir();
-                rest -= reservoir.map_or(0.0, |reservoir| reservoir.holds(self.at(&self.fields.initial_head, cell)));
+                let held = reservoir.map_or(0.0, |reservoir| reservoir.holds(self.at(&self.fields.initial_head, cell)));
+                rest -= held;
+                sources.held.extend(is_own.then_some(held));
                 intake.reservoirs.push(reservoir.unwrap_or_default());
             }
-            intake.record(cell, point as u32, self.role(cell, balance), rest, balance.withdrawals());
+            for &(exchange, rate) in balance.sources() {
+                // The only other source is evapotranspiration at a rate of 0.
+                if is_own && matches!(exchange, Exchange::Recharge | Exchange::Wells) {
+                    sources.given.include(exchange, rate);
+                }
+            }
+            intake.record(cell, point as u32, self.role(cell, balance), rest, balance);
         })?;
-        Ok(Stored { rows: intake.stored_with(&patch), rhs, loose_pieces: search.loose_pieces() })
+        Ok(Stored {
+            rows: intake.stored_with(&patch),
+            rhs: sources.stored_with(&rhs),
+            loose_pieces: search.loose_pieces(),
+        })
     }
 
     /// The block's rows and its right-hand side.
@@ -141,16 +152,6 @@ impl<'a> Window<'a> {
     #[inline]
     pub(crate) fn is_active(&self, cell: Cell) -> bool {
         self.ground.at(cell).is_some()
-    }
-
-    /// Whether its right-hand side starts from other heads than the initial ones.
-    pub(crate) fn follows_a_step(&self) -> bool {
-        self.layout.origin.as_ref().is_some_and(|origin| origin.step > Some(0))
-    }
-
-    /// The block's own cells, in order of unknown.
-    pub(crate) fn own_cells(&self) -> impl Iterator<Item = Cell> {
-        self.points.stored_cells().take(self.points.own_rows()).map(Cell::from)
     }
 
     pub(crate) fn refuse(&self, cell: Cell, claim: &str) -> Error {

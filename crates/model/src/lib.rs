@@ -38,6 +38,7 @@ mod patch;
 mod remedy;
 mod slab;
 mod storage;
+mod stored_rhs;
 mod system;
 
 pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
@@ -58,4 +59,5 @@ pub use patch::{
 };
 pub use remedy::Remedy;
 pub use slab::Slab;
+pub use stored_rhs::StoredRhs;
 pub use system::System;

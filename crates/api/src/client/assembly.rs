@@ -4,16 +4,10 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use freewheel_layered::{Aquifer, Intake, Stored, Stresses, Window};
-use freewheel_model::{
-    BlockId, Forcing, Layout, Origin, Slab,
-    groundwater::{LoosePiece, Reservoirs},
-};
+use freewheel_model::{BlockId, Forcing, Layout, Origin, groundwater::LoosePiece};
 
 use super::{Client, Reader};
-use crate::{
-    Error, Result, blocking,
-    json::{Job, LoosePieces},
-};
+use crate::{Error, Result, blocking, json::LoosePieces};
 
 pub(crate) struct Assembly {
     aquifer: Aquifer,
@@ -30,7 +24,7 @@ impl Assembly {
         blocking(move || {
             let origin = origin(&layout)?;
             let aquifer = Aquifer::open(&origin.store)?;
-            aquifer.check_origin(origin, true)?;
+            aquifer.check_origin(origin)?;
             let step = Forcing::TimeStep(origin.step.unwrap_or(0));
             let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
             Ok(Arc::new(Self { aquifer, layout, past, loose_pieces: Mutex::default() }))
@@ -38,35 +32,22 @@ impl Assembly {
         .await
     }
 
-    /// For windows under the stresses that a job had.
-    pub async fn of_job(job: &Job, layout: &Layout) -> Result<Arc<Self>> {
-        let (origin, stresses) = (origin(layout)?.clone(), job.stresses.clone());
-        let origin = Origin { step: job.time_step.or(origin.step), ..origin };
-        let layout = Arc::new(Layout { origin: Some(origin.clone()), ..layout.clone() });
-        blocking(move || {
-            let mut aquifer = Aquifer::open(&origin.store)?;
-            aquifer.check_origin(&origin, stresses.is_none())?;
-            if let Some(store) = stresses {
-                aquifer = aquifer.under_stresses(&store, &origin)?;
-            }
-            Ok(Arc::new(Self { aquifer, layout, past: None, loose_pieces: Mutex::default() }))
-        })
-        .await
-    }
-
     /// The block's rows and its right-hand side.
     pub async fn block(self: Arc<Self>, block: BlockId) -> Result<[Bytes; 2]> {
-        let Stored { rows, rhs, loose_pieces } = self.clone().with_window(block, |window| Ok(window.stored()?)).await?;
+        let this = self.clone();
+        let Stored { rows, rhs, loose_pieces } =
+            blocking(move || Ok(Window::read(&this.aquifer, &this.layout, block)?.stored()?)).await?;
         self.loose_pieces.lock().expect("no panic holds it").insert(block, loose_pieces);
-        let Some((past, _)) = &self.past else { return Ok([rows, rhs.bytes().clone()]) };
+        let Some((past, _)) = &self.past else { return Ok([rows, rhs]) };
         let this = self.clone();
         let outline = blocking(move || Ok(this.aquifer.outline(&this.layout, block)?)).await?;
         let heads = past.on_patch(block, &outline).await?;
         blocking(move || {
             let (_, stresses) = self.past.as_ref().expect("it was just there");
-            let forcing = Intake::of(&rows)?.night(&self.layout, block, stresses)?.rhs;
-            let rhs = rhs_of_step(&rows, &forcing, &heads)?;
-            Ok([rows, rhs.bytes().clone()])
+            let intake = Intake::of(&rows)?;
+            let rhs = intake.night(&self.layout, block, stresses)?.stored_after_heads(&intake, &heads);
+            let misfit = || Error::conflict("the heads before this step do not fit its model; load the model again");
+            Ok([rows, rhs.ok_or_else(misfit)?])
         })
         .await
     }
@@ -74,20 +55,6 @@ impl Assembly {
     pub fn take_loose_pieces(&self) -> LoosePieces {
         std::mem::take(&mut self.loose_pieces.lock().expect("no panic holds it"))
     }
-
-    pub(super) async fn with_window<T: Send + 'static>(
-        self: Arc<Self>,
-        block: BlockId,
-        work: impl FnOnce(Window) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        blocking(move || work(Window::read(&self.aquifer, &self.layout, block)?)).await
-    }
-}
-
-/// A time step's right-hand side on a block's stored rows, as far as there are heads for it.
-pub(super) fn rhs_of_step(rows: &Bytes, forcing: &[f64], past: &[f64]) -> Result<Slab<f64>> {
-    let rhs = Reservoirs::of(rows).and_then(|reservoirs| reservoirs.rhs_after(forcing, past));
-    rhs.ok_or_else(|| Error::conflict("the heads before this step do not fit its model; load the model again"))
 }
 
 /// What to tell the user if some cells' heads would mean nothing.

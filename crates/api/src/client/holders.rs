@@ -111,13 +111,33 @@ impl Holders {
         call: &Call,
         accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
     ) -> Result<T> {
+        self.ask_in_turn(block, false, call, accept).await
+    }
+
+    /// The same, but first of the block's home, which has parts of its rows in memory.
+    pub async fn ask_home_first<T: Send + 'static>(
+        &self,
+        block: BlockId,
+        call: &Call,
+        accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
+        self.ask_in_turn(block, true, call, accept).await
+    }
+
+    async fn ask_in_turn<T: Send + 'static>(
+        &self,
+        block: BlockId,
+        is_home_first: bool,
+        call: &Call,
+        accept: impl Fn(Bytes) -> Option<T> + Clone + Send + Sync + 'static,
+    ) -> Result<T> {
         let (mut patience, mut stale) = (self.client.patience(), None);
         loop {
             let places = self.places_near(block, stale).await?;
             if places.iter().any(|place| place.block == block.0 && place.lost) {
                 return Err(Error::lost(self.pinned.blob(block), self.layout.site_of(block)));
             }
-            match self.ask_once(&self.holders(block, &places), call, accept.clone()).await {
+            match self.ask_once(&self.holders(block, &places, is_home_first), call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {
                     let site = self.layout.site_of(block);
@@ -153,14 +173,16 @@ impl Holders {
         self.suspects.lock().expect("no holder of the lock panics").extend(holders.iter().cloned());
     }
 
-    fn holders(&self, block: BlockId, places: &[Place]) -> Vec<String> {
-        let copies = places.iter().filter(|place| place.block == block.0).flat_map(|place| &place.copies);
+    fn holders(&self, block: BlockId, places: &[Place], is_home_first: bool) -> Vec<String> {
+        let place = places.iter().find(|place| place.block == block.0);
+        let copies = place.iter().flat_map(|place| &place.copies);
+        let home = place.and_then(|place| place.home.as_ref()).filter(|_| is_home_first);
         let right = copies.filter(|copy| copy.hash == self.pinned.blob(block).hash);
         let mut holders: Vec<_> = right.map(|copy| copy.api.clone()).collect();
         let (suspects, turn) = (self.suspects.lock().expect("no holder of the lock panics"), block.index());
         let first = turn.checked_rem(holders.len()).unwrap_or(0);
         holders.rotate_left(first);
-        holders.sort_by_key(|api| suspects.contains(api));
+        holders.sort_by_key(|api| (suspects.contains(api), Some(api) != home));
         holders
     }
 

@@ -1,22 +1,20 @@
 //! Reading a layered model's result in a hydrologist's terms: heads with their coordinates, and the water budget.
 
-use std::sync::Arc;
-
-use freewheel_layered::{Stresses, Window};
-use freewheel_model::groundwater::Budget;
-use freewheel_model::{BlockId, Hash, Slab, Span, Zone};
+use freewheel_model::{Span, Zone, groundwater::Budget};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    Assembly, Call, Client, Progress, ReadBy, Reader,
-    assembly::{open, origin, rhs_of_step},
-    blocks_at_once,
+    Call, Client, Progress, Reader,
+    assembly::{open, origin},
     transport::parse,
 };
 use crate::{
     Error, Result,
     json::{BlockBudget, Heads, Selection},
 };
+
+/// Each takes a round trip and a few milliseconds, so only the client's sockets limit this.
+const PARTS_AT_ONCE: usize = 256;
 
 impl Client {
     pub async fn heads(&self, job: u64, selection: &Selection) -> Result<Heads> {
@@ -25,67 +23,24 @@ impl Client {
 }
 
 impl Reader {
-    /// Each block's part is found from the same equations that made the block, and by default where it lies.
-    pub async fn budget(&self, read_by: ReadBy, progress: &Progress) -> Result<Budget> {
+    /// Each block's part is summed where it lies, from what is stored with it. The model's store is not read.
+    pub async fn budget(&self, progress: &Progress) -> Result<Budget> {
         origin(&self.layout)?;
-        let here = match read_by {
-            ReadBy::Client => Some(Assembly::of_job(&self.job, &self.layout).await?),
-            ReadBy::Workers => None,
-        };
-        let part = async |block| match &here {
-            Some(assembly) => self.block_budget(assembly.clone(), block).await,
-            None => {
-                let call = Call::post("/v1/budgets", &BlockBudget { job: self.job.id, block }).slow();
-                self.rows.ask(block, &call, |bytes| parse(&bytes).ok()).await
-            }
+        let part = async |block| -> Result<Budget> {
+            let [rows, rhs, heads] = [&self.rows, &self.rhs, &self.values].map(|it| it.pinned().blob(block));
+            let past = self.past.as_ref().map(|past| past.pinned().blob(block));
+            let call = Call::post("/v1/budgets", &BlockBudget { model: self.job.model, rows, rhs, heads, past }).slow();
+            self.rows.ask_home_first(block, &call, |bytes| parse(&bytes).ok()).await
         };
         let parts: Vec<_> = self.layout.block_ids().map(part).collect();
-        let (mut parts, mut budget, mut done) = (stream::iter(parts).buffered(blocks_at_once()), Budget::default(), 0);
+        // In order, so that the sums are the same to the bit each time.
+        let (mut parts, mut budget, mut done) = (stream::iter(parts).buffered(PARTS_AT_ONCE), Budget::default(), 0);
         while let Some(part) = parts.try_next().await? {
             budget.merge(part);
             done += 1;
             progress.0(done, self.layout.blocks.len());
         }
-        // Last, so that it also catches a store that was written over while it was being read.
-        self.check_stresses().await?;
         Ok(budget)
-    }
-
-    /// A budget is read from the store of the job's stresses, which may hold another night's by now.
-    async fn check_stresses(&self) -> Result<()> {
-        let origin = origin(&self.layout)?;
-        let (store, hash) = match &self.job.stresses {
-            Some(store) => (store, self.job.stresses_hash),
-            // Every read of a sealed store has been checked already.
-            None => (&origin.store, Stresses::hash_at_load(origin).filter(|_| !origin.is_sealed)),
-        };
-        let Some(hash) = hash else { return Ok(()) };
-        if Stresses::hash(&self.rows.client.compare_copies(&self.layout, store).await?) != hash {
-            return Err(Error::conflict(format!(
-                "the recharge or the wells in {store} have changed since job {} took them; \
-                 put them back to read its budget",
-                self.job.id
-            )));
-        }
-        Ok(())
-    }
-
-    pub(crate) async fn block_budget(&self, assembly: Arc<Assembly>, block: BlockId) -> Result<Budget> {
-        let (heads, rhs) = tokio::try_join!(self.values.bytes(block), self.rhs.bytes(block))?;
-        let past = if let Some(past) = &self.past { Slab::<f64>::from_bytes(past.bytes(block).await?) } else { None };
-        let (pinned, job) = (self.rows.pinned().blob(block).hash, self.job.id);
-        let budget = move |window: Window| {
-            let vectors = Slab::<f64>::from_bytes(heads).zip(Slab::<f64>::from_bytes(rhs));
-            let rows = window.stored()?.rows;
-            let (heads, rhs) = vectors.filter(|_| Hash::of(&rows) == pinned).ok_or_else(|| {
-                Error::conflict(format!(
-                    "job {job} has other coefficients than its store: they were edited, or it has changed"
-                ))
-            })?;
-            let rhs = past.map_or(Ok(rhs.clone()), |past| rhs_of_step(&rows, &rhs, &past))?;
-            Ok(window.budget(&heads, &rhs)?)
-        };
-        assembly.with_window(block, budget).await
     }
 
     /// To be called where the store can be read.

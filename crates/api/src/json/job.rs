@@ -19,7 +19,7 @@ pub struct Job {
     pub model: u64,
     /// The store that its recharge and wells came from, if they are not the model's own.
     pub stresses: Option<String>,
-    /// The hash of that recharge and those wells. Its budget is refused once the store has others.
+    /// The hash of that recharge and those wells.
     #[schema(value_type = Option<String>)]
     pub stresses_hash: Option<Hash>,
     /// Which of a transient model's time steps it is, if not the one that was loaded.

@@ -3,7 +3,8 @@
 use std::ops::Range;
 
 use freewheel_layered::Aquifer;
-use freewheel_model::{BlockId, Origin, Tile};
+use freewheel_model::{Origin, Tile};
+use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -60,10 +61,14 @@ pub struct Heads {
     pub head: Vec<Option<f64>>,
 }
 
+/// What one block's part in a job's water budget is summed from.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BlockBudget {
-    pub job: u64,
-    pub block: BlockId,
+    pub model: u64,
+    pub rows: BlobName,
+    pub rhs: BlobName,
+    pub heads: BlobName,
+    pub past: Option<BlobName>,
 }
 
 impl Selection {

@@ -9,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
-use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, inspection::BlockFindings};
+use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, StoredRhs, inspection::BlockFindings};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
 use utoipa_axum::routes;
@@ -151,8 +151,8 @@ async fn check(State(gateway): Worker, body: Body) -> Result<Vec<u8>> {
     blocking(move || {
         let patch = Arc::new(Patch::decode(rows.clone())?);
         let misfit = || Error::invalid(format!("a vector does not fit the rows of block {}", check.rows.block));
-        let vector = |bytes, len| Slab::<f64>::from_bytes(bytes).filter(|it| it.len() == len).ok_or_else(misfit);
-        let (rhs, values) = (vector(rhs, patch.stored_rows())?, vector(values, patch.own_rows())?);
+        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or_else(misfit)?.values;
+        let values = Slab::<f64>::from_bytes(values).filter(|it| it.len() == patch.own_rows()).ok_or_else(misfit)?;
         let mut equations = Equations::new(&check.territory, patch, check.rows.hash, rhs, check.rhs.hash)
             .balancing_water(check.is_water_balance);
         if let Some((heads, hash)) = past {

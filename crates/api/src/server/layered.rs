@@ -4,14 +4,14 @@ use axum::{
     Extension, Json,
     extract::{Path, State},
 };
-use freewheel_layered::{Aquifer, Inventory, Summary};
+use freewheel_layered::{Aquifer, Inventory, Summary, Vectors};
 use freewheel_model::{Layout, groundwater::Budget};
+use futures::{FutureExt, future::OptionFuture};
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
 use crate::{
-    Client, Error, Progress, ReadBy, Result, blocking,
-    client::Assembly,
+    Client, Error, Progress, Result, blocking,
     json::{BlockBudget, CountCells, Heads, Selection, Store, TakeInventory, Which},
 };
 
@@ -48,7 +48,7 @@ async fn census(State(gateway): Worker, Json(CountCells { origin, window }): Jso
     let _turn = gateway.makings.acquire().await;
     let count = move || {
         let aquifer = Aquifer::open(&origin.store)?;
-        aquifer.check_origin(&origin, true)?;
+        aquifer.check_origin(&origin)?;
         postcard::to_stdvec(&aquifer.count(&window)?).map_err(Error::invalid)
     };
     blocking(count).await.map_err(|error| gateway.locate(error))
@@ -86,22 +86,25 @@ async fn heads(
     responses((status = 200, body = Object)))]
 async fn budget(Extension(client): Extension<Client>, Path(job): Path<u64>) -> Result<Json<Budget>> {
     let reader = client.reader(job, Which::default()).await?;
-    Ok(Json(reader.budget(ReadBy::Workers, &Progress::default()).await?))
+    Ok(Json(reader.budget(&Progress::default()).await?))
 }
 
 /// One block's part in a water budget.
 #[utoipa::path(post, path = "/v1/budgets", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
-async fn block_budget(
-    State(gateway): Worker,
-    Extension(client): Extension<Client>,
-    Json(BlockBudget { job, block }): Json<BlockBudget>,
-) -> Result<Json<Budget>> {
-    let reader = client.reader(job, Which::default()).await?;
-    if block.index() >= reader.layout().blocks.len() {
-        return Err(Error::invalid(format!("the model has no block {block}")));
-    }
+async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Result<Json<Budget>> {
     let _turn = gateway.makings.acquire().await;
-    let assembly = Assembly::of_job(reader.job(), reader.layout()).await?;
-    Ok(Json(reader.block_budget(assembly, block).await?))
+    let past = OptionFuture::from(of.past.map(|past| gateway.blob(past))).map(Option::transpose);
+    let (intake, rhs, heads, past) =
+        tokio::try_join!(gateway.intake(of.rows), gateway.blob(of.rhs), gateway.blob(of.heads), past)?;
+    let mut vectors = Vectors { heads, rhs, past, loaded_rhs: None };
+    if !intake.explains(&vectors.rhs) {
+        let model = gateway.remembered_model(&of.model.to_string()).await?;
+        let (loaded, block) = (gateway.pinned(model.rhs, model.id).await?, of.rows.block);
+        if block.index() >= loaded.blocks.len() {
+            return Err(Error::invalid(format!("the model has no block {block}")));
+        }
+        vectors.loaded_rhs = Some(gateway.blob(loaded.blob(block)).await?);
+    }
+    blocking(move || Ok(Json(intake.budget(vectors)?))).await
 }

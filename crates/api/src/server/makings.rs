@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses};
-use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, Slab, TimeStep};
+use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, StoredRhs, TimeStep};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use tokio::sync::Mutex;
@@ -161,7 +161,9 @@ impl Edited {
         let past = if let Some(past) = past { Some(past.on_patch(block, &outline).await?) } else { None };
         let stored = if night.is_none() { self.gateway.blob(self.rhs.blob(block)).await? } else { Bytes::new() };
         blocking(move || {
-            let rhs = night.map(|night| night.rhs(&self.layout, block)).or_else(|| Slab::from_bytes(stored));
+            let rhs = night
+                .map(|night| night.rhs(&self.layout, block))
+                .or_else(|| Some(StoredRhs::decode(stored, outline.ids.len())?.values));
             let edited = self.editor()?.rhs(block, &outline.ids, rhs.as_deref().unwrap_or(&[]), past.as_deref())?;
             Ok(vec![edited.bytes().clone()])
         })
@@ -196,16 +198,20 @@ impl Forcer {
         if !intake.suits(&night) {
             return Err(Recipe::needs_repumping());
         } else if edited.edits.is_empty() {
-            return Ok(vec![night.rhs.bytes().clone()]);
+            return Ok(vec![night.stored()]);
         }
         edited.clone().spare_fixed_heads(block).await?;
         let outline = edited.gateway.outline(edited.rows.blob(block)).await?;
-        blocking(move || Ok(vec![edited.editor()?.rhs(block, &outline.ids, &night.rhs, None)?.bytes().clone()])).await
+        blocking(move || {
+            let rhs = edited.editor()?.rhs(block, &outline.ids, night.rhs(), None)?;
+            Ok(vec![night.stored_after_edits(&intake, &rhs)])
+        })
+        .await
     }
 
     async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
         let rows = self.edited.gateway.blob(self.edited.rows.blob(block));
         let ((intake, night), rows) = tokio::try_join!(self.night(block), rows)?;
-        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.rhs.bytes().clone()])).await
+        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.stored()])).await
     }
 }

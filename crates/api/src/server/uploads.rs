@@ -8,7 +8,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use bytes::Bytes;
-use freewheel_model::{Hash, Layout, Outline, Patch, Slab};
+use freewheel_model::{Hash, Layout, Outline, Patch, StoredRhs};
 use freewheel_node::MAX_BLOB_BYTES;
 use utoipa_axum::routes;
 
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Error, Result, blocking,
-    json::{Hashed, PutRows, PutVector},
+    json::{Extent, Hashed, PutRows, PutVector},
 };
 
 pub(super) fn routes() -> Routes {
@@ -76,14 +76,17 @@ async fn put_vector(
 ) -> Result<Json<Hashed>> {
     let _turn = gateway.turns.acquire().await;
     let ids = row_ids(&gateway, name((put.rows, at.1), put.rows_hash), put.extent).await?;
-    let bytes = receive(body, ids.bytes().len()).await?;
-    let values = Slab::<f64>::from_bytes(bytes.clone()).filter(|values| values.len() == ids.len());
-    let values = values.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?;
+    // A layered model's right-hand side has an annex, with at most a number for each row and a few more.
+    let bytes = receive(body, 2 * ids.bytes().len() + 1024).await?;
+    let stored = StoredRhs::decode(bytes.clone(), ids.len());
+    let stored = stored.filter(|stored| stored.annex.is_none() || matches!(put.extent, Extent::Stored));
+    let values = stored.ok_or_else(|| Error::invalid(format!("block {} needs {} values", at.1, ids.len())))?.values;
+    let whole = bytes.clone();
     let hash = blocking(move || match values.iter().position(|value| !value.is_finite()) {
         Some(bad) => {
             Err(Error::invalid(format!("the value for row {} is {}; all must be finite", ids[bad], values[bad])))
         }
-        None => Ok(Hash::of(values.bytes())),
+        None => Ok(Hash::of(&whole)),
     })
     .await?;
     gateway.handle.save(name(at, hash), bytes, put.mirror).await?;

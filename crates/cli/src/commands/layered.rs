@@ -2,10 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use freewheel_api::{
-    ReadBy,
-    json::{Selection, Well, Which},
-};
+use freewheel_api::json::{Selection, Well, Which};
 use freewheel_model::{
     Vector,
     groundwater::{Account, Unstructured},
@@ -99,7 +96,7 @@ impl Budget {
         if let Some(job) = self.job {
             let client = self.connection.client()?;
             let reader = client.reader(job, Which::default()).await?;
-            let budget = reader.budget(ReadBy::Workers, &Steps::new("summing").progress()).await?;
+            let budget = reader.budget(&Steps::new("summing").progress()).await?;
             output.result(&budget, || display::budget(&budget));
         } else if let Some((folder, heads)) = self.aquifer.zip(self.heads) {
             let account = blocking(move || account(&folder, &heads)).await?;

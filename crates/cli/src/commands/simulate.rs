@@ -52,7 +52,7 @@ pub struct Simulate {
     /// Keep and report only the last step
     #[arg(long, conflicts_with_all = ["keep", "keep_every"])]
     keep_last: bool,
-    /// Leave out the water budgets, for each of which the workers read the whole store
+    /// Leave out the water budgets
     #[arg(long)]
     no_budget: bool,
     /// What to call the model [default: after the folder]
@@ -116,7 +116,7 @@ impl Simulate {
             if job.certified {
                 let reader = client.reader(job.id, Which::default()).await?;
                 if !self.no_budget {
-                    state.budget = Some(reader.budget(model.read_by, &Progress::default()).await?);
+                    state.budget = Some(reader.budget(&Progress::default()).await?);
                 }
                 state.out = self.keeping.save(&step.to_string(), &reader).await?;
             }

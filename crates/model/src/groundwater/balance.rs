@@ -3,7 +3,7 @@
 //! Every flow but that between two confined cells is first written as a [`Term`]. If all of a cell's terms turn out to
 //! be linear they are folded into its row, so that a confined model is a plain linear system.
 
-use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Reservoir, Storage, Stress};
+use super::{Cell, Direction, Exchange, Face, Flaw, Formulation, Outlets, Reservoir, Storage, Stress};
 use crate::{
     Stencil,
     kind::{
@@ -170,10 +170,31 @@ impl Balance {
         self.cell.fixed_head.map_or_else(|| self.folded().unwrap_or(0.0), |head| self.diagonal * head)
     }
 
+    /// The flows that depend on no head.
+    #[inline]
+    pub fn sources(&self) -> &[(Exchange, f64)] {
+        &self.sources
+    }
+
     /// The rates of the withdrawals that are terms.
     #[inline]
-    pub fn withdrawals(&self) -> impl Iterator<Item = f64> {
-        self.terms.iter().filter_map(|&(_, term)| if let Term::Well { rate } = term { Some(rate) } else { None })
+    pub fn withdrawals(&self) -> impl Iterator<Item = (Exchange, f64)> {
+        self.terms.iter().filter_map(|&(exchange, term)| match term {
+            Term::Well { rate } => Some((exchange?, rate)),
+            _ => None,
+        })
+    }
+
+    /// Notes the flows that depend on the cell's head, but for its storage: those to `boundaries`, and `withdrawals`.
+    #[inline]
+    pub fn note_outlets(&self, point: u32, boundaries: &mut Outlets, withdrawals: &mut Outlets) {
+        for &(exchange, term) in &self.terms {
+            match (exchange, term) {
+                (None | Some(Exchange::Storage), _) => {}
+                (Some(exchange), Term::Well { .. }) => withdrawals.push(point, exchange, self.cell.extent(), term),
+                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(), term),
+            }
+        }
     }
 
     /// What stores the cell's water, in a time step.
@@ -197,7 +218,7 @@ impl Balance {
     }
 
     /// What the cell gains at this head from each thing that is not a free cell.
-    pub fn gains(&self, head: f64) -> impl Iterator<Item = (Exchange, f64)> {
+    pub(super) fn gains(&self, head: f64) -> impl Iterator<Item = (Exchange, f64)> {
         let by_terms = self.terms.iter().filter_map(move |&(exchange, term)| Some((exchange?, -self.loss(term, head))));
         self.sources.iter().copied().chain(by_terms)
     }

@@ -39,8 +39,14 @@ impl Budget {
     }
 
     pub fn include(&mut self, exchange: Exchange, gain: f64) {
-        let flow = self.0.entry(exchange).or_default();
-        *if gain > 0.0 { &mut flow.inflow } else { &mut flow.outflow } += gain.abs();
+        self.0.entry(exchange).or_default().include(gain);
+    }
+}
+
+impl Flow {
+    #[inline]
+    pub fn include(&mut self, gain: f64) {
+        *if gain > 0.0 { &mut self.inflow } else { &mut self.outflow } += gain.abs();
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
 use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
-use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, Trimmer, inspection::Islands};
+use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, inspection::Islands};
 
 use super::{held::Held, posed::Posed};
 use crate::{
@@ -158,7 +158,7 @@ impl Beginning {
         };
         let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
-        let rhs = vector(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?;
+        let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?.values;
         let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
         let mut equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
             .balancing_water(layout.is_water_balance());

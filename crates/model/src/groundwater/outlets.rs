@@ -1,0 +1,48 @@
+//! The flows between some cells and their boundaries that depend on the cells' heads, kept apart from the rows.
+//!
+//! A linear row has forgotten which part of its diagonal is a river, and the terms of a nonlinear one are nearly all
+//! faces. These few numbers give the same flows to a water budget, which then need not read the rows.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Budget, Exchange};
+use crate::kind::{
+    Kind, Row,
+    groundwater::{Extent, Groundwater, Term},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outlets {
+    /// Each one's row, what it leads to, and how many numbers it has.
+    outlets: Vec<(u32, Exchange, u8)>,
+    /// For each in turn, the terms of a row that has nothing else, without the zeros at their end.
+    numbers: Vec<f64>,
+}
+
+impl Outlets {
+    /// Adds a term that leads to no free cell. `extent` is that of the row's own cell.
+    pub fn push(&mut self, point: u32, exchange: Exchange, extent: Extent, term: Term) {
+        let start = self.numbers.len();
+        if term.needs_extent() {
+            Term::Cell(extent).write(&mut self.numbers);
+        }
+        term.write(&mut self.numbers);
+        let length = self.numbers[start..].iter().rposition(|&number| number != 0.0).map_or(0, |last| last + 1);
+        self.numbers.truncate(start + length);
+        self.outlets.push((point, exchange, length as u8));
+    }
+
+    /// Adds their flows at these heads to a budget. Returns `None` if they are damaged, or the heads are too few.
+    pub fn account(&self, heads: &[f64], budget: &mut Budget) -> Option<()> {
+        let (mut numbers, mut terms) = (&self.numbers[..], Vec::new());
+        for &(point, exchange, length) in &self.outlets {
+            terms.clear();
+            terms.extend(numbers.split_off(..usize::from(length))?);
+            terms.resize(terms.len().next_multiple_of(Term::WIDTH), 0.0);
+            let row = Row { entries: &[1.0], own: 0, terms: &terms };
+            Groundwater.check(row).ok()?;
+            budget.include(exchange, -Groundwater.outer_loss(row, &[*heads.get(point as usize)?]).value());
+        }
+        Some(())
+    }
+}
