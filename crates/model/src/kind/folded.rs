@@ -8,7 +8,7 @@
 use std::{collections::BTreeMap, sync::OnceLock};
 
 use super::{
-    Kind, Terms, index_below,
+    Batch, Kind, LANES, Lanes, Terms, index_below,
     terms::{Listed, Numbers},
 };
 use crate::{Result, Slab, error::ensure};
@@ -31,11 +31,15 @@ pub(crate) struct Folded {
 
 /// Folded arrays, borrowed once for the reading of many rows.
 #[derive(Clone, Copy)]
-pub(crate) struct FoldedRows<'a> {
+pub struct FoldedRows<'a> {
     starts: &'a [u32],
     values: &'a [f64],
     forms: &'a [u32],
 }
+
+/// Where a row's form and values are.
+#[derive(Clone, Copy, Default)]
+pub struct FoldedRow(u32);
 
 impl Folded {
     /// Takes stored arrays, and checks that every row can be unfolded.
@@ -67,32 +71,67 @@ impl Folded {
 
     pub fn expand(&self) -> Listed {
         let (rows, mut room) = (self.rows(), Vec::new());
-        Listed::tabulate(self.starts.len() - 1, |row, numbers| numbers.extend_from_slice(rows.unfold(row, &mut room)))
+        Listed::tabulate(self.starts.len() - 1, |row, numbers| {
+            numbers.extend_from_slice(rows.find(row).map_or(&[], |row| rows.unfold(row, &mut room)));
+        })
     }
 }
 
 impl<'a> FoldedRows<'a> {
-    /// A row's codes and its values, unless it is linear.
+    /// `None` if the row is linear.
     #[inline(always)]
-    pub fn get(self, row: usize) -> Option<(&'a [u32], &'a [f64])> {
-        let (&form, own) = self.values[self.starts[row] as usize..self.starts[row + 1] as usize].split_first()?;
-        let form = form as u32 as usize;
-        Some((&self.forms[form + 2..][..self.forms[form] as usize], own))
+    pub fn find(self, row: usize) -> Option<FoldedRow> {
+        (self.starts[row] < self.starts[row + 1]).then(|| FoldedRow(self.starts[row]))
+    }
+
+    /// A number that is the same for rows of the same form.
+    #[inline(always)]
+    pub fn form(self, FoldedRow(start): FoldedRow) -> u32 {
+        self.values[start as usize] as u32
     }
 
     /// A row's numbers as they were given. They are written in `room`.
     #[inline(always)]
-    pub fn unfold(self, row: usize, room: &mut Vec<f64>) -> &[f64] {
-        let Some((codes, own)) = self.get(row) else { return &[] };
-        let known = CONSTANTS.len() + own.len();
+    pub fn unfold(self, row: FoldedRow, room: &mut Vec<f64>) -> &[f64] {
+        let (codes, count) = self.codes(row);
+        let known = CONSTANTS.len() + count;
         if room.len() < known + codes.len() {
             room.resize(known + codes.len(), 0.0);
         }
         let (known, numbers) = room[..known + codes.len()].split_at_mut(known);
         known[..CONSTANTS.len()].copy_from_slice(&CONSTANTS);
-        known[CONSTANTS.len()..].copy_from_slice(own);
+        known[CONSTANTS.len()..].copy_from_slice(self.own_values(row, count));
         numbers.iter_mut().zip(codes).for_each(|(number, &code)| *number = known[code as usize]);
         numbers
+    }
+
+    /// Sets rows of one form side by side. `room` must be empty at first, and serve for nothing else.
+    #[inline(always)]
+    pub fn batch<'b>(self, rows: &[FoldedRow; LANES], entries: &'b [Lanes], own: usize, room: &'b mut Vec<Lanes>) -> Batch<'b>
+    where
+        'a: 'b,
+    {
+        let (codes, count) = self.codes(rows[0]);
+        if room.len() < CONSTANTS.len() + count {
+            *room = CONSTANTS.iter().chain(&vec![0.0; count]).map(|&number| [number; LANES]).collect();
+        }
+        let values: [&[f64]; LANES] = std::array::from_fn(|lane| self.own_values(rows[lane], count));
+        for (at, lanes) in room[CONSTANTS.len()..][..count].iter_mut().enumerate() {
+            *lanes = std::array::from_fn(|lane| values[lane][at]);
+        }
+        Batch { entries, own, codes, known: room }
+    }
+
+    /// Those of a row's form, and how many values it takes.
+    #[inline(always)]
+    fn codes(self, row: FoldedRow) -> (&'a [u32], usize) {
+        let form = &self.forms[self.form(row) as usize..];
+        (&form[2..][..form[0] as usize], form[1] as usize)
+    }
+
+    #[inline(always)]
+    fn own_values(self, FoldedRow(start): FoldedRow, count: usize) -> &'a [f64] {
+        &self.values[start as usize + 1..][..count]
     }
 }
 

@@ -7,6 +7,7 @@
 //! A kind sees one equation at a time, and knows nothing of blocks. Its terms are stored inside each patch, so the
 //! hashes that pin the rows pin them too.
 
+mod batch;
 pub mod decision;
 mod folded;
 pub mod groundwater;
@@ -15,12 +16,13 @@ mod terms;
 
 use std::{ops::Range, sync::RwLock};
 
+pub use batch::{Batch, LANES, Lanes};
 pub(crate) use folded::Folded;
-pub use folded::Folding;
+pub use folded::{FoldedRow, FoldedRows, Folding};
 pub use rounded::Rounded;
 use serde::{Deserialize, Serialize};
-pub(crate) use terms::Numbers;
-pub use terms::{Listed, Terms, TermsCursor};
+pub(crate) use terms::{Numbers, TermsCursor};
+pub use terms::{Listed, Terms};
 
 use crate::{Result, error::invalid};
 
@@ -75,6 +77,17 @@ pub trait Kind: Sync {
     /// nothing to [restrain](Kind::restrain). A row is not evaluated at every sweep while it stays within them.
     fn leeway(&self, _row: Row, own: f64) -> Range<f64> {
         own..own
+    }
+
+    /// [Linearises](Kind::linearise) several rows of a grid at once. That is much of a nonlinear sweep, and a kind that does it in
+    /// vector instructions is several times quicker.
+    fn linearise_batch(&self, rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
+        rows.linearise_singly(self, x, slopes)
+    }
+
+    /// The starts and the ends of several rows' [leeways](Kind::leeway).
+    fn leeways(&self, rows: Batch, own: &Lanes) -> Range<Lanes> {
+        rows.leeways_singly(self, own)
     }
 
     /// A number `m` such that `|fᵢ(x) − fᵢ(y)| ≥ m |xᵢ − yᵢ|` whenever no unknown differs by more than the own one.

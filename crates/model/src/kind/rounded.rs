@@ -17,33 +17,40 @@ pub struct Rounded {
 
 impl Rounded {
     /// A number that was given, not computed.
+    #[inline(always)]
     pub fn exact(value: f64) -> Self {
         Self { value, error: 0.0 }
     }
 
     /// The result of a function that is not offered here, with a bound of the caller's own.
+    #[inline(always)]
     pub fn within(value: f64, error: f64) -> Self {
         Self { value, error: error.abs() }
     }
 
+    #[inline(always)]
     pub fn value(self) -> f64 {
         self.value
     }
 
+    #[inline(always)]
     pub fn error(self) -> f64 {
         self.error
     }
 
     /// The exact number is at least this far from 0.
+    #[inline(always)]
     pub fn least_size(self) -> f64 {
         (self.value.abs() - self.error).max(0.0)
     }
 
     /// The exact number is at least this.
+    #[inline(always)]
     pub fn least(self) -> f64 {
         self.value - self.error
     }
 
+    #[inline(always)]
     pub fn max(self, other: impl Into<Self>) -> Self {
         let other = other.into();
         let (larger, smaller) = if self.value > other.value { (self, other) } else { (other, self) };
@@ -52,26 +59,31 @@ impl Rounded {
         if larger.value - smaller.value > error { larger } else { Self { error: error + nan_of(smaller), ..larger } }
     }
 
+    #[inline(always)]
     pub fn min(self, other: impl Into<Self>) -> Self {
         self.negated().max(other.into().negated()).negated()
     }
 
+    #[inline(always)]
     fn negated(self) -> Self {
         Self { value: -self.value, ..self }
     }
 
     /// Charges for a product or a quotient, which may also underflow unless a factor is exactly 0.
+    #[inline(always)]
     fn scaled(value: f64, inherited: f64, factors: [Self; 2]) -> Self {
         let underflow = if factors.contains(&Self::exact(0.0)) { 0.0 } else { f64::MIN_POSITIVE };
         Self { value, error: inherited + f64::EPSILON * value.abs() + underflow }
     }
 }
 
+#[inline(always)]
 fn nan_of(number: Rounded) -> f64 {
     if number.value.is_nan() { f64::NAN } else { 0.0 }
 }
 
 impl From<f64> for Rounded {
+    #[inline(always)]
     fn from(value: f64) -> Self {
         Self::exact(value)
     }
@@ -81,6 +93,7 @@ impl From<f64> for Rounded {
 impl<T: Into<Self>> Add<T> for Rounded {
     type Output = Self;
 
+    #[inline(always)]
     fn add(self, other: T) -> Self {
         let other = other.into();
         let error = self.error + other.error + f64::EPSILON * (self.value.abs() + other.value.abs());
@@ -91,6 +104,7 @@ impl<T: Into<Self>> Add<T> for Rounded {
 impl<T: Into<Self>> Sub<T> for Rounded {
     type Output = Self;
 
+    #[inline(always)]
     fn sub(self, other: T) -> Self {
         self.add(other.into().negated())
     }
@@ -99,6 +113,7 @@ impl<T: Into<Self>> Sub<T> for Rounded {
 impl<T: Into<Self>> Mul<T> for Rounded {
     type Output = Self;
 
+    #[inline(always)]
     fn mul(self, other: T) -> Self {
         let other = other.into();
         let inherited = self.value.abs() * other.error + self.error * (other.value.abs() + other.error);
@@ -109,6 +124,7 @@ impl<T: Into<Self>> Mul<T> for Rounded {
 impl<T: Into<Self>> Div<T> for Rounded {
     type Output = Self;
 
+    #[inline(always)]
     fn div(self, other: T) -> Self {
         let other = other.into();
         let (value, least) = (self.value / other.value, other.value.abs() - other.error);

@@ -30,9 +30,7 @@ pub struct Listed {
 }
 
 /// Reads rows' numbers without ever expanding them all.
-pub struct TermsCursor<'a>(Reading<'a>);
-
-enum Reading<'a> {
+pub(crate) enum TermsCursor<'a> {
     Listed { starts: &'a [u64], numbers: &'a [f64] },
     Folded { rows: FoldedRows<'a>, room: Vec<f64> },
 }
@@ -101,11 +99,16 @@ impl Terms {
         folding.finish()
     }
 
-    pub fn cursor(&self) -> TermsCursor<'_> {
-        TermsCursor(match &self.numbers {
-            Numbers::Listed(Listed { starts, numbers }) => Reading::Listed { starts, numbers },
-            Numbers::Folded(folded) => Reading::Folded { rows: folded.rows(), room: Vec::new() },
-        })
+    /// `None` if the numbers are not [folded](Self::folded).
+    pub fn folded_rows(&self) -> Option<FoldedRows<'_>> {
+        if let Numbers::Folded(folded) = &self.numbers { Some(folded.rows()) } else { None }
+    }
+
+    pub(crate) fn cursor(&self) -> TermsCursor<'_> {
+        match &self.numbers {
+            Numbers::Listed(Listed { starts, numbers }) => TermsCursor::Listed { starts, numbers },
+            Numbers::Folded(folded) => TermsCursor::Folded { rows: folded.rows(), room: Vec::new() },
+        }
     }
 
     /// The terms of some of the rows.
@@ -139,9 +142,9 @@ impl Terms {
 impl TermsCursor<'_> {
     #[inline(always)]
     pub fn of(&mut self, row: usize) -> &[f64] {
-        match &mut self.0 {
-            Reading::Listed { starts, numbers } => &numbers[starts[row] as usize..starts[row + 1] as usize],
-            Reading::Folded { rows, room } => rows.unfold(row, room),
+        match self {
+            Self::Listed { starts, numbers } => &numbers[starts[row] as usize..starts[row + 1] as usize],
+            Self::Folded { rows, room } => rows.find(row).map_or(&[], |row| rows.unfold(row, room)),
         }
     }
 }

@@ -9,8 +9,9 @@ const DRIFT: f64 = 0.1;
 
 impl Term {
     /// See [`Kind::leeway`](crate::kind::Kind::leeway). `own` is the cell's extent, if it has one.
+    #[inline(always)]
     pub(super) fn leeway(self, own: Option<Extent>, head: f64) -> Range<f64> {
-        let levels = |extent: Extent, parts: [f64; 2]| parts.map(|part| extent.bottom + part * extent.thickness);
+        let levels = |extent: Extent, parts: [f64; 2]| [extent.bottom + parts[0] * extent.thickness, extent.bottom + parts[1] * extent.thickness];
         match (self, own) {
             (Self::Cell(extent), _) => {
                 let ([dry, full], height) = (levels(extent, [LEAST_WET, 1.0]), head - extent.bottom);
@@ -29,8 +30,19 @@ impl Term {
     }
 }
 
-/// From the last switch at or below the head, to the first above it. The switches are in rising order.
+/// What two leeways have in common.
+#[inline(always)]
+pub(super) fn overlap(one: Range<f64>, other: Range<f64>) -> Range<f64> {
+    // Written so, each is one instruction.
+    (if other.start > one.start { other.start } else { one.start })..(if other.end < one.end { other.end } else { one.end })
+}
+
+/// From the last switch at or below the head, to the first above it.
+#[inline(always)]
 fn between(switches: &[f64], head: f64) -> Range<f64> {
-    let (below, above) = switches.split_at(switches.partition_point(|&switch| switch <= head));
-    *below.last().unwrap_or(&f64::NEG_INFINITY)..*above.first().unwrap_or(&f64::INFINITY)
+    let mut leeway = f64::NEG_INFINITY..f64::INFINITY;
+    for &switch in switches {
+        leeway = overlap(leeway, if switch <= head { switch..f64::INFINITY } else { f64::NEG_INFINITY..switch });
+    }
+    leeway
 }

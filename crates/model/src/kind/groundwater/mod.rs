@@ -5,6 +5,7 @@
 //! diagonal entry is not used. The slopes are Newton's for the switches and Picard's for the water table, which keeps
 //! them symmetric.
 
+mod batch;
 mod derivatives;
 mod leeway;
 mod term;
@@ -14,7 +15,7 @@ use std::ops::Range;
 
 pub use term::{Beyond, Extent, Term};
 
-use super::{Kind, Rounded, Row};
+use super::{Batch, Kind, Lanes, Rounded, Row};
 
 pub struct Groundwater;
 
@@ -43,6 +44,7 @@ impl Term {
         Some(bottom + height).filter(|head| head.is_finite())
     }
 
+    #[inline(always)]
     fn beyond(self) -> Option<Beyond> {
         match self {
             Self::Face { beyond, .. } | Self::Upstream { beyond, .. } | Self::Fall { beyond, .. } => Some(beyond),
@@ -77,11 +79,17 @@ impl Term {
     /// What the row's cell loses by this term.
     #[inline(always)]
     pub fn flow(self, row: Row, x: &[f64]) -> Flow {
-        let (head, exact) = (x[row.own], Rounded::exact);
         let other = self.beyond().map_or(0.0, |beyond| match beyond {
             Beyond::Entry(entry) => x[entry],
             Beyond::Fixed(head) => head,
         });
+        self.flow_between(own_extent(row), x[row.own], other)
+    }
+
+    /// The same, from the cell's extent if it has one, its head, and the head beyond.
+    #[inline(always)]
+    fn flow_between(self, own: Option<Extent>, head: f64, other: f64) -> Flow {
+        let exact = Rounded::exact;
         let (out, own_slope, other_slope) = match self {
             Self::Cell(_) => (exact(0.0), 0.0, 0.0),
             Self::Boundary { conductance, stage, floor, .. } if head < floor => {
@@ -90,7 +98,7 @@ impl Term {
             }
             Self::Boundary { conductance, stage, .. } => ((exact(head) - stage) * conductance, conductance, 0.0),
             Self::Face { extent, near, far, wall, .. } => {
-                let own = own_extent(row).expect("a cell with a face has an extent");
+                let own = own.expect("a cell with a face has an extent");
                 let (wet, wet_beyond) = (own.wet(head, LEAST_WET), extent.wet(other, LEAST_WET));
                 let resistance = exact(near) / wet + exact(far) / wet_beyond + exact(wall) * 2.0 / (wet + wet_beyond);
                 let conductance = 1.0 / resistance.value();
@@ -99,7 +107,7 @@ impl Term {
                 ((exact(head) - other) / resistance, conductance * (1.0 + (steepness - STEEP).max(0.0)), -conductance)
             }
             Self::Upstream { extent, conductance, .. } => {
-                let own = own_extent(row).expect("a cell with a face has an extent");
+                let own = own.expect("a cell with a face has an extent");
                 let (upstream, level) = if head > other { (own, head) } else { (extent, other) };
                 let wet = upstream.wet(level, LEAST_WET) / upstream.thickness * conductance;
                 let thinning = if own.holds(head, LEAST_WET..1.0) { 1.0 / (head - own.bottom) } else { 0.0 };
@@ -112,7 +120,7 @@ impl Term {
                 (part * rate, rate / depth * if is_limited { 1.0 } else { SEEPAGE }, 0.0)
             }
             Self::Well { rate } => {
-                let own = own_extent(row).expect("a cell with a well has an extent");
+                let own = own.expect("a cell with a well has an extent");
                 let part = (own.wet(head, 0.0) / (exact(own.thickness) * NEARLY_DRY)).min(1.0);
                 let fails = own.holds(head, 0.0..NEARLY_DRY);
                 (part * rate, if fails { rate / (own.thickness * NEARLY_DRY) } else { 0.0 }, 0.0)
@@ -149,8 +157,10 @@ pub struct Flow {
 
 impl Extent {
     /// Whether the head is between these parts of the cell's height.
+    #[inline(always)]
     fn holds(self, head: f64, parts: Range<f64>) -> bool {
-        (parts.start * self.thickness..parts.end * self.thickness).contains(&(head - self.bottom))
+        let height = head - self.bottom;
+        (parts.start * self.thickness <= height) & (height < parts.end * self.thickness)
     }
 
     #[inline(always)]
@@ -163,8 +173,9 @@ impl Extent {
     }
 }
 
+#[inline(always)]
 fn own_extent(row: Row) -> Option<Extent> {
-    if let Some(Term::Cell(extent)) = Term::all(row).next() { Some(extent) } else { None }
+    if let [0.0, bottom, thickness, ..] = *row.terms { Some(Extent { bottom, thickness }) } else { None }
 }
 
 /// The entries of other cells that no term names.
@@ -239,7 +250,15 @@ impl Kind for Groundwater {
 
     fn leeway(&self, row: Row, head: f64) -> Range<f64> {
         let leeways = Term::all(row).map(|term| term.leeway(own_extent(row), head));
-        leeways.fold(f64::NEG_INFINITY..f64::INFINITY, |all, one| all.start.max(one.start)..all.end.min(one.end))
+        leeways.fold(f64::NEG_INFINITY..f64::INFINITY, leeway::overlap)
+    }
+
+    fn linearise_batch(&self, rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
+        batch::linearise(rows, x, slopes)
+    }
+
+    fn leeways(&self, rows: Batch, heads: &Lanes) -> Range<Lanes> {
+        batch::leeways(rows, *heads)
     }
 
     fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {

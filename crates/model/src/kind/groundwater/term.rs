@@ -89,21 +89,36 @@ impl Term {
         row.terms.as_chunks().0.iter().map_while(move |&numbers| Self::read(numbers, row))
     }
 
-    #[inline]
-    fn read([tag, a, b, c, d, e, f, g]: [f64; Self::WIDTH], row: Row) -> Option<Self> {
-        let entry = || index_below(a, row.entries.len()).filter(|&entry| entry != row.own).map(Beyond::Entry);
-        let beyond = || if a == -1.0 { Some(Beyond::Fixed(b)) } else { entry() };
+    #[inline(always)]
+    fn read([tag, fields @ ..]: [f64; Self::WIDTH], row: Row) -> Option<Self> {
+        let (tag, [entry, head, ..]) = (index_below(tag, 8)? as u8, fields);
+        let beyond = match Self::leads_beyond(tag) && entry != -1.0 {
+            true => Beyond::Entry(index_below(entry, row.entries.len()).filter(|&entry| entry != row.own)?),
+            false => Beyond::Fixed(head),
+        };
+        Some(Self::of(tag, beyond, fields))
+    }
+
+    /// Whether the terms with this tag have a [`Beyond`].
+    #[inline(always)]
+    pub(super) fn leads_beyond(tag: u8) -> bool {
+        matches!(tag, 2 | 3 | 6)
+    }
+
+    /// From the numbers that follow a known tag.
+    #[inline(always)]
+    pub(super) fn of(tag: u8, beyond: Beyond, [a, b, c, d, e, f, g]: [f64; Self::WIDTH - 1]) -> Self {
         let extent = |bottom, thickness| Extent { bottom, thickness };
-        Some(match index_below(tag, 8)? {
+        match tag {
             0 => Self::Cell(extent(a, b)),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
-            2 => Self::Face { beyond: beyond()?, extent: extent(c, d), near: e, far: f, wall: g },
-            3 => Self::Fall { beyond: beyond()?, conductance: c, is_upper: d != 0.0, top: e, lip: f, dries: g != 0.0 },
+            2 => Self::Face { beyond, extent: extent(c, d), near: e, far: f, wall: g },
+            3 => Self::Fall { beyond, conductance: c, is_upper: d != 0.0, top: e, lip: f, dries: g != 0.0 },
             4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
             5 => Self::Well { rate: a },
-            6 => Self::Upstream { beyond: beyond()?, extent: extent(c, d), conductance: e },
+            6 => Self::Upstream { beyond, extent: extent(c, d), conductance: e },
             _ => Self::Evapotranspiration { rate: a, surface: b, depth: c },
-        })
+        }
     }
 
     /// Whether its flow depends on how wet the row's own cell is.

@@ -5,9 +5,11 @@
 //! [stale](staleness): cheaply if only the ground has changed, and by being built again if the links have. The coarse points stay.
 //! This is close to truncated nonsmooth Newton multigrid (Gräser and Kornhuber, 2009).
 
+mod equations;
 mod lag;
 mod roots;
 mod sites;
+mod slopes;
 mod staleness;
 mod tangents;
 
@@ -113,7 +115,7 @@ impl Hierarchy for Nonlinear {
         });
         let added = frame.amend(|frame| {
             tangents.follow_switches(rhs, frame);
-            let movement = tangents.movement(frame.x);
+            let movement = tangents.movement();
             if lag.is_too_large(movement, residual_squared.sqrt()) {
                 lag.note(tangents.take_all(rhs, frame), movement);
             } else {

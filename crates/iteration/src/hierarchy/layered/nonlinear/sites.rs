@@ -1,40 +1,65 @@
-//! Where the rows with terms lie in a frame, and their evaluation at the frame's `x`.
+//! Where the rows with terms lie in a frame. Rows that are alike are kept in groups, each of which is evaluated as one batch.
 
-use std::{ops::Range, sync::Arc};
+use std::collections::BTreeMap;
 
 use freewheel_model::{
-    Equation, Patch,
-    kind::{Kind, Row, TermsCursor},
+    Patch,
+    kind::{Batch, FoldedRow, LANES, Lanes, Terms},
 };
-use freewheel_numerics::grid::{Cell, Shape};
+use freewheel_numerics::grid::Shape;
 
-use crate::hierarchy::layered::cells::{Cells, passage};
+use crate::hierarchy::layered::cells::Cells;
 
-/// A cell of a grid has six neighbours at most.
-const MOST_ENTRIES: usize = 7;
+pub(super) const MOST_ENTRIES: usize = Batch::MOST_ENTRIES;
 /// Stands for a face that a cell lacks. The slope there is always zero.
 const NO_ENTRY: u8 = MOST_ENTRIES as u8;
 const NONE: u32 = u32::MAX;
 
-/// A row with terms.
-pub(super) struct Site {
-    point: u32,
+pub(in crate::hierarchy::layered) struct Sites {
+    /// Folded.
+    pub(super) terms: Terms,
+    /// That of the diagonals.
+    pub(super) sign: f64,
+    /// Roughly in order of slot. The *site* in lane `l` of group `g` has the number `g * LANES + l`.
+    pub(super) groups: Vec<Group>,
+    /// For each slot, its site's number if its row has terms.
+    of_slots: Vec<u32>,
+    /// How many slots a column has.
+    pub(super) width: usize,
+    pub(super) squares: usize,
+}
+
+/// Rows that are alike. The lanes beyond its `count` repeat the first.
+#[derive(Clone, Default)]
+pub(super) struct Group {
+    pub likeness: Likeness,
+    pub count: u8,
+    pub points: [u32; LANES],
+    pub terms: [FoldedRow; LANES],
     /// The slot of each entry's unknown. Those beyond the frame, which only the ring has, get the row's own.
-    slots: [u32; MOST_ENTRIES],
-    entries: [f64; MOST_ENTRIES],
-    length: u8,
-    /// Its layer of its square of the coarsest level.
-    pub square: u32,
-    own: u8,
+    pub slots: [[u32; LANES]; MOST_ENTRIES],
+    pub entries: [Lanes; MOST_ENTRIES],
+    /// Each row's layer of its square of the coarsest level.
+    pub squares: [u32; LANES],
+}
+
+/// What the rows of a group have in common.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Likeness {
+    form: u32,
+    /// How many entries a row has, and which is its own.
+    pub length: u8,
+    pub own: u8,
     /// The entries below, to the east and to the south.
-    faces: [u8; 3],
+    pub faces: [u8; 3],
     /// How many layers down the one below is.
-    drop: u8,
+    pub drop: u8,
     pub zone: Zone,
 }
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Zone {
+    #[default]
     Inside,
     /// It has a face on the tile's border.
     Border,
@@ -42,196 +67,136 @@ pub(super) enum Zone {
     Ring,
 }
 
-pub(in crate::hierarchy::layered) struct Sites {
-    patch: Arc<Patch>,
-    /// That of the diagonals.
-    sign: f64,
-    pub(super) all: Vec<Site>,
-    /// For each slot, its place in `all` if its row has terms.
-    of_slots: Vec<u32>,
-    width: usize,
-    pub(super) squares: usize,
-}
-
-/// The sites' equations. Borrowing their numbers once costs much less than doing so for each row.
-pub(super) struct Equations<'a> {
-    kind: &'static dyn Kind,
-    sign: f64,
-    terms: TermsCursor<'a>,
-    b: &'a [f64],
-}
-
-/// A row's slopes, as conductances.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct Slopes {
-    pub ground: f32,
-    /// Below, to the east and to the south.
-    faces: [f32; 3],
-    /// To all its neighbours.
-    pub links: f32,
-}
-
-impl Slopes {
-    /// How hard the ground holds the cell's surroundings, which is no harder than its links allow.
-    #[inline]
-    pub fn hold(self) -> f32 {
-        self.ground * (self.links / (self.ground + self.links).max(f32::MIN_POSITIVE))
-    }
-}
-
-impl Site {
-    pub fn slot(&self) -> usize {
-        self.slots[usize::from(self.own)] as usize
-    }
-
-    fn entries(&self) -> &[f64] {
-        &self.entries[..self.length.into()]
-    }
-
+impl Group {
     #[inline(always)]
-    fn unknowns(&self, x: &[f64]) -> [f64; MOST_ENTRIES] {
-        let mut near = [0.0; MOST_ENTRIES];
-        near.iter_mut().zip(&self.slots).for_each(|(near, &slot)| *near = x[slot as usize]);
-        near
+    pub fn own_slots(&self) -> &[u32; LANES] {
+        &self.slots[usize::from(self.likeness.own)]
+    }
+
+    /// The lanes that hold sites.
+    #[inline(always)]
+    pub fn lanes(&self) -> std::ops::Range<usize> {
+        0..usize::from(self.count).min(LANES)
     }
 }
 
 impl Sites {
     /// `None` if the system is linear. The frame has so many columns, of `width` slots each.
     pub fn new(cells: &Cells, shape: &Shape, columns: usize, width: usize) -> Option<Self> {
-        let (patch, grid) = (&cells.patch, cells.grid);
-        patch.terms.as_ref()?;
+        let (patch, grid) = (&*cells.patch, cells.grid);
+        let terms = patch.terms.as_ref()?.folded();
+        let folded = terms.folded_rows().expect("they have just been folded");
+        let placed = || cells.placed().filter_map(|(point, slot)| Some((point, slot, folded.find(point)?)));
+        let (ids, mut rows) = (&**patch.cells(), patch.cursor());
+
+        // Rows are read in order of points, which is quick, and grouped in order of slots, as the frame's vectors are.
+        let (mut of_slots, mut sorts) = (vec![NONE; columns * width], Sorts::default());
+        for (point, slot, row) in placed() {
+            let (down, across, _) = grid.cell(ids[point]);
+            let usual = if shape.is_on_ring([down, across]) { Zone::Ring } else { Zone::Inside };
+            let of_entries = Likeness::of((patch, ids), grid.layers, point, rows.row(point).0, usual);
+            of_slots[slot] = sorts.number(Likeness { form: folded.form(row), ..of_entries });
+        }
+        let mut groups = sorts.group(&mut of_slots);
+
         let lines = shape.reach().map(|reach| reach.start() / shape.spacing..reach.end() / shape.spacing + 1);
-        let (ids, own_rows, layers) = (&**patch.cells(), patch.own_rows(), i64::from(grid.layers));
-        let (mut all, mut of_slots) = (Vec::new(), vec![NONE; columns * width]);
-        let mut equations = patch.equations();
-        for (point, slot) in cells.placed().filter(|&(point, _)| patch.has_terms(point)) {
-            let Equation { columns: neighbours, nonlinear: Some((_, row)), .. } = equations.at(point) else { continue };
-            let (down, across, layer) = grid.cell(ids[point]);
-            let (entries, length) =
-                (std::array::from_fn(|at| *row.entries.get(at).unwrap_or(&0.0)), neighbours.len() as u8);
+        for (point, slot, row) in placed() {
+            let ((down, across, layer), (neighbours, entries)) = (grid.cell(ids[point]), rows.row(point));
             let [first, second] =
                 [(down, &lines[0]), (across, &lines[1])].map(|(at, lines)| at / shape.spacing - lines.start);
-            let zone = match neighbours.iter().any(|&j| ((j as usize) < own_rows) != (point < own_rows)) {
-                true => Zone::Border,
-                false if shape.is_on_ring([down, across]) => Zone::Ring,
-                false => Zone::Inside,
-            };
-            let square = (first * lines[1].len() as u32 + second) * width as u32 + layer;
-            let (slots, faces) = ([slot as u32; MOST_ENTRIES], [NO_ENTRY; 3]);
-            let mut site =
-                Site { point: point as u32, slots, entries, length, square, own: row.own as u8, faces, drop: 1, zone };
-            for (entry, &j) in neighbours.iter().enumerate() {
-                site.slots[entry] = cells.slot_of(j).unwrap_or(slot as u32);
-                match ids[j as usize].wrapping_sub(ids[point]) as i64 {
-                    step if step > layers => site.faces[2] = entry as u8,
-                    step if step == layers => site.faces[1] = entry as u8,
-                    step @ 1.. => (site.faces[0], site.drop) = (entry as u8, step as u8),
-                    _ => {}
+            let (group, lane) = (&mut groups[of_slots[slot] as usize / LANES], of_slots[slot] as usize % LANES);
+            let spare = if lane == 0 { group.lanes().end..LANES } else { 0..0 };
+            for lane in [lane].into_iter().chain(spare) {
+                (group.points[lane], group.terms[lane]) = (point as u32, row);
+                group.squares[lane] = (first * lines[1].len() as u32 + second) * width as u32 + layer;
+                for (at, (&j, &entry)) in neighbours.iter().zip(entries).enumerate() {
+                    (group.slots[at][lane], group.entries[at][lane]) = (cells.slot_of(j).unwrap_or(slot as u32), entry);
                 }
             }
-            of_slots[slot] = all.len() as u32;
-            all.push(site);
         }
-        all.shrink_to_fit();
         let squares = lines[0].len() * lines[1].len() * width;
-        Some(Self { patch: Arc::clone(patch), sign: cells.sign, all, of_slots, width, squares })
+        Some(Self { terms, sign: cells.sign, groups, of_slots, width, squares })
     }
 
-    pub(super) fn equations<'a>(&'a self, b: &'a [f64]) -> Equations<'a> {
-        let terms = self.patch.terms.as_ref().expect("the system is nonlinear");
-        Equations { kind: terms.kind, sign: self.sign, terms: terms.cursor(), b }
-    }
-
+    /// The number of the site in a slot.
+    #[inline]
     pub(super) fn at(&self, slot: usize) -> Option<usize> {
-        Some(self.of_slots[slot]).filter(|&k| k != NONE).map(|k| k as usize)
+        Some(self.of_slots[slot]).filter(|&site| site != NONE).map(|site| site as usize)
+    }
+
+    /// A site's group and lane.
+    #[inline(always)]
+    pub(super) fn get(&self, site: usize) -> (&Group, usize) {
+        (&self.groups[site / LANES], site % LANES)
     }
 
     /// Sets `x` to where the kind would have it start. A linear row starts where the last row with terms before it does.
     pub(super) fn start(&self, x: &mut [f64]) {
         let mut equations = self.equations(&[]);
-        let mut start = |slot| self.at(slot).map(|k| equations.kind.start(equations.row(&self.all[k])));
+        let mut start = |slot| self.at(slot).map(|site| equations.single(site).start());
         let mut last = (0..x.len()).find_map(&mut start).unwrap_or(0.0);
         for (slot, x) in x.iter_mut().enumerate() {
             last = start(slot).unwrap_or(last);
             *x = last;
         }
     }
+}
 
-    /// The cells that stand for a row in the frame: its own, and any that its water passes through on the way down.
-    pub(super) fn cells(&self, site: &Site, slopes: Slopes, cells: &mut Vec<(usize, Cell)>) {
-        let (Slopes { ground, faces: [below, east, south], .. }, slot) = (slopes, site.slot());
-        let mut cell = Cell { ground, east, south, ..Cell::default() };
-        for (slot, below) in
-            (slot..(slot + 1).next_multiple_of(self.width)).zip(passage(below.into(), site.drop.into()))
-        {
-            cells.push((slot, Cell { below, ..std::mem::take(&mut cell) }));
+impl Likeness {
+    /// Of a row with these `neighbours`, but for its form. It is in the `usual` zone unless it is on the border.
+    #[inline]
+    fn of((patch, ids): (&Patch, &[u64]), layers: u32, point: usize, neighbours: &[u32], usual: Zone) -> Self {
+        let (own_rows, layers) = (patch.own_rows(), i64::from(layers));
+        let is_on_border = neighbours.iter().any(|&j| ((j as usize) < own_rows) != (point < own_rows));
+        let (length, zone) = (neighbours.len() as u8, if is_on_border { Zone::Border } else { usual });
+        let mut likeness = Self { form: 0, length, own: 0, faces: [NO_ENTRY; 3], drop: 1, zone };
+        for (entry, &j) in (0..).zip(neighbours) {
+            match ids[j as usize].wrapping_sub(ids[point]) as i64 {
+                0 => likeness.own = entry,
+                step if step > layers => likeness.faces[2] = entry,
+                step if step == layers => likeness.faces[1] = entry,
+                step @ 1.. => (likeness.faces[0], likeness.drop) = (entry, step as u8),
+                _ => {}
+            }
         }
+        likeness
     }
 }
 
-impl Equations<'_> {
-    #[inline(always)]
-    fn row<'a>(&'a mut self, site: &'a Site) -> Row<'a> {
-        Row { entries: site.entries(), own: site.own.into(), terms: self.terms.of(site.point as usize) }
+/// The different likenesses of a frame's rows, numbered, and how many rows have each.
+#[derive(Default)]
+struct Sorts {
+    all: Vec<(Likeness, usize)>,
+    numbers: BTreeMap<Likeness, u32>,
+    latest: u32,
+}
+
+impl Sorts {
+    #[inline]
+    fn number(&mut self, likeness: Likeness) -> u32 {
+        if self.all.get(self.latest as usize).is_none_or(|&(latest, _)| latest != likeness) {
+            self.latest = *self.numbers.entry(likeness).or_insert_with(|| {
+                self.all.push((likeness, 0));
+                self.all.len() as u32 - 1
+            });
+        }
+        self.all[self.latest as usize].1 += 1;
+        self.latest
     }
 
-    /// Slopes that no network could have count as zero.
-    #[inline(always)]
-    fn conductances(&self, site: &Site, slopes: [f64; MOST_ENTRIES + 1]) -> Slopes {
-        let conductance = |slope: f64| ((self.sign * slope) as f32).max(0.0);
-        let (ground, [below, east, south]) = (slopes.iter().sum::<f64>(), site.faces);
-        let face = |entry: u8| conductance(-slopes[usize::from(entry)]);
-        let links = conductance(slopes[usize::from(site.own)] - ground);
-        Slopes { ground: conductance(ground), faces: [face(below), face(east), face(south)], links }
-    }
-
-    /// The slopes that a frame is set up with: the row's stored entries, less its ground.
-    pub fn at_set_up(&self, site: &Site) -> Slopes {
-        let (entries, mut slopes) = (site.entries(), [0.0; MOST_ENTRIES + 1]);
-        slopes[..entries.len()].copy_from_slice(entries);
-        Slopes { ground: 0.0, ..self.conductances(site, slopes) }
-    }
-
-    /// A row's residual and its slopes, with the frame's sign.
-    #[inline(always)]
-    pub fn linearise(&mut self, site: &Site, x: &[f64]) -> (f32, Slopes) {
-        let (kind, row, mut slopes) = (self.kind, self.row(site), [0.0; MOST_ENTRIES + 1]);
-        let entries = row.entries.len();
-        let value = kind.linearise(row, &site.unknowns(x)[..entries], &mut slopes[..entries]);
-        ((self.sign * (self.b[site.point as usize] - value)) as f32, self.conductances(site, slopes))
-    }
-
-    /// The value that suits a row better, if its neighbours stay.
-    pub fn relax(&mut self, site: &Site, x: &[f64]) -> f64 {
-        let (kind, b, row, mut room) = (self.kind, self.b[site.point as usize], self.row(site), [0.0; MOST_ENTRIES]);
-        let entries = row.entries.len();
-        kind.relax(row, b, &site.unknowns(x)[..entries], &mut room[..entries]).0
-    }
-
-    pub fn is_in_doubt(&mut self, site: &Site, x: &[f64]) -> bool {
-        let (kind, row) = (self.kind, self.row(site));
-        kind.trial_for_higher_root(row, &site.unknowns(x)[..row.entries.len()]).is_some()
-    }
-
-    /// A value from which relaxing would take the row to a higher root, if it has one.
-    pub fn under_higher_root(&mut self, site: &Site, x: &[f64]) -> Option<f64> {
-        let (kind, b, row, mut near) = (self.kind, self.b[site.point as usize], self.row(site), site.unknowns(x));
-        let near = &mut near[..row.entries.len()];
-        near[row.own] = kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
-        (kind.value(row, near).value() < b).then_some(near[row.own])
-    }
-
-    pub fn restrain(&mut self, site: &Site, from: f64, to: f64) -> f64 {
-        self.kind.restrain(self.row(site), from, to)
-    }
-
-    pub fn leeway(&mut self, site: &Site, x: f64) -> Range<f64> {
-        self.kind.leeway(self.row(site), x)
-    }
-
-    /// The slots that a row involves, and by how much a linear row there falls short when this one's unknown rises by 1.
-    pub fn couplings<'a>(&'a self, site: &'a Site) -> impl Iterator<Item = (usize, f64)> {
-        site.slots.iter().zip(site.entries()).map(|(&slot, entry)| (slot as usize, self.sign * entry))
+    /// Turns each slot's sort into its site's number. The groups' rows are yet to be filled in.
+    fn group(self, of_slots: &mut [u32]) -> Vec<Group> {
+        let mut groups = Vec::<Group>::with_capacity(self.all.iter().map(|(_, rows)| rows.div_ceil(LANES)).sum());
+        let mut next_sites = vec![0; self.all.len()];
+        for of_slot in of_slots.iter_mut().filter(|sort| **sort != NONE) {
+            let (next, (likeness, _)) = (&mut next_sites[*of_slot as usize], self.all[*of_slot as usize]);
+            if *next % LANES == 0 {
+                *next = groups.len() * LANES;
+                groups.push(Group { likeness, ..Group::default() });
+            }
+            groups[*next / LANES].count += 1;
+            (*of_slot, *next) = (*next as u32, *next + 1);
+        }
+        groups
     }
 }

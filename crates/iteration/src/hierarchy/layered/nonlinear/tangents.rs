@@ -1,16 +1,19 @@
 //! The linear model that a frame holds of each row with terms, and keeping that true as `x` moves.
 //!
-//! To *take* a row is to give the frame its true residual and its slopes. Taking them all costs more than a cycle, so a row
-//! is left alone while its unknown stays within its [leeway](freewheel_model::kind::Kind::leeway), until the
-//! [lag](super::lag) of them all is too large.
+//! To *take* a group of rows is to give the frame their true residuals and their slopes. Taking them all costs about half a
+//! cycle, so a group is left alone while its unknowns stay within their [leeways](freewheel_model::kind::Kind::leeway),
+//! until the [lag](super::lag) of them all is too large.
 
-use std::ops::Range;
+use std::{array::from_fn, ops::Range};
 
+use freewheel_model::kind::{LANES, Lanes};
 use freewheel_numerics::grid::Amendment;
 
 use super::{
+    equations::Single,
     roots::Doubts,
-    sites::{Equations, Site, Sites, Slopes, Zone},
+    sites::{Group, Sites, Zone},
+    slopes::Slopes,
     staleness::Staleness,
 };
 
@@ -19,105 +22,145 @@ const MOST_RELAXATIONS: u32 = 8;
 
 pub(super) struct Tangents {
     pub sites: Sites,
-    /// For each site.
+    /// For each group.
     anchors: Vec<Anchor>,
+    standings: Vec<Standing>,
+    /// Those that the frame has been given.
     slopes: Vec<Slopes>,
     pub ground: Staleness,
     pub links: Staleness,
     doubts: Doubts,
 }
 
-/// All that a sweep reads of a row that it leaves alone.
+/// All that a sweep reads of a group that it leaves alone.
 struct Anchor {
-    slot: u32,
+    slots: [u32; LANES],
+    /// Its unknowns when it was last taken.
+    x: Lanes,
+    leeways: Range<Lanes>,
+}
+
+/// What the present sweep has found of a group.
+#[derive(Clone, Copy)]
+struct Standing {
     zone: Zone,
     /// Whether it must be taken before the next cycle.
     is_due: bool,
-    /// Its unknown when it was last taken.
-    x: f64,
-    leeway: Range<f64>,
+    /// The sum of the squares of how far its unknowns are from their anchors.
+    moved_squared: f64,
 }
 
-/// The rows and the frame, while the one amends the other.
-struct Pass<'a, 'b> {
+/// The frame, while single rows are solved in it.
+struct Shifting<'a, 'b> {
     sites: &'a Sites,
-    equations: Equations<'a>,
-    anchors: &'a mut [Anchor],
-    slopes: &'a mut [Slopes],
-    ground: &'a mut Staleness,
-    links: &'a mut Staleness,
+    standings: &'a mut [Standing],
     frame: &'a mut Amendment<'b>,
+}
+
+impl Anchor {
+    #[inline(always)]
+    fn unknowns(&self, x: &[f64]) -> Lanes {
+        from_fn(|lane| x[self.slots[lane] as usize])
+    }
+
+    #[inline(always)]
+    fn strays(&self, x: &Lanes) -> [bool; LANES] {
+        from_fn(|lane| !((self.leeways.start[lane] <= x[lane]) & (x[lane] < self.leeways.end[lane])))
+    }
 }
 
 impl Tangents {
     pub fn new(sites: Sites) -> Self {
-        let anchor =
-            |site: &Site| Anchor { slot: site.slot() as u32, zone: site.zone, is_due: true, x: 0.0, leeway: 0.0..0.0 };
-        let equations = sites.equations(&[]);
-        let slopes = Vec::from_iter(sites.all.iter().map(|site| equations.at_set_up(site)));
-        let (ground, links) = (staleness(&sites, &slopes, Slopes::hold), staleness(&sites, &slopes, |it| it.links));
-        Self {
-            anchors: sites.all.iter().map(anchor).collect(),
-            sites,
-            slopes,
-            ground,
-            links,
-            doubts: Doubts::default(),
-        }
-    }
-
-    fn pass<'a, 'b>(&'a mut self, b: &'a [f64], frame: &'a mut Amendment<'b>) -> Pass<'a, 'b> {
-        let Self { sites, anchors, slopes, ground, links, .. } = self;
-        Pass { sites, equations: sites.equations(b), anchors, slopes, ground, links, frame }
+        let (groups, zeros) = (sites.groups.iter(), [0.0; LANES]);
+        let anchor = |group: &Group| Anchor { slots: *group.own_slots(), x: zeros, leeways: zeros..zeros };
+        let standing = |group: &Group| Standing { zone: group.likeness.zone, is_due: true, moved_squared: 0.0 };
+        let (anchors, standings) = (groups.clone().map(anchor).collect(), groups.clone().map(standing).collect());
+        let slopes = Vec::from_iter(groups.map(|group| sites.slopes_at_set_up(group)));
+        let (ground, links) = (staleness(&sites, &slopes, Slopes::hold), staleness(&sites, &slopes, Slopes::links));
+        Self { sites, anchors, standings, slopes, ground, links, doubts: Doubts::default() }
     }
 
     /// Takes every row where it stands, with no regard to where it was.
     pub fn begin(&mut self, b: &[f64], frame: &mut Amendment) {
-        self.anchors.iter_mut().for_each(|anchor| anchor.leeway = 0.0..0.0);
+        self.anchors.iter_mut().for_each(|anchor| anchor.leeways = [0.0; LANES]..[0.0; LANES]);
         self.doubts = Doubts::default();
         self.take_all(b, frame);
     }
 
-    /// Solves each row that has left its leeway against its neighbours, and notes which rows are then due.
+    /// Solves each row that has left its leeway against its neighbours, and notes which groups are then due.
     pub fn follow_switches(&mut self, b: &[f64], frame: &mut Amendment) {
-        let mut doubts = std::mem::take(&mut self.doubts);
-        let (mut pass, mut strays) = (self.pass(b, frame), Vec::new());
-        for (k, anchor) in pass.anchors.iter_mut().enumerate() {
-            let has_strayed = !anchor.leeway.contains(&pass.frame.x[anchor.slot as usize]);
-            // The flows across the tile's border must cancel those that the neighbour finds, so they may not lag.
-            anchor.is_due = has_strayed || anchor.zone == Zone::Border;
-            strays.extend((has_strayed && anchor.zone != Zone::Ring).then_some(k));
+        let strays = self.find_strays(frame.x);
+        let Self { sites, anchors, standings, doubts, .. } = self;
+        let (mut equations, mut frame) = (sites.equations(b), Shifting { sites, standings, frame });
+        for &site in &strays {
+            frame.restrain(&equations.single(site), anchors[site / LANES].x[site % LANES]);
         }
-        strays.iter().for_each(|&k| pass.restrain(k));
-        strays.iter().for_each(|&k| pass.solve(k));
-        strays.retain(|&k| pass.equations.is_in_doubt(&pass.sites.all[k], pass.frame.x));
-        strays.iter().for_each(|&k| doubts.note(k));
-        doubts.retry(|k| pass.rise_to_higher_root(k));
-        self.doubts = doubts;
+        for &site in &strays {
+            let row = equations.single(site);
+            frame.solve(&row);
+            if row.is_in_doubt(frame.frame.x) {
+                doubts.note(site);
+            }
+        }
+        doubts.retry(|site| frame.rise_to_higher_root(&equations.single(site)));
     }
 
-    /// The norm of how far the unknowns of the rows that are not due have moved since those were taken.
-    pub fn movement(&self, x: &[f64]) -> f64 {
-        let lagging = self.anchors.iter().filter(|anchor| !anchor.is_due);
-        lagging.map(|anchor| (x[anchor.slot as usize] - anchor.x).powi(2)).sum::<f64>().sqrt()
+    /// The sites that have left their leeways, but for those on the ring.
+    fn find_strays(&mut self, x: &[f64]) -> Vec<usize> {
+        let mut all = Vec::new();
+        for (number, (anchor, standing)) in self.anchors.iter().zip(&mut self.standings).enumerate() {
+            let x = anchor.unknowns(x);
+            let (strays, moves) = (anchor.strays(&x), from_fn::<_, LANES, _>(|lane| x[lane] - anchor.x[lane]));
+            standing.moved_squared = moves.iter().map(|it| it * it).sum();
+            // The flows across the tile's border must cancel those that the neighbour finds, so they may not lag.
+            standing.is_due = strays != [false; LANES] || standing.zone == Zone::Border;
+            if strays != [false; LANES] && standing.zone != Zone::Ring {
+                let lanes = self.sites.groups[number].lanes();
+                all.extend(lanes.filter(|&lane| strays[lane]).map(|lane| number * LANES + lane));
+            }
+        }
+        all
+    }
+
+    /// The norm of how far the unknowns of the groups that are not due have moved since those were taken.
+    pub fn movement(&self) -> f64 {
+        let lagging = self.standings.iter().filter(|standing| !standing.is_due);
+        lagging.map(|standing| standing.moved_squared).sum::<f64>().sqrt()
     }
 
     pub fn take_due(&mut self, b: &[f64], frame: &mut Amendment) {
-        let mut pass = self.pass(b, frame);
-        for k in 0..pass.anchors.len() {
-            if pass.anchors[k].is_due {
-                pass.take(k);
-            }
-        }
+        self.take(b, frame, false);
     }
 
-    /// Returns the norm of the lag that it finds in the rows that were not due.
+    /// Returns the norm of the lag that it finds in the groups that were not due.
     pub fn take_all(&mut self, b: &[f64], frame: &mut Amendment) -> f64 {
-        let (mut pass, mut lag_squared) = (self.pass(b, frame), 0.0);
-        for k in 0..pass.anchors.len() {
-            let counts = !pass.anchors[k].is_due && pass.anchors[k].zone != Zone::Ring;
-            let lag = f64::from(pass.take(k));
-            lag_squared += if counts { lag * lag } else { 0.0 };
+        self.take(b, frame, true)
+    }
+
+    fn take(&mut self, b: &[f64], frame: &mut Amendment, takes_all: bool) -> f64 {
+        let Self { sites, anchors, standings, slopes, ground, links, .. } = self;
+        let (mut equations, mut lag_squared) = (sites.equations(b), 0.0);
+        for (number, standing) in standings.iter().enumerate().filter(|(_, standing)| takes_all || standing.is_due) {
+            let (group, anchor, old) = (&sites.groups[number], &mut anchors[number], &mut slopes[number]);
+            let rows = equations.several(group);
+            let (residuals, new) = rows.linearise(frame.x);
+            let counts = !standing.is_due && standing.zone != Zone::Ring;
+            for lane in group.lanes() {
+                let (slot, residual) = (anchor.slots[lane] as usize, residuals[lane]);
+                lag_squared += if counts { f64::from(residual - frame.residual(slot)).powi(2) } else { 0.0 };
+                frame.set_residual(slot, residual);
+            }
+            anchor.renew(frame.x, |x| rows.leeways(x));
+
+            let are_outdated = old.are_outdated_by(&new, standing.zone == Zone::Border);
+            for lane in group.lanes().filter(|&lane| are_outdated[lane]) {
+                let (site, square, slot) = (number * LANES + lane, group.squares[lane], anchor.slots[lane] as usize);
+                let slots = slot..(slot + 1).next_multiple_of(sites.width);
+                slots.zip(new.cells(lane, group.likeness.drop)).for_each(|cell| frame.cells.push(cell));
+                ground.note(site, square, old.hold(lane), new.hold(lane));
+                links.note(site, square, old.links(lane), new.links(lane));
+                old.copy_lane(lane, &new);
+            }
         }
         lag_squared.sqrt()
     }
@@ -125,83 +168,72 @@ impl Tangents {
     /// Sets the true residual of every row with terms.
     pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
         let mut equations = self.sites.equations(b);
-        self.sites.all.iter().for_each(|site| r[site.slot()] = equations.linearise(site, x).0);
+        for group in &self.sites.groups {
+            let (residuals, _) = equations.several(group).linearise(x);
+            group.own_slots().iter().zip(residuals).for_each(|(&slot, residual)| r[slot as usize] = residual);
+        }
     }
 
     /// The coarser levels now follow the present ground, and perhaps the links too.
     pub fn handle_revision(&mut self, follows_links: bool) {
         self.ground = staleness(&self.sites, &self.slopes, Slopes::hold);
         if follows_links {
-            self.links = staleness(&self.sites, &self.slopes, |slopes| slopes.links);
+            self.links = staleness(&self.sites, &self.slopes, Slopes::links);
         }
     }
 }
 
-fn staleness(sites: &Sites, slopes: &[Slopes], conductance: impl Fn(Slopes) -> f32) -> Staleness {
-    Staleness::new(
-        sites.squares,
-        sites.all.iter().zip(slopes).map(|(site, &slopes)| (site.square, conductance(slopes))),
-    )
-}
-
-impl Pass<'_, '_> {
-    /// Returns the change in the row's residual.
+impl Anchor {
+    /// Moves to the present unknowns. Those that have strayed get new leeways.
     #[inline(always)]
-    fn take(&mut self, k: usize) -> f32 {
-        let (site, anchor) = (&self.sites.all[k], &mut self.anchors[k]);
-        let ((residual, new), lagging) =
-            (self.equations.linearise(site, self.frame.x), self.frame.residual(site.slot()));
-        self.frame.set_residual(site.slot(), residual);
-        anchor.x = self.frame.x[site.slot()];
-        if !anchor.leeway.contains(&anchor.x) {
-            anchor.leeway = self.equations.leeway(site, anchor.x);
+    fn renew(&mut self, x: &[f64], leeways: impl FnOnce(&Lanes) -> Range<Lanes>) {
+        self.x = self.unknowns(x);
+        if self.strays(&self.x) != [false; LANES] {
+            self.leeways = leeways(&self.x);
         }
-        let old = std::mem::replace(&mut self.slopes[k], new);
-        if new != old {
-            self.sites.cells(site, new, &mut self.frame.cells);
-            self.ground.note(k, site.square, old.hold(), new.hold());
-            self.links.note(k, site.square, old.links, new.links);
-        }
-        residual - lagging
     }
+}
 
-    fn restrain(&mut self, k: usize) {
-        let (site, from) = (&self.sites.all[k], self.anchors[k].x);
-        let to = self.equations.restrain(site, from, self.frame.x[site.slot()]);
-        self.shift(k, to);
+fn staleness(sites: &Sites, slopes: &[Slopes], conductance: impl Fn(&Slopes, usize) -> f32) -> Staleness {
+    let of_group = |(group, slopes): (&Group, &Slopes)| -> [_; LANES] {
+        from_fn(|lane| (group.squares[lane], if group.lanes().contains(&lane) { conductance(slopes, lane) } else { 0.0 }))
+    };
+    Staleness::new(sites.squares, sites.groups.iter().zip(slopes).flat_map(of_group))
+}
+
+impl Shifting<'_, '_> {
+    fn restrain(&mut self, row: &Single, from: f64) {
+        self.shift(row, row.restrain(from, self.frame.x[row.slot()]));
     }
 
     /// Newton's method on one row. A kind that gives no leeway cannot say when to stop, and gets one step.
-    fn solve(&mut self, k: usize) {
-        let site = &self.sites.all[k];
+    fn solve(&mut self, row: &Single) {
         for _ in 0..MOST_RELAXATIONS {
-            let leeway = self.equations.leeway(site, self.frame.x[site.slot()]);
-            let to = self.equations.relax(site, self.frame.x);
-            self.shift(k, to);
+            let (leeway, to) = (row.leeway(self.frame.x[row.slot()]), row.relax(self.frame.x));
+            self.shift(row, to);
             if leeway.contains(&to) || leeway.is_empty() {
                 break;
             }
         }
     }
 
-    fn rise_to_higher_root(&mut self, k: usize) -> bool {
-        let Some(to) = self.equations.under_higher_root(&self.sites.all[k], self.frame.x) else { return false };
-        self.shift(k, to);
-        self.solve(k);
+    fn rise_to_higher_root(&mut self, row: &Single) -> bool {
+        let Some(to) = row.under_higher_root(self.frame.x) else { return false };
+        self.shift(row, to);
+        self.solve(row);
         true
     }
 
     /// Moves one unknown. The linear rows beside it follow at once, and those with terms are then due.
-    fn shift(&mut self, k: usize, to: f64) {
-        let site = &self.sites.all[k];
-        let rise = to - self.frame.x[site.slot()];
+    fn shift(&mut self, row: &Single, to: f64) {
+        let rise = to - self.frame.x[row.slot()];
         if rise == 0.0 || !rise.is_finite() {
             return;
         }
-        self.frame.x[site.slot()] = to;
-        for (slot, coupling) in self.equations.couplings(site) {
+        self.frame.x[row.slot()] = to;
+        for (slot, coupling) in row.couplings() {
             match self.sites.at(slot) {
-                Some(neighbour) => self.anchors[neighbour].is_due = true,
+                Some(neighbour) => self.standings[neighbour / LANES].is_due = true,
                 None => self.frame.set_residual(slot, self.frame.residual(slot) - (coupling * rise) as f32),
             }
         }

@@ -1,0 +1,153 @@
+//! Evaluating the rows with terms at a frame's `x`: a group at a time, or singly where one must be solved.
+
+use std::{array::from_fn, ops::Range};
+
+use freewheel_model::kind::{Batch, FoldedRows, Kind, LANES, Lanes, Row};
+
+use super::{
+    sites::{Group, MOST_ENTRIES, Sites},
+    slopes::Slopes,
+};
+
+pub(super) struct Equations<'a> {
+    sites: &'a Sites,
+    terms: FoldedRows<'a>,
+    b: &'a [f64],
+    /// Room for the numbers of a group, and for those of a single row.
+    lanes: Vec<Lanes>,
+    numbers: Vec<f64>,
+}
+
+/// A group's equations, with their terms at hand.
+pub(super) struct Several<'a> {
+    kind: &'static dyn Kind,
+    group: &'a Group,
+    rows: Batch<'a>,
+    b: &'a [f64],
+    sign: f64,
+}
+
+/// One site's equation, with its terms at hand.
+pub(super) struct Single<'a> {
+    kind: &'static dyn Kind,
+    slots: [u32; MOST_ENTRIES],
+    entries: [f64; MOST_ENTRIES],
+    length: usize,
+    own: usize,
+    terms: &'a [f64],
+    /// Absent while there is no right-hand side.
+    b: Option<&'a f64>,
+    sign: f64,
+}
+
+impl Sites {
+    pub(super) fn equations<'a>(&'a self, b: &'a [f64]) -> Equations<'a> {
+        let terms = self.terms.folded_rows().expect("sites have folded terms");
+        Equations { sites: self, terms, b, lanes: Vec::new(), numbers: Vec::new() }
+    }
+
+    /// The slopes that a frame is set up with: the rows' stored entries, less their ground.
+    pub(super) fn slopes_at_set_up(&self, group: &Group) -> Slopes {
+        let slopes = from_fn(|entry| *group.entries.get(entry).unwrap_or(&[0.0; LANES]));
+        Slopes::new(group.likeness, self.sign, &slopes).without_ground()
+    }
+}
+
+impl Equations<'_> {
+    #[inline(always)]
+    pub fn several<'a>(&'a mut self, group: &'a Group) -> Several<'a> {
+        let (entries, own) = (&group.entries[..group.likeness.length.into()], group.likeness.own.into());
+        let rows = self.terms.batch(&group.terms, entries, own, &mut self.lanes);
+        Several { kind: self.sites.terms.kind, group, rows, b: self.b, sign: self.sites.sign }
+    }
+
+    #[inline]
+    pub fn single(&mut self, site: usize) -> Single<'_> {
+        let (group, lane) = self.sites.get(site);
+        Single {
+            kind: self.sites.terms.kind,
+            slots: from_fn(|entry| group.slots[entry][lane]),
+            entries: from_fn(|entry| group.entries[entry][lane]),
+            length: group.likeness.length.into(),
+            own: group.likeness.own.into(),
+            terms: self.terms.unfold(group.terms[lane], &mut self.numbers),
+            b: self.b.get(group.points[lane] as usize),
+            sign: self.sites.sign,
+        }
+    }
+}
+
+impl Several<'_> {
+    /// The rows' residuals and their slopes, with the frame's sign.
+    #[inline(always)]
+    pub fn linearise(&self, x: &[f64]) -> ([f32; LANES], Slopes) {
+        let Self { kind, group, rows, b, sign } = *self;
+        let (mut near, mut slopes) = ([[0.0; LANES]; MOST_ENTRIES], [[0.0; LANES]; MOST_ENTRIES + 1]);
+        let near = &mut near[..rows.entries.len()];
+        near.iter_mut().zip(&group.slots).for_each(|(near, slots)| *near = from_fn(|lane| x[slots[lane] as usize]));
+        let b: Lanes = from_fn(|lane| b[group.points[lane] as usize]);
+        let values = kind.linearise_batch(rows, near, &mut slopes[..near.len()]);
+        (from_fn(|lane| (sign * (b[lane] - values[lane])) as f32), Slopes::new(group.likeness, sign, &slopes))
+    }
+
+    #[inline]
+    pub fn leeways(&self, own: &Lanes) -> Range<Lanes> {
+        self.kind.leeways(self.rows, own)
+    }
+}
+
+impl Single<'_> {
+    #[inline]
+    pub fn slot(&self) -> usize {
+        self.slots[self.own] as usize
+    }
+
+    pub fn start(&self) -> f64 {
+        self.kind.start(self.row())
+    }
+
+    /// The value that suits the row better, if its neighbours stay.
+    pub fn relax(&self, x: &[f64]) -> f64 {
+        let room = &mut [0.0; MOST_ENTRIES][..self.length];
+        self.kind.relax(self.row(), self.b(), &self.unknowns(x)[..self.length], room).0
+    }
+
+    pub fn is_in_doubt(&self, x: &[f64]) -> bool {
+        self.kind.trial_for_higher_root(self.row(), &self.unknowns(x)[..self.length]).is_some()
+    }
+
+    /// A value from which relaxing would take the row to a higher root, if it has one.
+    pub fn under_higher_root(&self, x: &[f64]) -> Option<f64> {
+        let (row, near) = (self.row(), &mut self.unknowns(x)[..self.length]);
+        near[row.own] = self.kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
+        (self.kind.value(row, near).value() < self.b()).then_some(near[row.own])
+    }
+
+    pub fn restrain(&self, from: f64, to: f64) -> f64 {
+        self.kind.restrain(self.row(), from, to)
+    }
+
+    pub fn leeway(&self, x: f64) -> Range<f64> {
+        self.kind.leeway(self.row(), x)
+    }
+
+    /// The slots that the row involves, and by how much a linear row there falls short when this one's unknown rises by 1.
+    #[inline]
+    pub fn couplings(&self) -> impl Iterator<Item = (usize, f64)> {
+        self.slots.iter().zip(self.row().entries).map(|(&slot, entry)| (slot as usize, self.sign * entry))
+    }
+
+    #[inline(always)]
+    fn row(&self) -> Row<'_> {
+        Row { entries: &self.entries[..self.length], own: self.own, terms: self.terms }
+    }
+
+    fn b(&self) -> f64 {
+        *self.b.expect("a run has begun")
+    }
+
+    #[inline(always)]
+    fn unknowns(&self, x: &[f64]) -> [f64; MOST_ENTRIES] {
+        from_fn(|entry| x[self.slots[entry] as usize])
+    }
+}

@@ -1,0 +1,97 @@
+//! The flows and the leeways of a [`Batch`] of cells, in vector instructions.
+//!
+//! No formula is written here. Each term's tag is read once for all the lanes. The loop over those then holds the formula of
+//! just one sort of term, which the compiler turns into vector code with the same bits as the scalar code has.
+
+use std::ops::Range;
+
+use multiversion::multiversion;
+
+use super::{Beyond, Extent, Term, leeway::overlap};
+use crate::kind::{Batch, LANES, Lanes};
+
+type Numbers<'a> = [&'a Lanes; Term::WIDTH];
+
+/// See [`Kind::linearise`](crate::kind::Kind::linearise).
+#[multiversion(targets("x86_64+avx2"))]
+pub(super) fn linearise(rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes {
+    let (head, extents) = (x[rows.own], own_extents(rows));
+    let (mut value, mut own_slope, mut is_named) = ([0.0; LANES], [0.0; LANES], [false; Batch::MOST_ENTRIES]);
+    slopes.fill([0.0; LANES]);
+    for numbers @ [tag, entry, fixed_head, ..] in rows.chunks::<{ Term::WIDTH }>() {
+        let entry = (Term::leads_beyond(tag[0] as u8) && entry[0] >= 0.0).then_some(entry[0] as u8 as usize);
+        let (other, mut other_slope) = (*entry.map_or(fixed_head, |entry| &x[entry]), [0.0; LANES]);
+        in_lanes(
+            numbers,
+            #[inline(always)]
+            |lane, term| {
+                let flow = term.flow_between(Some(extent_in(extents, lane)), head[lane], other[lane]);
+                value[lane] += flow.out.value();
+                own_slope[lane] += flow.own_slope;
+                other_slope[lane] = flow.other_slope;
+            },
+        );
+        if let Some(entry) = entry {
+            slopes[entry] = std::array::from_fn(|lane| other_slope[lane] + slopes[entry][lane]);
+            is_named[entry] = true;
+        }
+    }
+    for entry in (0..x.len()).filter(|&entry| entry != rows.own && !is_named[entry]) {
+        let (coupling, other) = (rows.entries[entry], x[entry]);
+        for lane in 0..LANES {
+            value[lane] += coupling[lane] * (other[lane] - head[lane]);
+            own_slope[lane] -= coupling[lane];
+        }
+        slopes[entry] = coupling;
+    }
+    slopes[rows.own] = own_slope;
+    value
+}
+
+/// See [`Kind::leeway`](crate::kind::Kind::leeway).
+#[multiversion(targets("x86_64+avx2"))]
+pub(super) fn leeways(rows: Batch, head: Lanes) -> Range<Lanes> {
+    let (extents, mut all) = (own_extents(rows), [f64::NEG_INFINITY; LANES]..[f64::INFINITY; LANES]);
+    for numbers in rows.chunks::<{ Term::WIDTH }>() {
+        in_lanes(
+            numbers,
+            #[inline(always)]
+            |lane, term| {
+                let one = term.leeway(Some(extent_in(extents, lane)), head[lane]);
+                Range { start: all.start[lane], end: all.end[lane] } = overlap(all.start[lane]..all.end[lane], one);
+            },
+        );
+    }
+    all
+}
+
+/// Calls `visit` with each lane and its term. What lies beyond a face is left to the caller.
+#[inline(always)]
+fn in_lanes(numbers: Numbers, mut visit: impl FnMut(usize, Term)) {
+    /// Each common tag gets a loop of its own.
+    macro_rules! by_tag {
+        ($($tag:literal),+) => {
+            match numbers[0][0] as u8 {
+                $($tag => for lane in 0..LANES { visit(lane, term_in(numbers, $tag, lane)) },)+
+                rare => for lane in 0..LANES { visit(lane, term_in(numbers, rare, lane)) },
+            }
+        };
+    }
+    by_tag!(0, 1, 2, 4, 6, 7)
+}
+
+#[inline(always)]
+fn term_in([_, a, b, c, d, e, f, g]: Numbers, tag: u8, lane: usize) -> Term {
+    Term::of(tag, Beyond::Fixed(0.0), [a[lane], b[lane], c[lane], d[lane], e[lane], f[lane], g[lane]])
+}
+
+/// The cells' bottoms and thicknesses. If the first term is not that, no term needs them.
+#[inline(always)]
+fn own_extents(rows: Batch) -> [Lanes; 2] {
+    rows.chunks().next().map_or([[0.0; LANES]; 2], |[_, bottom, thickness]| [*bottom, *thickness])
+}
+
+#[inline(always)]
+fn extent_in([bottom, thickness]: [Lanes; 2], lane: usize) -> Extent {
+    Extent { bottom: bottom[lane], thickness: thickness[lane] }
+}
