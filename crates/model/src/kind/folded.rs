@@ -7,6 +7,8 @@
 
 use std::{collections::BTreeMap, sync::OnceLock};
 
+use freewheel_numerics::prefetch;
+
 use super::{
     Batch, Kind, LANES, Lanes, Terms, index_below,
     terms::{Listed, Numbers},
@@ -88,6 +90,15 @@ impl<'a> FoldedRows<'a> {
     #[inline(always)]
     pub fn form(self, FoldedRow(start): FoldedRow) -> u32 {
         self.values[start as usize] as u32
+    }
+
+    /// Starts to bring the first twenty or so values of some rows into the cache.
+    #[inline(always)]
+    pub fn prefetch(self, rows: &[FoldedRow]) {
+        for &FoldedRow(start) in rows {
+            let first = self.values.as_ptr().wrapping_add(start as usize);
+            (0..3).for_each(|line| prefetch(first.wrapping_add(8 * line)));
+        }
     }
 
     /// A row's numbers as they were given. They are written in `room`.

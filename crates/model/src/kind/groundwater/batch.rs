@@ -25,7 +25,7 @@ pub(super) fn linearise(rows: Batch, x: &[Lanes], slopes: &mut [Lanes]) -> Lanes
             numbers,
             #[inline(always)]
             |lane, term| {
-                let flow = term.flow_between(Some(extent_in(extents, lane)), head[lane], other[lane]);
+                let flow = term.flow_between(Some(extent_in(&extents, lane)), head[lane], other[lane]);
                 value[lane] += flow.out.value();
                 own_slope[lane] += flow.own_slope;
                 other_slope[lane] = flow.other_slope;
@@ -57,7 +57,7 @@ pub(super) fn leeways(rows: Batch, head: Lanes) -> Range<Lanes> {
             numbers,
             #[inline(always)]
             |lane, term| {
-                let one = term.leeway(Some(extent_in(extents, lane)), head[lane]);
+                let one = term.leeway(Some(extent_in(&extents, lane)), head[lane]);
                 Range { start: all.start[lane], end: all.end[lane] } = overlap(all.start[lane]..all.end[lane], one);
             },
         );
@@ -68,12 +68,15 @@ pub(super) fn leeways(rows: Batch, head: Lanes) -> Range<Lanes> {
 /// Calls `visit` with each lane and its term. What lies beyond a face is left to the caller.
 #[inline(always)]
 fn in_lanes(numbers: Numbers, mut visit: impl FnMut(usize, Term)) {
+    // The compiler will not read through a reference before it knows that the lane needs it, which would leave branches.
+    let [tag, a, b, c, d, e, f, g] = numbers;
+    let fields = [*a, *b, *c, *d, *e, *f, *g];
     /// Each common tag gets a loop of its own.
     macro_rules! by_tag {
         ($($tag:literal),+) => {
-            match numbers[0][0] as u8 {
-                $($tag => for lane in 0..LANES { visit(lane, term_in(numbers, $tag, lane)) },)+
-                rare => for lane in 0..LANES { visit(lane, term_in(numbers, rare, lane)) },
+            match tag[0] as u8 {
+                $($tag => for lane in 0..LANES { visit(lane, term_in(&fields, $tag, lane)) },)+
+                rare => for lane in 0..LANES { visit(lane, term_in(&fields, rare, lane)) },
             }
         };
     }
@@ -81,7 +84,7 @@ fn in_lanes(numbers: Numbers, mut visit: impl FnMut(usize, Term)) {
 }
 
 #[inline(always)]
-fn term_in([_, a, b, c, d, e, f, g]: Numbers, tag: u8, lane: usize) -> Term {
+fn term_in([a, b, c, d, e, f, g]: &[Lanes; Term::WIDTH - 1], tag: u8, lane: usize) -> Term {
     Term::of(tag, Beyond::Fixed(0.0), [a[lane], b[lane], c[lane], d[lane], e[lane], f[lane], g[lane]])
 }
 
@@ -92,6 +95,6 @@ fn own_extents(rows: Batch) -> [Lanes; 2] {
 }
 
 #[inline(always)]
-fn extent_in([bottom, thickness]: [Lanes; 2], lane: usize) -> Extent {
+fn extent_in([bottom, thickness]: &[Lanes; 2], lane: usize) -> Extent {
     Extent { bottom: bottom[lane], thickness: thickness[lane] }
 }

@@ -42,6 +42,12 @@ impl<const N: usize> Smoother<N> {
         self.inverse_pivots = inverse_pivots(&self.a);
     }
 
+    #[inline(always)]
+    pub fn set_ground_of(&mut self, i: usize, ground: Column<N>) {
+        self.a.ground[i] = ground;
+        self.inverse_pivots[i] = self.a.ladder(i).inverse_pivots;
+    }
+
     /// Smooths the bands behind the `front`. Column `i` is at `i & mask` in `x`.
     #[inline(always)]
     pub fn follow(&self, front: usize, b: &[Column<N>], x: &mut [Column<N>], mask: usize) {

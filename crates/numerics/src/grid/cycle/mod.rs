@@ -7,6 +7,6 @@ mod level;
 mod multigrid;
 
 pub(crate) use bottom::Bottom;
-pub(crate) use finest::Finest;
+pub(crate) use finest::{Finest, Restricted};
 pub(crate) use level::{Level, Smoother};
 pub(crate) use multigrid::{Multigrid, Stage};

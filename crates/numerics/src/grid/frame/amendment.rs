@@ -20,6 +20,13 @@ impl Amendment<'_> {
         self.r[slot]
     }
 
+    /// Starts to bring a slot's value and its residual into the cache.
+    #[inline(always)]
+    pub fn prefetch(&self, slot: usize) {
+        crate::prefetch(self.x.as_ptr().wrapping_add(slot));
+        crate::prefetch(self.r.as_ptr().wrapping_add(slot));
+    }
+
     #[inline]
     pub fn set_residual(&mut self, slot: usize, residual: f32) {
         self.changes.push((slot as u32, [std::mem::replace(&mut self.r[slot], residual), residual]));
@@ -42,12 +49,12 @@ impl Frame {
     /// stay, and so do the weights on the border, which must remain the same as the neighbours'.
     pub fn follow_links(&mut self) {
         self.matrix = self.levels.rebuild(&self.points);
+        self.levels.restrict(&self.r);
     }
 
     /// Makes the coarser levels and the coarse matrix follow the present ground.
     pub fn follow_ground(&mut self) {
-        self.matrix = self.levels.follow_ground(&self.points);
-        self.levels.restrict(&self.r);
+        self.matrix = self.levels.follow_ground(&self.r, &self.points);
     }
 
     /// `û`.

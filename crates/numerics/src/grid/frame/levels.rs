@@ -39,8 +39,8 @@ pub(super) trait AnyLevels: Send {
     /// tile's part of the coarsest.
     fn rebuild(&mut self, points: &Points) -> CoarseMatrix;
 
-    /// Carries the finest level's ground down, and returns the tile's part of the coarsest.
-    fn follow_ground(&mut self, points: &Points) -> CoarseMatrix;
+    /// Carries the finest level's ground down, with the residual `r`, and returns the tile's part of the coarsest.
+    fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix;
 }
 
 pub(super) struct Levels<const N: usize> {
@@ -102,13 +102,17 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn replace(&mut self, cells: &[(usize, Cell)]) {
-        let smoother = &mut self.finest.smoother;
-        self.grounding.get_or_insert_with(|| Grounding::new(&smoother.a, &self.coarser, &self.on_rim));
-        let mut is_changed = vec![false; smoother.a.len()];
+        let finest = &mut self.finest;
+        let grounding =
+            self.grounding.get_or_insert_with(|| Grounding::new(&finest.smoother.a, &self.coarser, &self.on_rim));
+        let mut is_changed = vec![false; finest.smoother.a.len()];
         for &(slot, cell) in cells {
-            smoother.a.replace(slot / N, slot % N, cell, |i| is_changed[i] = true);
+            if finest.smoother.a.ground[slot / N].0[slot % N] != cell.ground {
+                grounding.note(finest, slot / N);
+            }
+            finest.smoother.a.replace(slot / N, slot % N, cell, |i| is_changed[i] = true);
         }
-        smoother.factor(&is_changed);
+        finest.smoother.factor(&is_changed);
     }
 
     fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64 {
@@ -128,17 +132,22 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
-        let (grounding, a) = (self.grounding.as_mut().expect("links have been replaced"), &mut self.finest.smoother.a);
-        let present = std::mem::replace(&mut a.ground, std::mem::take(&mut grounding.built[0]));
+        let (built, a) = (self.grounding.take().expect("links have been replaced").into_built(), &mut self.finest.smoother.a);
+        let present = std::mem::replace(&mut a.ground, built);
         let descent = self.choices.descend(a, &self.shape);
-        *grounding = Grounding::new(a, &descent.coarser, &descent.on_rim);
-        (a.ground, self.finest.p, self.coarser, self.on_rim) = (present, descent.p, descent.coarser, descent.on_rim);
+        let grounding = self.grounding.insert(Grounding::new(a, &descent.coarser, &descent.on_rim));
+        for i in (0..present.len()).filter(|&i| present[i] != self.finest.smoother.a.ground[i]) {
+            grounding.note(&self.finest, i);
+        }
+        (self.finest.smoother.a.ground, self.finest.p) = (present, descent.p);
+        (self.coarser, self.on_rim) = (descent.coarser, descent.on_rim);
         CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
     }
 
-    fn follow_ground(&mut self, points: &Points) -> CoarseMatrix {
+    fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix {
         if let Some(grounding) = &mut self.grounding {
-            grounding.follow(&mut self.finest, &mut self.coarser, &mut self.on_rim, &self.choices.stays);
+            let (finest, coarser) = ((&mut self.finest, cast_slice(r)), (&mut self.coarser, &mut self.own_residual[..]));
+            grounding.follow(finest, coarser, &mut self.on_rim, (&self.choices.stays, &self.shape));
         }
         CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
     }

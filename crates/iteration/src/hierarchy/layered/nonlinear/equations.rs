@@ -3,11 +3,15 @@
 use std::{array::from_fn, ops::Range};
 
 use freewheel_model::kind::{Batch, FoldedRows, Kind, LANES, Lanes, Row};
+use freewheel_numerics::{grid::Amendment, prefetch};
 
 use super::{
     sites::{Group, MOST_ENTRIES, Sites},
     slopes::Slopes,
 };
+
+/// How many groups lie between one that is being evaluated and one that is being fetched.
+const AHEAD: usize = 1;
 
 pub(super) struct Equations<'a> {
     sites: &'a Sites,
@@ -54,6 +58,24 @@ impl Sites {
 }
 
 impl Equations<'_> {
+    /// To be called as each of a list of groups comes up, with those that follow it. A group's numbers lie in some fifty
+    /// lines of the cache, and waiting for them one by one takes three times as long as evaluating it.
+    #[inline(always)]
+    pub fn prefetch(&self, mut following: impl Iterator<Item = usize>, frame: &Amendment) {
+        let groups = &self.sites.groups;
+        let (Some(near), far) = (following.nth(AHEAD), following.nth(AHEAD)) else { return };
+        // A group says where the rest of its numbers are, so it is fetched first.
+        far.into_iter().for_each(|far| prefetch_all(&groups[far]));
+        let group = &groups[near];
+        self.terms.prefetch(&group.terms);
+        let last = &group.slots[usize::from(group.likeness.length) - 1];
+        for lane in 0..LANES {
+            prefetch(self.b.as_ptr().wrapping_add(group.points[lane] as usize));
+            frame.prefetch(group.own_slots()[lane] as usize);
+            prefetch(frame.x.as_ptr().wrapping_add(last[lane] as usize));
+        }
+    }
+
     #[inline(always)]
     pub fn several<'a>(&'a mut self, group: &'a Group) -> Several<'a> {
         let (entries, own) = (&group.entries[..group.likeness.length.into()], group.likeness.own.into());
@@ -150,4 +172,10 @@ impl Single<'_> {
     fn unknowns(&self, x: &[f64]) -> [f64; MOST_ENTRIES] {
         from_fn(|entry| x[self.slots[entry] as usize])
     }
+}
+
+/// Starts to bring the whole of something into the cache.
+#[inline(always)]
+pub(super) fn prefetch_all<T>(whole: &T) {
+    (0..size_of::<T>()).step_by(64).for_each(|at| prefetch(std::ptr::from_ref(whole).wrapping_byte_add(at)));
 }

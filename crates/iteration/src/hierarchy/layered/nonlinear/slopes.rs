@@ -11,8 +11,8 @@ use crate::hierarchy::layered::cells::passage;
 /// Giving the frame new conductances costs more than finding them, so it keeps those that are right to this part. The
 /// residual then lags a little more, and that is [measured](super::lag) with the rest.
 const SLACK: f32 = 1.0 / 32.0;
-/// A ground under this part of a cell's links may be nothing but rounding.
-const NOISE: f32 = 1e-9;
+/// A sum of slopes under this part of the row's own is nothing but their rounding.
+const NOISE: f64 = 8.0 * f64::EPSILON;
 
 type Conductances = [f32; LANES];
 
@@ -33,8 +33,9 @@ impl Slopes {
         let sums = slopes.iter().fold([0.0; LANES], |sums, slopes| from_fn(|lane| sums[lane] + slopes[lane]));
         let (own, [below, east, south]) = (&slopes[usize::from(likeness.own)], likeness.faces);
         let face = |entry: u8| from_fn(|lane| conductance(-slopes[usize::from(entry)][lane]));
+        let is_noise = |lane: usize| sums[lane].abs() < NOISE * own[lane].abs();
         Self {
-            ground: from_fn(|lane| conductance(sums[lane])),
+            ground: from_fn(|lane| if is_noise(lane) { 0.0 } else { conductance(sums[lane]) }),
             faces: [face(below), face(east), face(south)],
             links: from_fn(|lane| conductance(own[lane] - sums[lane])),
         }
@@ -58,15 +59,13 @@ impl Slopes {
     /// The lanes in which `new` should take the place of these. If they must be `exact`, any difference counts.
     #[inline(always)]
     pub fn are_outdated_by(&self, new: &Self, exact: bool) -> [bool; LANES] {
-        let (slack, noise) = if exact { (0.0, 0.0) } else { (SLACK, NOISE) };
-        from_fn(|lane| {
-            let differ = |old: &Conductances, new: &Conductances, noise: f32| {
-                (new[lane] - old[lane]).abs() > slack * old[lane].min(new[lane]) + noise
-            };
-            let in_face = |face: usize| differ(&self.faces[face], &new.faces[face], 0.0);
-            let in_ground = differ(&self.ground, &new.ground, noise * self.links[lane]);
-            in_ground | differ(&self.links, &new.links, 0.0) | in_face(0) | in_face(1) | in_face(2)
-        })
+        let slack = if exact { 0.0 } else { SLACK };
+        let differ = |old: &Conductances, new: &Conductances| -> [bool; LANES] {
+            from_fn(|lane| (new[lane] - old[lane]).abs() > slack * old[lane].min(new[lane]))
+        };
+        let [ground, links] = [differ(&self.ground, &new.ground), differ(&self.links, &new.links)];
+        let [below, east, south] = from_fn(|face| differ(&self.faces[face], &new.faces[face]));
+        from_fn(|lane| ground[lane] | links[lane] | below[lane] | east[lane] | south[lane])
     }
 
     #[inline]

@@ -10,7 +10,7 @@ use freewheel_model::kind::{LANES, Lanes};
 use freewheel_numerics::grid::Amendment;
 
 use super::{
-    equations::Single,
+    equations::{Single, prefetch_all},
     roots::Doubts,
     sites::{Group, Sites, Zone},
     slopes::Slopes,
@@ -140,7 +140,13 @@ impl Tangents {
     fn take(&mut self, b: &[f64], frame: &mut Amendment, takes_all: bool) -> f64 {
         let Self { sites, anchors, standings, slopes, ground, links, .. } = self;
         let (mut equations, mut lag_squared) = (sites.equations(b), 0.0);
-        for (number, standing) in standings.iter().enumerate().filter(|(_, standing)| takes_all || standing.is_due) {
+        let due = Vec::from_iter((0..standings.len()).filter(|&number| takes_all || standings[number].is_due));
+        for (at, &number) in due.iter().enumerate() {
+            equations.prefetch(due[at + 1..].iter().copied(), frame);
+            if let Some(&soon) = due.get(at + 2) {
+                (prefetch_all(&anchors[soon]), prefetch_all(&slopes[soon]));
+            }
+            let standing = standings[number];
             let (group, anchor, old) = (&sites.groups[number], &mut anchors[number], &mut slopes[number]);
             let rows = equations.several(group);
             let (residuals, new) = rows.linearise(frame.x);
