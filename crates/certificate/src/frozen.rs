@@ -10,7 +10,7 @@ use crate::{
     enclosure::Fencing,
     flows::FlowSums,
     ownership::{Ownership, Territory},
-    rows::{Rows, residual_of_zero},
+    rows::Rows,
     tailoring::Tailoring,
 };
 
@@ -52,12 +52,16 @@ impl Equations {
         self.fencing.as_ref().map(|fencing| &fencing.centre).or(self.tailoring.as_ref().map(|it| &it.centre))
     }
 
-    /// This block's part of `‖b − f(0)‖²`.
+    /// This block's part of `‖b − f(0)‖²`, for estimates. No proof rests on it.
     pub fn rhs_squared(&self) -> f64 {
         let (mut equations, mut room) = (self.patch.equations(), Vec::new());
         let of_zero = |(row, &b): (usize, &f64)| {
             let nonlinear = self.patch.has_terms(row).then(|| equations.at(row).nonlinear).flatten();
-            nonlinear.map_or(b, |nonlinear| residual_of_zero(b, nonlinear, &mut room).value())
+            let Some((kind, equation)) = nonlinear else { return b };
+            room.clear();
+            room.resize(2 * equation.entries.len(), 0.0);
+            let (zeros, slopes) = room.split_at_mut(equation.entries.len());
+            b - kind.linearise(equation, zeros, slopes)
         };
         self.rhs[..self.patch.own_rows()].iter().enumerate().map(of_zero).map(|residual| residual * residual).sum()
     }

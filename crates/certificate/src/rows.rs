@@ -80,7 +80,9 @@ impl<'a> Rows<'a> {
         (kind, equation): (&dyn Kind, kind::Row),
         near: &mut Vec<f64>,
     ) -> Row {
-        let of_zero = residual_of_zero(self.rhs[row], (kind, equation), near);
+        near.clear();
+        near.resize(columns.len(), 0.0);
+        let of_zero = Rounded::exact(self.rhs[row]) - kind.value(equation, near);
         near.clear();
         near.extend(columns.iter().map(|&column| self.x(column)));
         // A kind might overlook a NaN, as `max` does.
@@ -95,13 +97,6 @@ impl<'a> Rows<'a> {
             rounding: residual.error(),
         }
     }
-}
-
-/// `bᵢ − fᵢ(0)`, which takes the place of `bᵢ` in a report.
-pub(crate) fn residual_of_zero(rhs: f64, (kind, row): (&dyn Kind, kind::Row), room: &mut Vec<f64>) -> Rounded {
-    room.clear();
-    room.resize(row.entries.len(), 0.0);
-    Rounded::exact(rhs) - kind.value(row, room)
 }
 
 /// What a product with one of these values may lose by underflow.

@@ -101,16 +101,15 @@ impl<'a> FoldedRows<'a> {
         }
     }
 
-    /// A row's numbers as they were given. They are written in `room`.
+    /// A row's numbers as they were given. They are written in `room`, which must be empty at first and serve for nothing else.
     #[inline(always)]
     pub fn unfold(self, row: FoldedRow, room: &mut Vec<f64>) -> &[f64] {
         let (codes, count) = self.codes(row);
         let known = CONSTANTS.len() + count;
         if room.len() < known + codes.len() {
-            room.resize(known + codes.len(), 0.0);
+            *room = [&CONSTANTS[..], &vec![0.0; count + codes.len()]].concat();
         }
         let (known, numbers) = room[..known + codes.len()].split_at_mut(known);
-        known[..CONSTANTS.len()].copy_from_slice(&CONSTANTS);
         known[CONSTANTS.len()..].copy_from_slice(self.own_values(row, count));
         numbers.iter_mut().zip(codes).for_each(|(number, &code)| *number = known[code as usize]);
         numbers

@@ -135,14 +135,32 @@ impl<T: Into<Self>> Div<T> for Rounded {
     }
 }
 
+/// A sum in the making. Its bound holds for the terms in any order.
+#[derive(Default)]
+pub(super) struct Summing {
+    sum: Rounded,
+    magnitude: f64,
+    count: f64,
+}
+
+impl Summing {
+    #[inline(always)]
+    pub fn include(&mut self, Rounded { value, error }: Rounded) {
+        self.sum = Rounded { value: self.sum.value + value, error: self.sum.error + error };
+        (self.magnitude, self.count) = (self.magnitude + value.abs(), self.count + 1.0);
+    }
+
+    #[inline(always)]
+    pub fn total(self) -> Rounded {
+        Rounded { error: self.sum.error + self.count * f64::EPSILON * self.magnitude, ..self.sum }
+    }
+}
+
 /// The bound holds for the terms in any order.
 impl Sum for Rounded {
     fn sum<I: Iterator<Item = Self>>(terms: I) -> Self {
-        let (mut sum, mut magnitude, mut count) = (Self::default(), 0.0, 0.0);
-        for Self { value, error } in terms {
-            sum = Self { value: sum.value + value, error: sum.error + error };
-            (magnitude, count) = (magnitude + value.abs(), count + 1.0);
-        }
-        Self { error: sum.error + count * f64::EPSILON * magnitude, ..sum }
+        let mut sum = Summing::default();
+        terms.for_each(|term| sum.include(term));
+        sum.total()
     }
 }

@@ -15,7 +15,7 @@ use std::ops::Range;
 
 pub use term::{Beyond, Extent, Term};
 
-use super::{Batch, Kind, Lanes, Rounded, Row};
+use super::{Batch, Kind, Lanes, Rounded, Row, rounded::Summing};
 
 pub struct Groundwater;
 
@@ -100,7 +100,8 @@ impl Term {
             Self::Face { extent, near, far, wall, .. } => {
                 let own = own.expect("a cell with a face has an extent");
                 let (wet, wet_beyond) = (own.wet(head, LEAST_WET), extent.wet(other, LEAST_WET));
-                let resistance = exact(near) / wet + exact(far) / wet_beyond + exact(wall) * 2.0 / (wet + wet_beyond);
+                let of_cells = exact(near) / wet + exact(far) / wet_beyond;
+                let resistance = if wall == 0.0 { of_cells } else { of_cells + exact(wall) * 2.0 / (wet + wet_beyond) };
                 let conductance = 1.0 / resistance.value();
                 let thinning = if own.holds(head, LEAST_WET..1.0) { near / wet.value().powi(2) } else { 0.0 };
                 let steepness = (head - other) * thinning * conductance;
@@ -180,20 +181,21 @@ fn own_extent(row: Row) -> Option<Extent> {
 
 /// The entries of other cells that no term names.
 fn plain_entries(row: Row) -> impl Iterator<Item = usize> {
-    let is_named = move |entry: usize| {
-        let mut terms = row.terms.as_chunks::<{ Term::WIDTH }>().0.iter();
-        terms.any(|&[tag, named, ..]| matches!(tag, 2.0 | 3.0 | 6.0) && named == entry as f64)
+    let named = move || {
+        let terms = row.terms.as_chunks::<{ Term::WIDTH }>().0.iter();
+        terms.filter(|&&[tag, entry, ..]| Term::leads_beyond(tag as u8) && entry >= 0.0).map(|term| term[1] as u32 as usize)
     };
+    // Few rows have more entries than this has bits.
+    let first_named = named().fold(0_u64, |bits, entry| bits | if entry < 64 { 1 << entry } else { 0 });
+    let is_named = move |entry: usize| if entry < 64 { first_named >> entry & 1 == 1 } else { named().any(|it| it == entry) };
     (0..row.entries.len()).filter(move |&entry| entry != row.own && !is_named(entry))
 }
 
-fn flows(row: Row, x: &[f64]) -> impl Iterator<Item = Flow> {
-    let plain = plain_entries(row).map(move |entry| {
-        let conductance = -row.entries[entry];
-        let out = (Rounded::exact(x[row.own]) - x[entry]) * conductance;
-        Flow { out, beyond: Some(Beyond::Entry(entry)), own_slope: conductance, other_slope: -conductance }
-    });
-    Term::all(row).map(move |term| term.flow(row, x)).chain(plain)
+#[inline(always)]
+fn plain_flow(row: Row, x: &[f64], entry: usize) -> Flow {
+    let conductance = -row.entries[entry];
+    let out = (Rounded::exact(x[row.own]) - x[entry]) * conductance;
+    Flow { out, beyond: Some(Beyond::Entry(entry)), own_slope: conductance, other_slope: -conductance }
 }
 
 impl Kind for Groundwater {
@@ -202,11 +204,18 @@ impl Kind for Groundwater {
     }
 
     fn check(&self, row: Row) -> Result<(), String> {
-        if Term::all(row).count() * Term::WIDTH != row.terms.len() {
+        let (mut count, mut unphysical, mut needs_extent) = (0, None, false);
+        for term in Term::all(row) {
+            (count, needs_extent) = (count + 1, needs_extent || term.needs_extent());
+            if !term.is_physical() {
+                unphysical.get_or_insert(term);
+            }
+        }
+        if count * Term::WIDTH != row.terms.len() {
             Err(format!("each term must be {} numbers, with a known tag and another cell's entry", Term::WIDTH))
-        } else if let Some(term) = Term::all(row).find(|term| !term.is_physical()) {
+        } else if let Some(term) = unphysical {
             Err(format!("{term:?} has a value that is negative or not finite, or a floor above its stage"))
-        } else if own_extent(row).is_none() && Term::all(row).any(Term::needs_extent) {
+        } else if own_extent(row).is_none() && needs_extent {
             Err("a cell with a face or a well must begin with its own extent".into())
         } else {
             Ok(())
@@ -214,7 +223,12 @@ impl Kind for Groundwater {
     }
 
     fn value(&self, row: Row, x: &[f64]) -> Rounded {
-        flows(row, x).map(|flow| flow.out).sum()
+        let mut sum = Summing::default();
+        for term in Term::all(row) {
+            sum.include(term.flow(row, x).out);
+        }
+        plain_entries(row).for_each(|entry| sum.include(plain_flow(row, x, entry).out));
+        sum.total()
     }
 
     fn outer_loss(&self, row: Row, x: &[f64]) -> Rounded {
@@ -263,7 +277,8 @@ impl Kind for Groundwater {
 
     fn derivatives(&self, row: Row, x: &[f64], derivatives: &mut [f64]) {
         let of_terms = Term::all(row).map(|term| term.derivatives(row, x)).chain(std::iter::repeat(None));
-        for (flow, exact) in flows(row, x).zip(of_terms) {
+        let plain = plain_entries(row).map(|entry| plain_flow(row, x, entry));
+        for (flow, exact) in Term::all(row).map(|term| term.flow(row, x)).chain(plain).zip(of_terms) {
             let [own, other] = exact.unwrap_or([flow.own_slope, flow.other_slope]);
             derivatives[row.own] += own;
             if let Some(Beyond::Entry(entry)) = flow.beyond {

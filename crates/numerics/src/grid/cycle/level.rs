@@ -33,8 +33,8 @@ impl<const N: usize> Smoother<N> {
     }
 
     /// Follows a change of the conductances of some columns.
-    pub fn factor(&mut self, is_changed: &[bool]) {
-        factor(self, is_changed);
+    pub fn factor(&mut self, columns: &[u32]) {
+        factor(self, columns);
     }
 
     pub fn set_ground(&mut self, ground: Vec<Column<N>>) {
@@ -97,11 +97,9 @@ vectorised! {
         inverse_pivots
     }
 
-    fn factor<const N: usize>(smoother: &mut Smoother<N>, is_changed: &[bool]) {
-        for (i, (pivots, &is_changed)) in smoother.inverse_pivots.iter_mut().zip(is_changed).enumerate() {
-            if is_changed {
-                *pivots = smoother.a.ladder(i).inverse_pivots;
-            }
+    fn factor<const N: usize>(smoother: &mut Smoother<N>, columns: &[u32]) {
+        for &i in columns {
+            smoother.inverse_pivots[i as usize] = smoother.a.ladder(i as usize).inverse_pivots;
         }
     }
 

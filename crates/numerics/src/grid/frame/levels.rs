@@ -105,14 +105,14 @@ impl<const N: usize> AnyLevels for Levels<N> {
         let finest = &mut self.finest;
         let grounding =
             self.grounding.get_or_insert_with(|| Grounding::new(&finest.smoother.a, &self.coarser, &self.on_rim));
-        let mut is_changed = vec![false; finest.smoother.a.len()];
+        let mut touched = Touched::new(finest.smoother.a.len());
         for &(slot, cell) in cells {
             if finest.smoother.a.ground[slot / N].0[slot % N] != cell.ground {
                 grounding.note(finest, slot / N);
             }
-            finest.smoother.a.replace(slot / N, slot % N, cell, |i| is_changed[i] = true);
+            finest.smoother.a.replace(slot / N, slot % N, cell, |i| touched.insert(i));
         }
-        finest.smoother.factor(&is_changed);
+        finest.smoother.factor(&touched.columns);
     }
 
     fn follow_changes(&mut self, changes: &[(u32, [f32; 2])]) -> f64 {
@@ -150,5 +150,25 @@ impl<const N: usize> AnyLevels for Levels<N> {
             grounding.follow(finest, coarser, &mut self.on_rim, (&self.choices.stays, &self.shape));
         }
         CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
+    }
+}
+
+/// A list of columns with no repeats.
+struct Touched {
+    columns: Vec<u32>,
+    bits: Vec<u64>,
+}
+
+impl Touched {
+    fn new(count: usize) -> Self {
+        Self { columns: Vec::new(), bits: vec![0; count.div_ceil(64)] }
+    }
+
+    #[inline(always)]
+    fn insert(&mut self, i: usize) {
+        let (word, bit) = (&mut self.bits[i / 64], 1 << (i % 64));
+        if std::mem::replace(word, *word | bit) & bit == 0 {
+            self.columns.push(i as u32);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::{array::from_fn, ops::Range};
 
 use freewheel_model::kind::{Batch, FoldedRows, Kind, LANES, Lanes, Row};
-use freewheel_numerics::{grid::Amendment, prefetch};
+use freewheel_numerics::prefetch;
 
 use super::{
     sites::{Group, MOST_ENTRIES, Sites},
@@ -11,12 +11,11 @@ use super::{
 };
 
 /// How many groups lie between one that is being evaluated and one that is being fetched.
-const AHEAD: usize = 1;
+const AHEAD: usize = 2;
 
 pub(super) struct Equations<'a> {
     sites: &'a Sites,
     terms: FoldedRows<'a>,
-    b: &'a [f64],
     /// Room for the numbers of a group, and for those of a single row.
     lanes: Vec<Lanes>,
     numbers: Vec<f64>,
@@ -27,7 +26,6 @@ pub(super) struct Several<'a> {
     kind: &'static dyn Kind,
     group: &'a Group,
     rows: Batch<'a>,
-    b: &'a [f64],
     sign: f64,
 }
 
@@ -39,15 +37,14 @@ pub(super) struct Single<'a> {
     length: usize,
     own: usize,
     terms: &'a [f64],
-    /// Absent while there is no right-hand side.
-    b: Option<&'a f64>,
+    b: f64,
     sign: f64,
 }
 
 impl Sites {
-    pub(super) fn equations<'a>(&'a self, b: &'a [f64]) -> Equations<'a> {
+    pub(super) fn equations(&self) -> Equations<'_> {
         let terms = self.terms.folded_rows().expect("sites have folded terms");
-        Equations { sites: self, terms, b, lanes: Vec::new(), numbers: Vec::new() }
+        Equations { sites: self, terms, lanes: Vec::new(), numbers: Vec::new() }
     }
 
     /// The slopes that a frame is set up with: the rows' stored entries, less their ground.
@@ -61,7 +58,7 @@ impl Equations<'_> {
     /// To be called as each of a list of groups comes up, with those that follow it. A group's numbers lie in some fifty
     /// lines of the cache, and waiting for them one by one takes three times as long as evaluating it.
     #[inline(always)]
-    pub fn prefetch(&self, mut following: impl Iterator<Item = usize>, frame: &Amendment) {
+    pub fn prefetch(&self, mut following: impl Iterator<Item = usize>, x: &[f64], r: &[f32]) {
         let groups = &self.sites.groups;
         let (Some(near), far) = (following.nth(AHEAD), following.nth(AHEAD)) else { return };
         // A group says where the rest of its numbers are, so it is fetched first.
@@ -70,17 +67,33 @@ impl Equations<'_> {
         self.terms.prefetch(&group.terms);
         let last = &group.slots[usize::from(group.likeness.length) - 1];
         for lane in 0..LANES {
-            prefetch(self.b.as_ptr().wrapping_add(group.points[lane] as usize));
-            frame.prefetch(group.own_slots()[lane] as usize);
-            prefetch(frame.x.as_ptr().wrapping_add(last[lane] as usize));
+            let own = group.own_slots()[lane] as usize;
+            prefetch(r.as_ptr().wrapping_add(own));
+            prefetch(x.as_ptr().wrapping_add(own));
+            prefetch(x.as_ptr().wrapping_add(last[lane] as usize));
         }
+    }
+
+    /// The same for single sites, the first of which will soon come up.
+    #[inline(always)]
+    pub fn prefetch_singles(&self, sites: &[usize], x: &[f64], r: &[f32]) {
+        let [near, _, _, before, far, ..] = *sites else { return };
+        if far / LANES != before / LANES {
+            prefetch_all(self.sites.get(far).0);
+        }
+        let (group, lane) = self.sites.get(near);
+        self.terms.prefetch(&group.terms[lane..=lane]);
+        for slots in &group.slots[..group.likeness.length.into()] {
+            prefetch(x.as_ptr().wrapping_add(slots[lane] as usize));
+        }
+        prefetch(r.as_ptr().wrapping_add(group.own_slots()[lane] as usize));
     }
 
     #[inline(always)]
     pub fn several<'a>(&'a mut self, group: &'a Group) -> Several<'a> {
         let (entries, own) = (&group.entries[..group.likeness.length.into()], group.likeness.own.into());
         let rows = self.terms.batch(&group.terms, entries, own, &mut self.lanes);
-        Several { kind: self.sites.terms.kind, group, rows, b: self.b, sign: self.sites.sign }
+        Several { kind: self.sites.terms.kind, group, rows, sign: self.sites.sign }
     }
 
     #[inline]
@@ -93,7 +106,7 @@ impl Equations<'_> {
             length: group.likeness.length.into(),
             own: group.likeness.own.into(),
             terms: self.terms.unfold(group.terms[lane], &mut self.numbers),
-            b: self.b.get(group.points[lane] as usize),
+            b: group.b[lane],
             sign: self.sites.sign,
         }
     }
@@ -103,13 +116,12 @@ impl Several<'_> {
     /// The rows' residuals and their slopes, with the frame's sign.
     #[inline(always)]
     pub fn linearise(&self, x: &[f64]) -> ([f32; LANES], Slopes) {
-        let Self { kind, group, rows, b, sign } = *self;
+        let Self { kind, group, rows, sign } = *self;
         let (mut near, mut slopes) = ([[0.0; LANES]; MOST_ENTRIES], [[0.0; LANES]; MOST_ENTRIES + 1]);
         let near = &mut near[..rows.entries.len()];
         near.iter_mut().zip(&group.slots).for_each(|(near, slots)| *near = from_fn(|lane| x[slots[lane] as usize]));
-        let b: Lanes = from_fn(|lane| b[group.points[lane] as usize]);
         let values = kind.linearise_batch(rows, near, &mut slopes[..near.len()]);
-        (from_fn(|lane| (sign * (b[lane] - values[lane])) as f32), Slopes::new(group.likeness, sign, &slopes))
+        (from_fn(|lane| (sign * (group.b[lane] - values[lane])) as f32), Slopes::new(group.likeness, sign, &slopes))
     }
 
     #[inline]
@@ -131,7 +143,7 @@ impl Single<'_> {
     /// The value that suits the row better, if its neighbours stay.
     pub fn relax(&self, x: &[f64]) -> f64 {
         let room = &mut [0.0; MOST_ENTRIES][..self.length];
-        self.kind.relax(self.row(), self.b(), &self.unknowns(x)[..self.length], room).0
+        self.kind.relax(self.row(), self.b, &self.unknowns(x)[..self.length], room).0
     }
 
     pub fn is_in_doubt(&self, x: &[f64]) -> bool {
@@ -142,7 +154,7 @@ impl Single<'_> {
     pub fn under_higher_root(&self, x: &[f64]) -> Option<f64> {
         let (row, near) = (self.row(), &mut self.unknowns(x)[..self.length]);
         near[row.own] = self.kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
-        (self.kind.value(row, near).value() < self.b()).then_some(near[row.own])
+        (self.kind.value(row, near).value() < self.b).then_some(near[row.own])
     }
 
     pub fn restrain(&self, from: f64, to: f64) -> f64 {
@@ -162,10 +174,6 @@ impl Single<'_> {
     #[inline(always)]
     fn row(&self) -> Row<'_> {
         Row { entries: &self.entries[..self.length], own: self.own, terms: self.terms }
-    }
-
-    fn b(&self) -> f64 {
-        *self.b.expect("a run has begun")
     }
 
     #[inline(always)]

@@ -25,6 +25,11 @@ impl Lag {
         self.rate.is_none_or(|rate| rate * movement > MOST_LAG * residual) || self.sweeps >= MOST_SWEEPS
     }
 
+    /// Every row's residual has been taken afresh, with no measurement.
+    pub fn forget(&mut self) {
+        self.sweeps = 0;
+    }
+
     /// A full evaluation found a lag of this norm.
     pub fn note(&mut self, lag: f64, movement: f64) {
         let rate = if movement > 0.0 { lag / movement } else { 0.0 };

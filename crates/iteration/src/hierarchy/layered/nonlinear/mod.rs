@@ -53,7 +53,12 @@ impl Nonlinear {
 
     fn linearise_first(&mut self) {
         let Self { linear: Layered { frame, cells, rhs }, tangents, .. } = self;
-        frame.start_from(|_| {}, |x: &[f64], r: &mut [f32]| cells.residual(rhs, x, r));
+        // What the stored matrix makes of a row with terms is so far off that taking it back would leave its rounding behind.
+        let of_linear_rows = |x: &[f64], r: &mut [f32]| {
+            cells.residual(rhs, x, r);
+            tangents.sites.slots().for_each(|slot| r[slot] = 0.0);
+        };
+        frame.start_from(|_| {}, of_linear_rows);
         frame.keep_ring();
         frame.amend(|frame| tangents.begin(rhs, frame));
         self.revise();
@@ -111,15 +116,16 @@ impl Hierarchy for Nonlinear {
         let u = &within_span(u, frame.coarse_values(), starts.clone());
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
-            tangents.residual(rhs, x, r);
+            tangents.residual(x, r);
+            lag.forget();
         });
         let added = frame.amend(|frame| {
-            tangents.follow_switches(rhs, frame);
+            tangents.follow_switches(frame);
             let movement = tangents.movement();
             if lag.is_too_large(movement, residual_squared.sqrt()) {
-                lag.note(tangents.take_all(rhs, frame), movement);
+                lag.note(tangents.take_all(frame), movement);
             } else {
-                tangents.take_due(rhs, frame);
+                tangents.take_due(frame);
             }
         });
         if tangents.ground.is_too_large() || tangents.links.is_too_large() {

@@ -22,6 +22,8 @@ pub(in crate::hierarchy::layered) struct Sites {
     pub(super) sign: f64,
     /// Roughly in order of slot. The *site* in lane `l` of group `g` has the number `g * LANES + l`.
     pub(super) groups: Vec<Group>,
+    /// Each group's rows in the patch.
+    points: Vec<[u32; LANES]>,
     /// For each slot, its site's number if its row has terms.
     of_slots: Vec<u32>,
     /// How many slots a column has.
@@ -31,11 +33,13 @@ pub(in crate::hierarchy::layered) struct Sites {
 
 /// Rows that are alike. The lanes beyond its `count` repeat the first.
 #[derive(Clone, Default)]
+#[repr(align(64))]
 pub(super) struct Group {
     pub likeness: Likeness,
     pub count: u8,
-    pub points: [u32; LANES],
     pub terms: [FoldedRow; LANES],
+    /// The present run's right-hand side.
+    pub b: Lanes,
     /// The slot of each entry's unknown. Those beyond the frame, which only the ring has, get the row's own.
     pub slots: [[u32; LANES]; MOST_ENTRIES],
     pub entries: [Lanes; MOST_ENTRIES],
@@ -98,16 +102,18 @@ impl Sites {
             of_slots[slot] = sorts.number(Likeness { form: folded.form(row), ..of_entries });
         }
         let mut groups = sorts.group(&mut of_slots);
+        let mut points = vec![[0; LANES]; groups.len()];
 
         let lines = shape.reach().map(|reach| reach.start() / shape.spacing..reach.end() / shape.spacing + 1);
         for (point, slot, row) in placed() {
             let ((down, across, layer), (neighbours, entries)) = (grid.cell(ids[point]), rows.row(point));
             let [first, second] =
                 [(down, &lines[0]), (across, &lines[1])].map(|(at, lines)| at / shape.spacing - lines.start);
-            let (group, lane) = (&mut groups[of_slots[slot] as usize / LANES], of_slots[slot] as usize % LANES);
+            let (number, lane) = (of_slots[slot] as usize / LANES, of_slots[slot] as usize % LANES);
+            let group = &mut groups[number];
             let spare = if lane == 0 { group.lanes().end..LANES } else { 0..0 };
             for lane in [lane].into_iter().chain(spare) {
-                (group.points[lane], group.terms[lane]) = (point as u32, row);
+                (points[number][lane], group.terms[lane]) = (point as u32, row);
                 group.squares[lane] = (first * lines[1].len() as u32 + second) * width as u32 + layer;
                 for (at, (&j, &entry)) in neighbours.iter().zip(entries).enumerate() {
                     (group.slots[at][lane], group.entries[at][lane]) = (cells.slot_of(j).unwrap_or(slot as u32), entry);
@@ -115,7 +121,19 @@ impl Sites {
             }
         }
         let squares = lines[0].len() * lines[1].len() * width;
-        Some(Self { terms, sign: cells.sign, groups, of_slots, width, squares })
+        Some(Self { terms, sign: cells.sign, groups, points, of_slots, width, squares })
+    }
+
+    /// `b` has a value for each stored row.
+    pub(super) fn set_rhs(&mut self, b: &[f64]) {
+        for (group, points) in self.groups.iter_mut().zip(&self.points) {
+            group.b = points.map(|point| b[point as usize]);
+        }
+    }
+
+    /// Those of all the sites. Some come more than once.
+    pub(super) fn slots(&self) -> impl Iterator<Item = usize> {
+        self.groups.iter().flat_map(Group::own_slots).map(|&slot| slot as usize)
     }
 
     /// The number of the site in a slot.
@@ -132,11 +150,15 @@ impl Sites {
 
     /// Sets `x` to where the kind would have it start. A linear row starts where the last row with terms before it does.
     pub(super) fn start(&self, x: &mut [f64]) {
-        let mut equations = self.equations(&[]);
-        let mut start = |slot| self.at(slot).map(|site| equations.single(site).start());
-        let mut last = (0..x.len()).find_map(&mut start).unwrap_or(0.0);
+        let mut equations = self.equations();
+        for (number, group) in self.groups.iter().enumerate() {
+            for lane in group.lanes() {
+                x[group.own_slots()[lane] as usize] = equations.single(number * LANES + lane).start();
+            }
+        }
+        let mut last = (0..x.len()).find(|&slot| self.at(slot).is_some()).map_or(0.0, |slot| x[slot]);
         for (slot, x) in x.iter_mut().enumerate() {
-            last = start(slot).unwrap_or(last);
+            last = if self.at(slot).is_some() { *x } else { last };
             *x = last;
         }
     }

@@ -20,6 +20,9 @@ use super::{
 /// A row that has left its leeway is relaxed until it stays within one, but no more than so many times.
 const MOST_RELAXATIONS: u32 = 8;
 
+/// A stray is solved once so many that follow it have been restrained, which is enough to include its neighbours.
+const RESTRAINED_AHEAD: usize = 512;
+
 pub(super) struct Tangents {
     pub sites: Sites,
     /// For each group.
@@ -82,24 +85,29 @@ impl Tangents {
 
     /// Takes every row where it stands, with no regard to where it was.
     pub fn begin(&mut self, b: &[f64], frame: &mut Amendment) {
+        self.sites.set_rhs(b);
         self.anchors.iter_mut().for_each(|anchor| anchor.leeways = [0.0; LANES]..[0.0; LANES]);
         self.doubts = Doubts::default();
-        self.take_all(b, frame);
+        self.take_all(frame);
     }
 
     /// Solves each row that has left its leeway against its neighbours, and notes which groups are then due.
-    pub fn follow_switches(&mut self, b: &[f64], frame: &mut Amendment) {
+    pub fn follow_switches(&mut self, frame: &mut Amendment) {
         let strays = self.find_strays(frame.x);
         let Self { sites, anchors, standings, doubts, .. } = self;
-        let (mut equations, mut frame) = (sites.equations(b), Shifting { sites, standings, frame });
-        for &site in &strays {
-            frame.restrain(&equations.single(site), anchors[site / LANES].x[site % LANES]);
-        }
-        for &site in &strays {
-            let row = equations.single(site);
-            frame.solve(&row);
-            if row.is_in_doubt(frame.frame.x) {
-                doubts.note(site);
+        let (mut equations, mut frame) = (sites.equations(), Shifting { sites, standings, frame });
+        for at in 0..strays.len() + RESTRAINED_AHEAD {
+            if let Some(&site) = strays.get(at) {
+                let later = strays.get(at + 4..).unwrap_or_default();
+                equations.prefetch_singles(later, frame.frame.x, frame.frame.residuals());
+                frame.restrain(&equations.single(site), anchors[site / LANES].x[site % LANES]);
+            }
+            if let Some(&site) = strays.get(at.wrapping_sub(RESTRAINED_AHEAD)) {
+                let row = equations.single(site);
+                frame.solve(&row);
+                if row.is_in_doubt(frame.frame.x) {
+                    doubts.note(site);
+                }
             }
         }
         doubts.retry(|site| frame.rise_to_higher_root(&equations.single(site)));
@@ -128,23 +136,24 @@ impl Tangents {
         lagging.map(|standing| standing.moved_squared).sum::<f64>().sqrt()
     }
 
-    pub fn take_due(&mut self, b: &[f64], frame: &mut Amendment) {
-        self.take(b, frame, false);
+    pub fn take_due(&mut self, frame: &mut Amendment) {
+        self.take(frame, false);
     }
 
     /// Returns the norm of the lag that it finds in the groups that were not due.
-    pub fn take_all(&mut self, b: &[f64], frame: &mut Amendment) -> f64 {
-        self.take(b, frame, true)
+    pub fn take_all(&mut self, frame: &mut Amendment) -> f64 {
+        self.take(frame, true)
     }
 
-    fn take(&mut self, b: &[f64], frame: &mut Amendment, takes_all: bool) -> f64 {
+    fn take(&mut self, frame: &mut Amendment, takes_all: bool) -> f64 {
         let Self { sites, anchors, standings, slopes, ground, links, .. } = self;
-        let (mut equations, mut lag_squared) = (sites.equations(b), 0.0);
+        let (mut equations, mut lag_squared) = (sites.equations(), 0.0);
         let due = Vec::from_iter((0..standings.len()).filter(|&number| takes_all || standings[number].is_due));
         for (at, &number) in due.iter().enumerate() {
-            equations.prefetch(due[at + 1..].iter().copied(), frame);
-            if let Some(&soon) = due.get(at + 2) {
-                (prefetch_all(&anchors[soon]), prefetch_all(&slopes[soon]));
+            equations.prefetch(due[at + 1..].iter().copied(), frame.x, frame.residuals());
+            if let Some(&soon) = due.get(at + 3) {
+                prefetch_all(&anchors[soon]);
+                prefetch_all(&slopes[soon]);
             }
             let standing = standings[number];
             let (group, anchor, old) = (&sites.groups[number], &mut anchors[number], &mut slopes[number]);
@@ -153,7 +162,7 @@ impl Tangents {
             let counts = !standing.is_due && standing.zone != Zone::Ring;
             for lane in group.lanes() {
                 let (slot, residual) = (anchor.slots[lane] as usize, residuals[lane]);
-                lag_squared += if counts { f64::from(residual - frame.residual(slot)).powi(2) } else { 0.0 };
+                lag_squared += if counts { f64::from(residual - frame.residuals()[slot]).powi(2) } else { 0.0 };
                 frame.set_residual(slot, residual);
             }
             anchor.renew(frame.x, |x| rows.leeways(x));
@@ -162,7 +171,7 @@ impl Tangents {
             for lane in group.lanes().filter(|&lane| are_outdated[lane]) {
                 let (site, square, slot) = (number * LANES + lane, group.squares[lane], anchor.slots[lane] as usize);
                 let slots = slot..(slot + 1).next_multiple_of(sites.width);
-                slots.zip(new.cells(lane, group.likeness.drop)).for_each(|cell| frame.cells.push(cell));
+                slots.zip(new.cells(lane, group.likeness.drop)).for_each(|(slot, cell)| frame.set_cell(slot, cell));
                 ground.note(site, square, old.hold(lane), new.hold(lane));
                 links.note(site, square, old.links(lane), new.links(lane));
                 old.copy_lane(lane, &new);
@@ -171,12 +180,14 @@ impl Tangents {
         lag_squared.sqrt()
     }
 
-    /// Sets the true residual of every row with terms.
-    pub fn residual(&self, b: &[f64], x: &[f64], r: &mut [f32]) {
-        let mut equations = self.sites.equations(b);
-        for group in &self.sites.groups {
+    /// Sets the true residual of every row with terms, which then has no lag.
+    pub fn residual(&mut self, x: &[f64], r: &mut [f32]) {
+        let (mut equations, groups) = (self.sites.equations(), &self.sites.groups);
+        for (number, (group, anchor)) in groups.iter().zip(&mut self.anchors).enumerate() {
+            equations.prefetch(number + 1..groups.len(), x, r);
             let (residuals, _) = equations.several(group).linearise(x);
-            group.own_slots().iter().zip(residuals).for_each(|(&slot, residual)| r[slot as usize] = residual);
+            anchor.slots.iter().zip(residuals).for_each(|(&slot, residual)| r[slot as usize] = residual);
+            anchor.x = anchor.unknowns(x);
         }
     }
 
@@ -240,7 +251,7 @@ impl Shifting<'_, '_> {
         for (slot, coupling) in row.couplings() {
             match self.sites.at(slot) {
                 Some(neighbour) => self.standings[neighbour / LANES].is_due = true,
-                None => self.frame.set_residual(slot, self.frame.residual(slot) - (coupling * rise) as f32),
+                None => self.frame.set_residual(slot, self.frame.residuals()[slot] - (coupling * rise) as f32),
             }
         }
     }
