@@ -58,7 +58,9 @@ impl<'a> Batch<'a> {
     /// The same for [`Kind::leeways`].
     pub(super) fn leeways_singly(self, kind: &(impl Kind + ?Sized), own: &Lanes) -> Range<Lanes> {
         let mut all = *own..*own;
-        self.for_each_row(|lane, row| Range { start: all.start[lane], end: all.end[lane] } = kind.leeway(row, own[lane]));
+        self.for_each_row(|lane, row| {
+            Range { start: all.start[lane], end: all.end[lane] } = kind.leeway(row, own[lane])
+        });
         all
     }
 }

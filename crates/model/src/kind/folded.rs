@@ -117,7 +117,13 @@ impl<'a> FoldedRows<'a> {
 
     /// Sets rows of one form side by side. `room` must be empty at first, and serve for nothing else.
     #[inline(always)]
-    pub fn batch<'b>(self, rows: &[FoldedRow; LANES], entries: &'b [Lanes], own: usize, room: &'b mut Vec<Lanes>) -> Batch<'b>
+    pub fn batch<'b>(
+        self,
+        rows: &[FoldedRow; LANES],
+        entries: &'b [Lanes],
+        own: usize,
+        room: &'b mut Vec<Lanes>,
+    ) -> Batch<'b>
     where
         'a: 'b,
     {

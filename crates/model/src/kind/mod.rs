@@ -21,8 +21,8 @@ pub(crate) use folded::Folded;
 pub use folded::{FoldedRow, FoldedRows, Folding};
 pub use rounded::Rounded;
 use serde::{Deserialize, Serialize};
-pub(crate) use terms::{Numbers, TermsCursor};
 pub use terms::{Listed, Terms};
+pub(crate) use terms::{Numbers, TermsCursor};
 
 use crate::{Result, error::invalid};
 

@@ -336,3 +336,32 @@ fn bodies_between_the_coarse_lines_do_not_stall_the_sweeps() {
         assert!(sweeps <= 25, "{sweeps} sweeps with {body} in {around}");
     }
 }
+
+#[test]
+fn ground_that_is_carried_down_bit_by_bit_ends_as_if_carried_at_once() {
+    let aquifer = Aquifer::layered(40, 40, 4);
+    // Each part is of the top cells, whose drains run.
+    let after = |parts: &[f64]| {
+        let Block { mut frame, cells, .. } = aquifer.blocks(24, 8).swap_remove(0);
+        let residual = |_: &[f64], r: &mut [f32]| (0..r.len()).for_each(|slot| r[slot] = random(slot) as f32);
+        frame.begin(residual);
+        for &part in parts {
+            frame.amend(|frame| {
+                for (slot, i) in cells.iter().enumerate().filter_map(|(slot, &i)| Some((slot, i?))) {
+                    let drain = if i % 4 == 0 && random(i) < part { 1e4 } else { 0.0 };
+                    frame.set_cell(slot, Cell { ground: aquifer.cells[i].ground + drain, ..aquifer.cells[i] });
+                }
+            });
+            frame.follow_ground();
+        }
+        let kept = frame.restricted_residual();
+        frame.begin(residual);
+        (frame.matrix().ground(kept.len()), kept, frame.restricted_residual())
+    };
+    let agree = |a: &[f64], b: &[f64]| a.iter().zip(b).all(|(a, b)| (a - b).abs() <= 1e-4 * b.abs() + 1e-4);
+    for last in [0.02, 0.0] {
+        let ((ground, kept, fresh), (direct, ..)) = (after(&[1.0, 0.5, 0.1, 0.3, last]), after(&[last]));
+        assert!(agree(&ground, &direct) && agree(&kept, &fresh), "{ground:?} {direct:?}");
+    }
+    assert!(!agree(&after(&[0.02]).0, &after(&[0.0]).0));
+}

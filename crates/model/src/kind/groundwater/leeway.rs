@@ -11,7 +11,9 @@ impl Term {
     /// See [`Kind::leeway`](crate::kind::Kind::leeway). `own` is the cell's extent, if it has one.
     #[inline(always)]
     pub(super) fn leeway(self, own: Option<Extent>, head: f64) -> Range<f64> {
-        let levels = |extent: Extent, parts: [f64; 2]| [extent.bottom + parts[0] * extent.thickness, extent.bottom + parts[1] * extent.thickness];
+        let levels = |extent: Extent, parts: [f64; 2]| {
+            [extent.bottom + parts[0] * extent.thickness, extent.bottom + parts[1] * extent.thickness]
+        };
         match (self, own) {
             (Self::Cell(extent), _) => {
                 let ([dry, full], height) = (levels(extent, [LEAST_WET, 1.0]), head - extent.bottom);
@@ -34,7 +36,11 @@ impl Term {
 #[inline(always)]
 pub(super) fn overlap(one: Range<f64>, other: Range<f64>) -> Range<f64> {
     // Written so, each is one instruction.
-    (if other.start > one.start { other.start } else { one.start })..(if other.end < one.end { other.end } else { one.end })
+    (if other.start > one.start { other.start } else { one.start })..(if other.end < one.end {
+        other.end
+    } else {
+        one.end
+    })
 }
 
 /// From the last switch at or below the head, to the first above it.

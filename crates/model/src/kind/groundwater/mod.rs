@@ -183,11 +183,14 @@ fn own_extent(row: Row) -> Option<Extent> {
 fn plain_entries(row: Row) -> impl Iterator<Item = usize> {
     let named = move || {
         let terms = row.terms.as_chunks::<{ Term::WIDTH }>().0.iter();
-        terms.filter(|&&[tag, entry, ..]| Term::leads_beyond(tag as u8) && entry >= 0.0).map(|term| term[1] as u32 as usize)
+        terms
+            .filter(|&&[tag, entry, ..]| Term::leads_beyond(tag as u8) && entry >= 0.0)
+            .map(|term| term[1] as u32 as usize)
     };
     // Few rows have more entries than this has bits.
     let first_named = named().fold(0_u64, |bits, entry| bits | if entry < 64 { 1 << entry } else { 0 });
-    let is_named = move |entry: usize| if entry < 64 { first_named >> entry & 1 == 1 } else { named().any(|it| it == entry) };
+    let is_named =
+        move |entry: usize| if entry < 64 { first_named >> entry & 1 == 1 } else { named().any(|it| it == entry) };
     (0..row.entries.len()).filter(move |&entry| entry != row.own && !is_named(entry))
 }
 

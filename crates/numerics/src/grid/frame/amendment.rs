@@ -58,7 +58,8 @@ impl Frame {
     /// Returns what has been added to the squared residual on the tile.
     pub fn amend(&mut self, change: impl FnOnce(&mut Amendment)) -> f64 {
         let (changes, cells) = (Vec::with_capacity(AT_ONCE), Vec::with_capacity(AT_ONCE));
-        let mut amendment = Amendment { x: &mut self.x, r: &mut self.r, levels: &mut *self.levels, changes, cells, added: 0.0 };
+        let mut amendment =
+            Amendment { x: &mut self.x, r: &mut self.r, levels: &mut *self.levels, changes, cells, added: 0.0 };
         change(&mut amendment);
         amendment.hand_on_changes();
         amendment.hand_on_cells();

@@ -132,7 +132,8 @@ impl<const N: usize> AnyLevels for Levels<N> {
     }
 
     fn rebuild(&mut self, points: &Points) -> CoarseMatrix {
-        let (built, a) = (self.grounding.take().expect("links have been replaced").into_built(), &mut self.finest.smoother.a);
+        let (built, a) =
+            (self.grounding.take().expect("links have been replaced").into_built(), &mut self.finest.smoother.a);
         let present = std::mem::replace(&mut a.ground, built);
         let descent = self.choices.descend(a, &self.shape);
         let grounding = self.grounding.insert(Grounding::new(a, &descent.coarser, &descent.on_rim));
@@ -146,7 +147,8 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix {
         if let Some(grounding) = &mut self.grounding {
-            let (finest, coarser) = ((&mut self.finest, cast_slice(r)), (&mut self.coarser, &mut self.own_residual[..]));
+            let (finest, coarser) =
+                ((&mut self.finest, cast_slice(r)), (&mut self.coarser, &mut self.own_residual[..]));
             grounding.follow(finest, coarser, &mut self.on_rim, (&self.choices.stays, &self.shape));
         }
         CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)

@@ -66,11 +66,10 @@ impl Equations<'_> {
         let group = &groups[near];
         self.terms.prefetch(&group.terms);
         let last = &group.slots[usize::from(group.likeness.length) - 1];
-        for lane in 0..LANES {
-            let own = group.own_slots()[lane] as usize;
-            prefetch(r.as_ptr().wrapping_add(own));
-            prefetch(x.as_ptr().wrapping_add(own));
-            prefetch(x.as_ptr().wrapping_add(last[lane] as usize));
+        for (&own, &last) in group.own_slots().iter().zip(last) {
+            prefetch(r.as_ptr().wrapping_add(own as usize));
+            prefetch(x.as_ptr().wrapping_add(own as usize));
+            prefetch(x.as_ptr().wrapping_add(last as usize));
         }
     }
 

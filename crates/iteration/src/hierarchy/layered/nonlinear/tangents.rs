@@ -213,7 +213,9 @@ impl Anchor {
 
 fn staleness(sites: &Sites, slopes: &[Slopes], conductance: impl Fn(&Slopes, usize) -> f32) -> Staleness {
     let of_group = |(group, slopes): (&Group, &Slopes)| -> [_; LANES] {
-        from_fn(|lane| (group.squares[lane], if group.lanes().contains(&lane) { conductance(slopes, lane) } else { 0.0 }))
+        from_fn(|lane| {
+            (group.squares[lane], if group.lanes().contains(&lane) { conductance(slopes, lane) } else { 0.0 })
+        })
     };
     Staleness::new(sites.squares, sites.groups.iter().zip(slopes).flat_map(of_group))
 }
