@@ -13,6 +13,8 @@ from lab.build import ROOT
 from promises import checker
 from promises.history import History
 from promises.systems import least_error_bound, residual, save_pipe_network
+from province import Province
+from province_store import write as write_province
 from support import freewheel
 
 JUNCTIONS = 200
@@ -147,6 +149,21 @@ def resubmit(story, before=None, after=None, kind="not-found"):
         story.call("delete", {}, model=after)
 
 
+def simulate(story, fetched=(0, 1, 2), stored=(11, 12, 13), **last):
+    """Three months of a province, all to be kept. `fetched` says whose heads come back for each."""
+    province = {"side": 24, "seed": 3, "physics": "table"}
+    write_province(Province(**province), store := story.folder / "months.zarr", months=3)
+    assert freewheel("simulate", store, "--here", "--no-budget", "--rtol", 1e-8, "--out", story.folder / "heads").status == 0
+    story.note("simulation", simulation={"name": "year", "province": province, "rtol": 1e-8, "keep": [0, 1, 2]})
+    seen = {"name": "year", "model": 9, "state": "running", "certified": [11]}
+    story.call("simulate", seen, simulation="year")
+    story.call("simulations", [seen | {"state": "finished", "certified": [11, 12, 13]} | last], simulation=None)
+    for month, heads in enumerate(fetched):
+        story.call("fetch", {}, simulation="year", month=month, file=f"heads/{heads}.npy")
+    steps = [story.job(id, 3, "converged") | {"key": f"step-{id}", "model": 9} for id in stored]
+    story.call("jobs", [story.converged, *steps])
+
+
 FORGERIES = [
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch((1 + 1.1e-8) * s.exact)),
     ("results_meet_the_tolerance_asked_for", lambda s: s.fetch(np.full(JUNCTIONS, np.nan))),
@@ -203,11 +220,22 @@ FORGERIES = [
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=101)),
     ("commands_neither_hang_nor_crash", lambda s: s.call("jobs", status=None, hung=True)),
     ("the_record_is_complete", lambda s: s.lines.pop()),
+    ("each_step_balances_against_the_one_before", lambda s: simulate(s, fetched=(0, 2, 2))),
+    ("certified_steps_stay", lambda s: simulate(s, certified=[14, 12, 13], stored=(14, 12, 13))),
+    ("a_simulation_finishes_unless_it_is_cancelled", lambda s: simulate(s, state="running")),
+    ("a_simulation_finishes_unless_it_is_cancelled", lambda s: simulate(s, state="cancelled")),
+    ("the_kept_steps_and_no_others_stay", lambda s: simulate(s, fetched=(0, 1))),
+    ("the_kept_steps_and_no_others_stay", lambda s: simulate(s, stored=(11, 12, 13, 14))),
 ]
 
 
 def test_an_honest_record_passes(tmp_path):
     assert Story(tmp_path).breaches() == set()
+
+
+def test_so_does_an_honest_simulation(tmp_path):
+    simulate(story := Story(tmp_path))
+    assert story.breaches() == set()
 
 
 def test_a_model_that_was_deleted_may_be_called_missing(tmp_path):

@@ -72,6 +72,7 @@ class History:
         self.calls = list(calls.values())
         self.models = {note["model"]["name"]: note["model"] for note in self.notes["model"]}
         self.requests = {note["request"]["key"]: note["request"] for note in self.notes["request"]}
+        self.simulations = {note["simulation"]["name"]: note["simulation"] for note in self.notes["simulation"]}
         self.sights = {}
         """For each of our jobs' ids, in the order in which the answers came."""
         for sight in sorted(self._all_sights(), key=lambda sight: sight.at):
@@ -85,11 +86,13 @@ class History:
         for call in self.calls:
             for at, value in call.answers:
                 for job in value if isinstance(value, list) else [value]:
-                    if "state" in job and job["key"] in self.requests:
+                    if "state" in job and job.get("key") in self.requests:
                         yield Sight(call, at, {name: job[name] for name in job if name != "wall_s"})
 
     def calls_of(self, verb, **about):
-        return [call for call in self.calls if call.verb == verb and about.items() <= call.about.items()]
+        """Those that concern a simulation are left out, unless one is named."""
+        calls = (call for call in self.calls if ("simulation" in call.about) == ("simulation" in about))
+        return [call for call in calls if call.verb == verb and about.items() <= call.about.items()]
 
     def request(self, job):
         return self.requests[self.sights[job][0].job["key"]]
@@ -109,6 +112,10 @@ class History:
         """The relative residual of each snapshot that any answer told of."""
         reports = (report for sight in self.sights[job] for report in [*sight.job["history"], sight.job])
         return {report["snapshot"]: report["relative_residual"] for report in reports if "snapshot" in report}
+
+    def has_lost_heads(self, simulation):
+        """Whether every copy of a simulation's heads may have been destroyed."""
+        return any(self.first_sent("simulate", simulation=simulation) < note["at"] for note in self.notes["destroyed"])
 
     def forfeited(self, job, of_result):
         """Whether its result, or else its snapshots, are not owed: we asked to delete it, or later destroyed every copy."""

@@ -3,7 +3,7 @@
 from collections import Counter
 from dataclasses import dataclass
 
-from . import certified, durable, live, reports, requests
+from . import certified, durable, live, reports, requests, transient
 
 CHECKS = {
     "promise 1": certified.CHECKS,
@@ -11,6 +11,7 @@ CHECKS = {
     "promise 3": live.CHECKS,
     "promise 4": reports.CHECKS,
     "requests": requests.CHECKS,
+    "simulations": transient.CHECKS,
 }
 VARIETIES = ("edits", "max_error", "norm", "reduction", "nonlinear", "krylov", "damping", "flow")
 
@@ -48,6 +49,7 @@ def coverage(history):
         counts.update(f"converged with {what}" for what in VARIETIES if what in asked or what == asked.get("method"))
         if history.latest(job).get("enclosure"):
             counts["converged with fences" if "nonlinear" in asked else "converged with a tailored witness"] += 1
+    counts["time steps recomputed"] = sum(1 for _ in transient.balances(history))
     counts["seen paused"] = sum(any(s.job["state"] == "paused" for s in sights) for sights in history.sights.values())
     counts["sweep counts compared"] = len(list(live.sweeps_during_stalls(history)))
     counts["faults"] = len(history.notes["fault"])

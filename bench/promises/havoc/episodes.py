@@ -102,7 +102,7 @@ def destroy_every_copy(stage, crowd, chance):
         jobs = seat.insist(give_up, "jobs")
         unfinished = [job["key"] for job in jobs.value if job["state"] not in ENDED] if jobs.succeeded else []
         requests = History.of(stage.record.folder).requests
-        uploaded = [requests[key] for key in unfinished if requests[key].keys() & UPLOADS]
+        uploaded = [requests[key] for key in unfinished if requests.get(key, {}).keys() & UPLOADS]
         list(threads.map(lambda request: submit(seat, request, give_up), uploaded))
 
 

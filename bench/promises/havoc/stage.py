@@ -32,7 +32,7 @@ class Stage:
                 if verb == "workers" and "sites" in line["value"] and asked > self._census_asked:
                     self.census, self._census_asked = line["value"], asked
                 for job in line["value"] if verb == "jobs" else [line["value"]]:
-                    if isinstance(job, dict) and "state" in job:
+                    if isinstance(job, dict) and {"state", "key"} <= job.keys():
                         self._hear_of(job, verb)
 
     def _hear_of(self, job, verb):

@@ -6,10 +6,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .exacting import ExactingUser
+from .hydrologist import Hydrologist
 from .user import User
 from .varied import VariedUser
 
-WORKLOADS = {"plain": User, "varied": VariedUser, "exacting": ExactingUser}
+WORKLOADS = {"plain": User, "varied": VariedUser, "exacting": ExactingUser, "transient": User}
 USERS = 5
 QUEUED = 3
 LOAD_SECONDS = 120
@@ -20,7 +21,7 @@ class Crowd:
 
     def __init__(self, seats, seed, largest_side, workload):
         self.seats, self._leaving, self._kind = seats, threading.Event(), WORKLOADS[workload]
-        self._seed, self._largest_side = seed, largest_side
+        self._seed, self._largest_side, self._is_transient = seed, largest_side, workload == "transient"
         self._threads, self._tasks = ThreadPoolExecutor(64), []
 
     def user(self, number, leaving):
@@ -33,6 +34,8 @@ class Crowd:
         self.models += self._threads.map(lambda user, kind: user.new_rarer_model(kind), loaders, self._kind.RARER_KINDS)
         if not all(self.models):
             raise RuntimeError(f"the first models could not be loaded; see {self.seats[0].record.folder}")
+        if self._is_transient:
+            self._start(Hydrologist(self.seats[-1], self._seed, self._leaving.is_set, self._largest_side).work)
         for number in range(USERS):
             self._start(self.user(number, self._leaving.is_set).work, self.models)
         for number, seat in enumerate(self.seats, USERS):
