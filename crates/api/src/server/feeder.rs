@@ -177,7 +177,7 @@ async fn discard(
     step: u32,
     member: Member,
 ) -> Result<()> {
-    let model = gateway.remembered_model(&series.spec.model.to_string()).await?;
+    let model = gateway.numbered_model(series.spec.model).await?;
     let rows_of_step = rows_of_step(&*gateway.layout(model.id).await?).await?;
     let discarded = client.discard_step(&model.name, member.job.0, &rows_of_step[step as usize + 1..]).await;
     discarded.inspect_err(|error| tracing::warn!("job {} has not been deleted: {error}", member.job))

@@ -20,6 +20,8 @@ use crate::{Error, Result, blocking, hedge};
 /// How long a route waits for the cluster before it answers "unavailable".
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
 
+const NEARBY_PATIENCE: Duration = Duration::from_millis(200);
+
 /// Asks the protocol, and takes apart the one reply that the request can have.
 macro_rules! ask {
     ($gateway:expr, $request:expr, $reply:pat => $value:expr) => {
@@ -90,6 +92,19 @@ impl Gateway {
         })
     }
 
+    /// An entry that never changes once it is written. The nearest member of etcd usually has it, and is asked first.
+    pub(super) async fn read_immutable<T>(
+        &self,
+        key: String,
+        pick: impl Fn(Catalog) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let nearby = tokio::time::timeout(NEARBY_PATIENCE, self.handle.read_nearby(vec![key.clone()])).await;
+        match nearby.ok().and_then(Result::ok).and_then(&pick) {
+            None => self.read(key).await.map(pick),
+            found => Ok(found),
+        }
+    }
+
     pub(super) async fn job(&self, id: u64) -> Result<Arc<JobRecord>> {
         let job = self
             .read_together(vec![keys::job(JobId(id)), keys::archived_job(JobId(id))])
@@ -111,11 +126,22 @@ impl Gateway {
         Ok(model.clone())
     }
 
-    /// The model that had this name when we last looked.
-    pub(super) async fn remembered_model(&self, name: &str) -> Result<Arc<ModelRecord>> {
-        match self.models.get(name) {
-            Some(model) => Ok(model),
-            None => self.model(name).await,
+    /// A model for the sake of its name and its data, which never change. It may since have been deleted.
+    pub(super) async fn numbered_model(&self, id: ModelId) -> Result<Arc<ModelRecord>> {
+        if let Some(model) = self.models.get(&id.to_string()).filter(|model| model.id == id) {
+            return Ok(model);
+        }
+        let model = self.read_immutable(keys::model(id), |mut read| read.models.remove(&id)).await?;
+        let model = model.ok_or_else(|| Error::not_found(format!("there is no model {id}; load it first")))?;
+        self.models.insert(id.to_string(), model.clone());
+        Ok(model)
+    }
+
+    /// A name is read afresh. A number always means the same model, and the coordinator refuses one that is gone.
+    pub(super) async fn model_to_submit_on(&self, name: &str) -> Result<Arc<ModelRecord>> {
+        match name.parse() {
+            Ok(number) => self.numbered_model(ModelId(number)).await,
+            Err(_) => self.model(name).await,
         }
     }
 
@@ -126,7 +152,7 @@ impl Gateway {
 
     pub(super) async fn layout(&self, model: ModelId) -> Result<Arc<Layout>> {
         let read = async {
-            let layout = self.read(keys::layout(model)).await?.layouts.remove(&model);
+            let layout = self.read_immutable(keys::layout(model), |mut read| read.layouts.remove(&model)).await?;
             layout.ok_or_else(|| Error::not_found(format!("model {model} has been deleted")))
         };
         self.layouts.get_or_insert_async(&model, read).await

@@ -91,9 +91,7 @@ async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Subm
     submission.key.get_or_insert_with(fresh_key);
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
     if !submission.edits.is_empty() || submission.step.is_some() || awaits_forcing {
-        // A number always means the same model, so only a name need be read afresh.
-        let remembered = gateway.models.get(&submission.model).filter(|model| model.id.to_string() == submission.model);
-        let model = if let Some(model) = remembered { model } else { gateway.model(&submission.model).await? };
+        let model = gateway.model_to_submit_on(&submission.model).await?;
         return client.submit_edited(&Model::from(&*model), submission).await;
     }
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
@@ -180,7 +178,7 @@ async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<
 /// Reserves datasets for the right-hand side and the starting guess of a job.
 #[utoipa::path(post, path = "/v1/uploads", tag = "transfer", responses((status = 200, body = Uploading)))]
 async fn begin_upload(State(gateway): Worker, Json(upload): Json<BeginUpload>) -> Result<Json<Uploading>> {
-    let model = gateway.model(&upload.model).await?;
+    let model = gateway.model_to_submit_on(&upload.model).await?;
     let rows = gateway.pinned(model.rows, model.id).await?;
     ask!(gateway, Request::BeginUpload { key: checked_key(upload.key)?, model: model.id },
         Reply::Uploads { rhs, guess } => Json(Uploading { model: model.id.0, rows, rhs: rhs.0, x0: guess.0 }))

@@ -119,7 +119,7 @@ struct Edited {
 
 impl Edited {
     async fn open(gateway: &Arc<Gateway>, model: u64, edits: Vec<Edit>, step: Option<TimeStep>) -> Result<Arc<Self>> {
-        let record = gateway.remembered_model(&model.to_string()).await?;
+        let record = gateway.numbered_model(ModelId(model)).await?;
         let (layout, rows, rhs) = tokio::try_join!(
             gateway.layout(ModelId(model)),
             gateway.pinned(record.rows, record.id),

@@ -13,7 +13,8 @@ impl Gateway {
 
     pub(super) async fn manifest(&self, dataset: Dataset, model: ModelId) -> Result<Manifest> {
         let read = async {
-            let in_etcd = self.read(keys::manifest(dataset.id)).await?.manifests.remove(&dataset.id);
+            let in_etcd =
+                self.read_immutable(keys::manifest(dataset.id), |mut it| it.manifests.remove(&dataset.id)).await?;
             match in_etcd.filter(|manifest| Hash::of_list(&**manifest) == dataset.hash) {
                 Some(manifest) => Ok(manifest),
                 None => self.filed_manifest(dataset, model).await,

@@ -37,7 +37,7 @@ async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query
     };
     let certificate = job.certificate.filter(|_| job.result == Some(chosen));
     let hash = certificate.map_or(chosen.hash, |certificate| certificate.residual.vector_hash);
-    let rows = async { gateway.pinned(gateway.remembered_model(&job.model.to_string()).await?.rows, job.model).await };
+    let rows = async { gateway.pinned(gateway.numbered_model(job.model).await?.rows, job.model).await };
     let past = async {
         let Some(past) = job.past() else { return Ok(None) };
         gateway.pinned(past, job.model).await.map(Some)

@@ -55,7 +55,16 @@ impl Handle {
 
     /// The records under these key prefixes, read linearizably and all at one revision.
     pub async fn read(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
-        let outcome = self.transact(Transaction { reads: prefixes, ..Transaction::default() }).await?;
+        self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() }).await
+    }
+
+    /// The same as the nearest member of etcd has them, which may be out of date but takes no trip between sites.
+    pub async fn read_nearby(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
+        self.read_catalog(Transaction { reads: prefixes, may_lag: true, ..Transaction::default() }).await
+    }
+
+    async fn read_catalog(&self, read: Transaction) -> Result<Catalog, Refusal> {
+        let outcome = self.transact(read).await?;
         Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
     }
 
