@@ -46,6 +46,7 @@ test-processes: compile tools python
 simulate: cc
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..100000
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --series
+	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..10000 --chain
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..20000 --sick
 	cargo run --profile simulation --quiet -p freewheel-simulator -- --seeds 0..1000 --switches
 	cargo test --release -p freewheel-simulator --test model_checking -- --include-ignored

@@ -153,7 +153,10 @@ def simulate(story, fetched=(0, 1, 2), stored=(11, 12, 13), **last):
     """Three months of a province, all to be kept. `fetched` says whose heads come back for each."""
     province = {"side": 24, "seed": 3, "physics": "table"}
     write_province(Province(**province), store := story.folder / "months.zarr", months=3)
-    assert freewheel("simulate", store, "--here", "--no-budget", "--rtol", 1e-8, "--out", story.folder / "heads").status == 0
+    assert (
+        freewheel("simulate", store, "--here", "--no-budget", "--rtol", 1e-8, "--out", story.folder / "heads").status
+        == 0
+    )
     story.note("simulation", simulation={"name": "year", "province": province, "rtol": 1e-8, "keep": [0, 1, 2]})
     seen = {"name": "year", "model": 9, "state": "running", "certified": [11]}
     story.call("simulate", seen, simulation="year")

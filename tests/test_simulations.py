@@ -36,8 +36,22 @@ def test_steps_of_one_length_share_one_model_and_each_balances_its_water(connect
     states = layered.simulate(store, connected)
     check_months(province, [state.window().transpose("y", "x", "layer").values for state in states])
     assert models_of(connected, store.stem) == [store.stem]
+    jobs = [state.job.json for state in states]
+    assert [job["past_hash"] for job in jobs] == [None, *(job["vector_hash"] for job in jobs[:-1])]
+    connected.delete(states[-2].job)
+    assert connected._run("verify", jobs[-1]["id"])["verified"]
     budget = states[-1].budget
     assert "edits" not in budget.boundary and float(budget.inflow.sum()) == pytest.approx(float(budget.outflow.sum()))
+
+
+@pytest.mark.parametrize("physics", ["linear", "drains"])
+def test_a_bound_on_a_steps_error_is_of_its_own_equations(connected, tmp_path, physics):
+    province = Province(70, seed=5, physics=physics)
+    write_province(province, store := tmp_path / f"bounded-{physics}.zarr", months=3)
+    layered.seal(store)
+    states = layered.simulate(store, connected, rtol=1e-8, max_error=1e-4)
+    check_months(province, [state.window().transpose("y", "x", "layer").values for state in states])
+    assert all(state.job.json["error_bound"] <= 1e-4 for state in states)
 
 
 @pytest.mark.parametrize("change", ["lengths", "boundaries", "wells in a water table"])

@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use freewheel_certificate::{
     BadBorder, Certificate, CountedTwice, Criterion, Equations, Frozen, Residual, Tally, Territory, Tolerance, Void,
 };
-use freewheel_model::{BlockId, Gallery, Hash, Layout, SiteShare, System};
+use freewheel_model::{
+    BlockId, Gallery, Hash, Layout, SiteShare, Slab, System,
+    groundwater::{Reservoir, Reservoirs},
+};
 
 const ROWS: usize = 12;
 
@@ -69,6 +72,31 @@ fn solution_off_by(row: usize, error: f64) -> Vec<f64> {
     let mut x = solution();
     x[row] += error;
     x
+}
+
+#[test]
+fn a_time_step_is_certified_only_from_the_very_heads_that_were_pinned() {
+    const CAPACITY: f64 = 0.5;
+    let (x, past) = (solution(), Vec::from_iter((0..ROWS).map(|i| i as f64)));
+    let chain = Chain::new(1.0, multiply(1.0, &x).iter().zip(&past).map(|(b, head)| b - CAPACITY * head).collect());
+    let blobs = |heads: &[f64]| Vec::from_iter(heads.chunks(4).map(|own| Slab::from(own.to_vec()).bytes().clone()));
+    let residual_after = |used: &[f64]| {
+        let step = chain.0.iter().zip(blobs(used)).map(|(block, heads)| {
+            let (mut reservoirs, hash) = (Reservoirs::default(), Hash::of(&heads));
+            block.rhs.iter().for_each(|_| reservoirs.push(Reservoir { elastic: CAPACITY, water_table: None }));
+            block.clone().after(&block.patch.encode_with_annex(&reservoirs.annex()), heads, hash).unwrap()
+        });
+        let (step, mut sum) = (Chain(step.collect(), chain.1.clone()), Tally::default());
+        (0..3).for_each(|block| sum.merge(&step.tally(block, &x, &x)).unwrap());
+        let (rows, forcing): (Vec<_>, Vec<_>) = chain.0.iter().map(|block| (block.patch_hash, block.rhs_hash)).unzip();
+        let pinned = Vec::from_iter(blobs(&past).iter().map(|heads| Hash::of(heads)));
+        sum.residual(&chain.1, &rows, &Equations::rhs_hashes(&forcing, Some(&pinned)))
+    };
+    assert_eq!(residual_after(&past).unwrap().norm, 0.0);
+
+    let mut nearly = past.clone();
+    nearly[5] = nearly[5].next_up();
+    assert_eq!(residual_after(&nearly), Err(Void::WrongInput));
 }
 
 #[test]

@@ -18,6 +18,8 @@ pub struct Deferred {
     unit: Box<dyn Unit>,
     /// Until the unit has begun the run.
     waiting: Option<Waiting>,
+    /// What has been said for the unit meanwhile, which its first step need not send again.
+    announced: Vec<Update>,
 }
 
 /// What a block has yet to learn from its neighbours.
@@ -39,11 +41,16 @@ struct Waiting {
 
 impl Deferred {
     pub fn new(unit: Box<dyn Unit>) -> Self {
-        Self { unit, waiting: None }
+        Self { unit, waiting: None, announced: Vec::new() }
     }
 
     /// Takes the place of [`Unit::begin`] for a block.
     pub fn begin_lacking(&mut self, patch: Arc<Patch>, start: Start, lacking: Lacking) {
+        self.announced.clear();
+        self.learn_next(patch, start, lacking);
+    }
+
+    fn learn_next(&mut self, patch: Arc<Patch>, start: Start, lacking: Lacking) {
         let spread = match (&lacking, &start.rhs) {
             (Lacking { overlap: true, .. }, Some(rhs)) => Spread::on(RHS, &patch, rhs[..patch.own_rows()].to_vec()),
             (Lacking { tailoring: Some((centre, _)), .. }, _) => Spread::new(&patch, centre.to_vec()),
@@ -59,7 +66,7 @@ impl Deferred {
         } else if let (Some((_, theta)), Some(rhs)) = (lacking.tailoring.take(), &start.rhs) {
             values = tailored(&patch, rhs, &values, theta);
         }
-        self.begin_lacking(patch, Start { rhs: Some(values.into()), ..start }, lacking);
+        self.learn_next(patch, Start { rhs: Some(values.into()), ..start }, lacking);
         spread.others().for_each(|update| self.receive(update));
     }
 }
@@ -98,9 +105,17 @@ impl Unit for Deferred {
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
-        let Some(Waiting { patch, spread, .. }) = &mut self.waiting else { return self.unit.step(publish) };
+        let Some(Waiting { patch, start, spread, .. }) = &mut self.waiting else {
+            let (step, announced) = (self.unit.step(publish), std::mem::take(&mut self.announced));
+            publish.retain(|update| !announced.contains(update));
+            return step;
+        };
         if !spread.has_spoken() {
             spread.speak(patch, publish);
+            if self.announced.is_empty() {
+                self.unit.announce(start.guess.as_deref(), &mut self.announced);
+                publish.extend(self.announced.iter().cloned());
+            }
         } else if let Some(waiting) = self.waiting.take_if(|waiting| !waiting.spread.is_waiting()) {
             self.take_in(waiting);
         }

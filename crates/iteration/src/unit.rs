@@ -73,7 +73,7 @@ impl Payload {
 }
 
 /// A value on its way to or from `peer`.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Update {
     pub peer: UnitId,
     pub channel: Channel,
@@ -132,6 +132,10 @@ pub trait Unit: Send {
     /// Starts a run, keeping set-up and forgetting all else. Precedes the first step. Only notes what to do.
     fn begin(&mut self, start: Start);
 
+    /// What a block would say first in a run from this guess, as far as that needs no right-hand side. While the
+    /// [`Deferred`](crate::Deferred) run waits for one, this can already be on its way.
+    fn announce(&self, _guess: Option<&[f64]>, _publish: &mut Vec<Update>) {}
+
     /// Only notes the value: the work is left to [`Unit::step`].
     fn receive(&mut self, update: Update);
 
@@ -148,7 +152,7 @@ pub trait Unit: Send {
 
     /// Values are about to be taken from every block, and fit together better if all stand on the same coarse values.
     /// Said to every unit, as often as one likes, with a number that grows from one occasion to the next. Returns
-    /// whether this unit is ready. It may never be, and then its values are merely less good.
+    /// whether this unit is ready, or above the blocks, whether it has done its part. It may never be, and then its values are merely less good.
     fn seek_accord(&mut self, _occasion: u64) -> bool {
         true
     }

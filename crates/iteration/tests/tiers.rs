@@ -54,7 +54,7 @@ fn an_accord_reaches_every_block_and_closes_the_steps_between_them() {
             let ready = |rehearsal: &mut Rehearsal| {
                 rehearsal.members.values_mut().filter_map(|it| it.unit.seek_accord(occasion).then_some(())).count()
             };
-            assert_eq!(ready(&mut rehearsal), 3, "only the tops are ready at once");
+            assert_eq!(ready(&mut rehearsal), 0, "no unit is ready before the tops have swapped offers");
             let has_reached_all = (0..40).any(|_| {
                 rehearsal.run_for(FLEET.delay_s / 10.0);
                 ready(&mut rehearsal) == rehearsal.members.len()

@@ -49,7 +49,12 @@ fn and_so_do_time_steps() {
 
 #[test]
 fn and_so_do_transient_runs() {
-    let having = ["steps acknowledged ahead of their past", "transient runs taken up again", "steps discarded"];
+    let having = [
+        "steps acknowledged ahead of their past",
+        "steps certified after their sequel was called off",
+        "transient runs taken up again",
+        "steps discarded",
+    ];
     assert_clean(
         simulate_chain,
         (0..60).chain([1659]).collect(),

@@ -56,11 +56,13 @@ impl Coordinator {
             is_pressing: purpose == Purpose::Finish && run.timing.is_confident() && !run.is_linearised(),
             patience: 2 * round_trip + Duration::from_secs_f64(ACCORD_S + (2.0 * run.progress.sweep_s).min(5.0)),
             subject,
+            sequel: None,
         };
         tracing::debug!(target: "timeline", "called {} for {purpose:?}", order.number);
         let heard_everywhere = now + round_trip / 2;
         run.snapshot =
             Some(Snapshot { order, heard_everywhere, is_doubtful: false, purpose, called_at: now, tallied: None });
+        self.offer_sequel(id);
         Some(())
     }
 }

@@ -77,8 +77,8 @@ impl Coordinator {
 
     fn report(&mut self, now: Time, id: JobId, snapshot: &Snapshot, stored: Option<Dataset>) -> Option<()> {
         let (run, tallied) = (self.runs.get(&id)?, snapshot.tallied.as_ref()?);
-        let (Sighting { residual, is_stored_anyway: is_audited, .. }, elapsed_s) =
-            (tallied.sighting, run.elapsed_s(now));
+        let (residual, elapsed_s, is_audited) =
+            (tallied.sighting.residual, run.elapsed_s(now), self.job(id)?.options.audit);
         let at = |time: Time| elapsed_s - (now - time).as_secs_f64();
         let detection_share = run.progress.detection_s / run.progress.busy_s;
         let report = Report {

@@ -21,6 +21,7 @@ mod queue;
 mod relocation;
 mod requests;
 mod run;
+mod sequel;
 mod series;
 mod sites;
 mod snapshot;

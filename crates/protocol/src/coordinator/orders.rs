@@ -64,7 +64,8 @@ impl Coordinator {
             ample: run.map(|run| run.timing.ample).unwrap_or_default(),
         };
         let guessing = run.map_or(Guessing::Loose { checkpoint: None }, Run::guessing);
-        TrackOrder { work, underway: run.is_some_and(Run::is_underway), guessing }
+        let underway = run.is_some_and(|run| run.is_underway() || self.tracks.was_foretold(&run.order));
+        TrackOrder { work, underway, guessing }
     }
 
     /// Every model that is or may come to be in the catalog.

@@ -118,10 +118,9 @@ impl Coordinator {
         Some((series, series.member(index).filter(|member| member.job == job.id)?))
     }
 
-    /// The job of the member before this one, once that has been acknowledged.
-    pub(super) fn predecessor(&self, Membership { series, index }: Membership) -> Option<&JobRecord> {
-        let before = self.series(series).ok()?.member(index.checked_sub(1)?)?;
-        self.ledger.wanted.jobs.get(&before.job).map(|job| &**job)
+    /// The job that has this place, unless it has been archived or deleted.
+    pub(super) fn member_job(&self, Membership { series, index }: Membership) -> Option<&JobRecord> {
+        self.ledger.wanted.jobs.get(&self.series(series).ok()?.member(index)?.job).map(|job| &**job)
     }
 
     /// The chain that has yet to go on from this job's result or to finish with it, if any. Such a job stays out of the archive.
@@ -176,7 +175,8 @@ impl Coordinator {
     /// Gives a time step its past, if that has just been certified.
     fn link(&mut self, id: JobId) -> Option<()> {
         let job = &self.ledger.wanted.jobs[&id];
-        let before = self.predecessor(job.member.filter(|_| job.awaits_predecessor() && !job.state.has_ended())?)?;
+        let member = job.member.filter(|_| job.awaits_predecessor() && !job.state.has_ended())?;
+        let before = self.member_job(Membership { index: member.index - 1, ..member })?;
         let (from_job, past) = (before.id, before.result?);
         let job = self.ledger.edit_job(id)?;
         (job.from_job, job.guess) = (Some(from_job), Some(past));

@@ -56,6 +56,8 @@ pub(super) struct Timing {
     bias: f64,
     pub ample: Ample,
     first_bias: f64,
+    /// The tiers gain a factor of two in a sweep, so a miss costs them far more than being a little late.
+    least_learnt_bias: f64,
     predicted: f64,
     began: Time,
     last_ended: Time,
@@ -78,6 +80,7 @@ impl Timing {
             bias,
             ample: Ample::default(),
             first_bias: bias,
+            least_learnt_bias: if method.lets_blocks_rest() { GRID_BIAS } else { 0.0 },
             predicted,
             began,
             last_ended,
@@ -188,7 +191,7 @@ impl Timing {
 
     /// What the next run on this set-up should expect. One snapshot may be off tenfold by chance, so it is only half believed.
     pub fn learnt_bias(&self) -> f64 {
-        (self.first_bias * self.bias).sqrt()
+        (self.first_bias * self.bias).sqrt().max(self.least_learnt_bias)
     }
 
     pub fn handle_call(&mut self, now: Time, purpose: Purpose, lead_s: f64) {

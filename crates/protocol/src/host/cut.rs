@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_certificate::Tally;
 use freewheel_iteration::{Payload, UnitId};
-use freewheel_model::{BlockId, Slab, inspection::Islands};
+use freewheel_model::{BlockId, Hash, Slab, inspection::Islands};
 
 use super::{
     held::Held,
@@ -32,10 +32,17 @@ impl Resident {
             self.write(neighbour.into(), Lane::Border, snapshot.0, Payload::Values(border), mailbox);
         }
         self.cut = Some(Cut { snapshot, frozen, tally: None, attempted: false, saved: None });
+        let hash = self.cut.as_ref().and_then(Cut::hash);
+        self.last_step.iter_mut().for_each(|step| step.frozen = hash);
     }
 }
 
 impl Cut {
+    /// Of the frozen values, if it is a vector that is held.
+    pub fn hash(&self) -> Option<Hash> {
+        if let Held::Vector(frozen) = &self.frozen { Some(frozen.hash()) } else { None }
+    }
+
     /// Every adjacent block's border, once all those of this snapshot are here.
     pub fn borders(&self, block: UnitId, mailbox: &Mailbox) -> Option<BTreeMap<BlockId, Slab<f64>>> {
         let border = |from: BlockId| {

@@ -13,11 +13,13 @@ mod idling;
 mod inventory;
 mod outcome;
 mod posed;
+mod prediction;
 mod reporting;
 mod resident;
 mod rest;
 mod schedule;
 mod scrub;
+mod sequel;
 mod shelf;
 mod stake;
 mod task;
@@ -166,7 +168,7 @@ impl Host {
 
     pub fn brief(&mut self, briefing: Arc<Briefing>, post: &mut Post, mailboxes: &mut Mailboxes) {
         let goes_back = |(track, troupe): (_, &Troupe)| {
-            briefing.tracks.get(track).is_none_or(|new| new.work.run.rank() < troupe.work.run.rank())
+            briefing.tracks.get(track).is_none_or(|new| new.work.run.rank() < troupe.ordered().rank())
         };
         if Arc::ptr_eq(&briefing, &self.briefing) || self.troupes.iter().any(goes_back) {
             return;

@@ -71,7 +71,7 @@ impl Host {
 impl Troupe {
     fn hosting(&self) -> Hosting {
         let units = self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect();
-        Hosting { run: self.work.run, units }
+        Hosting { run: self.ordered(), units }
     }
 
     fn failure(&self) -> Option<String> {
@@ -79,7 +79,10 @@ impl Troupe {
         failures.find(|(run, _)| *run == self.work.run.run).map(|(_, why)| why.clone())
     }
 
-    fn pulse(&self, now: Time) -> RunPulse {
+    pub(super) fn pulse(&self, now: Time) -> RunPulse {
+        if let Some(ahead) = &self.ahead {
+            return ahead.pulse.clone();
+        }
         let (mut progress, residents) = (self.effort, self.residents.values());
         residents.clone().for_each(|resident| progress.include(&resident.progress));
         progress.sweep_s = self.sweep().as_secs_f64() * self.share.stretch();

@@ -13,6 +13,7 @@ use freewheel_model::Trimmer;
 
 use super::{
     cut::Cut,
+    prediction::LastStep,
     task::{Begun, Inputs, Work},
 };
 use crate::{
@@ -33,6 +34,7 @@ pub(super) struct Resident {
     pub unit: Option<Box<Deferred>>,
     pub equations: Option<Equations>,
     inputs: Option<Inputs>,
+    pub last_step: Option<LastStep>,
     /// What its values are judged by instead, while the run seeks a witness or a fence.
     pub aside: Option<Equations>,
     /// Its progress in the run that it has begun.
@@ -82,6 +84,7 @@ impl Resident {
             unit: None,
             equations: None,
             inputs: None,
+            last_step: None,
             aside: None,
             progress: Progress::default(),
             cut: None,
@@ -122,7 +125,7 @@ impl Resident {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
-        self.has_just_swept = false;
+        (self.last_step, self.has_just_swept) = (begun.step, false);
         self.sources.clear();
         self.said_once.clear();
         mailbox.mark_unread(self.id);
@@ -140,6 +143,7 @@ impl Resident {
                 unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
                 self.disturbance.take();
             }
+            self.progress.is_abandoned |= letter.stamp.occasion > self.progress.run.0;
         }
         if has_done_its_part {
             self.disturbance.get_or_init(|| unit.disturbance());

@@ -71,6 +71,15 @@ impl Host {
         mailboxes: &mut Mailboxes,
         out: &mut Outputs,
     ) -> Option<Choice> {
+        let troupe = self.troupes.get_mut(&track)?;
+        troupe.go_ahead(now, mailboxes.of(track));
+        // Nothing waits for the tally of a worker that is ahead, so that can fill the waits at the start of the new run.
+        if troupe.ahead.is_some() {
+            let begin = self.begin(track, library, out).map(|(unit, work)| (Some((track, unit)), work));
+            if let Some(choice) = begin.or_else(|| self.step(track, Rank::Urgent, now, mailboxes)) {
+                return Some(choice);
+            }
+        }
         let snapshot = self.troupes.get_mut(&track)?.snapshot(now, mailboxes.of(track), &mut self.shelf, out);
         snapshot.or_else(|| self.begin(track, library, out)).map(|(unit, work)| (Some((track, unit)), work))
     }
@@ -117,8 +126,12 @@ impl Host {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
+        let last_step = resident.last_step.take();
         let (RunOrder { run, method, aim, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
-        Some((id, Work::Begin(Box::new(Beginning { run, id, method, aim, layout, unit, patch, blobs, late }))))
+        Some((
+            id,
+            Work::Begin(Box::new(Beginning { run, id, method, aim, layout, unit, patch, blobs, last_step, late })),
+        ))
     }
 
     fn make(&self, now: Time, library: &Library) -> Option<Work> {
@@ -153,7 +166,7 @@ impl Troupe {
         let heard_at = self.snapshot_heard.get_or_insert((number, now)).1;
         let (is_overdue, ample) = (now >= heard_at + order.patience, self.work.ample);
         let mut unfrozen = None;
-        for resident in self.residents.values_mut().filter(|resident| resident.has_begun(run.run)) {
+        for resident in self.residents.values_mut().filter(|it| self.ahead.is_none() && it.has_begun(run.run)) {
             if resident.cut.as_ref().is_none_or(|cut| cut.snapshot < number) {
                 resident.read_letters(mailbox, ample);
                 let is_ready = subject != Subject::Iterate

@@ -10,7 +10,7 @@ use freewheel_certificate::{BadBorder, Equations, Frozen, Tally, Territory};
 use freewheel_iteration::{Deferred, Lacking, Method, Start, Step, Unit, UnitId, Update};
 use freewheel_model::{BlockId, Hash, Layout, Patch, Slab, StoredRhs, Trimmer, inspection::Islands};
 
-use super::{held::Held, posed::Posed};
+use super::{held::Held, posed::Posed, prediction::LastStep};
 use crate::{
     BlobName, RunId, SnapshotNumber,
     notice::{Aim, Make, Recipe, SnapshotOrder},
@@ -56,6 +56,7 @@ pub(super) struct Beginning {
     pub patch: Option<Arc<Patch>>,
     /// Present for a block.
     pub blobs: Option<BlockBlobs>,
+    pub last_step: Option<LastStep>,
     pub late: bool,
 }
 
@@ -86,6 +87,7 @@ pub(super) struct Begun {
     pub unit: Box<Deferred>,
     pub equations: Option<Equations>,
     pub inputs: Option<Inputs>,
+    pub step: Option<LastStep>,
     pub aside: Option<Equations>,
     pub rhs_squared: f64,
 }
@@ -147,23 +149,31 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
-        let Self { run, id, method, aim, layout, unit, patch, blobs, late } = self;
+        let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late } = self;
         let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre }) = blobs else {
             if !method.roles(&layout).iter().any(|role| role.unit == id) {
                 return Err(format!("the {method} method has no such unit"));
             }
             let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, None)).into());
             unit.begin(Start { late, ..Start::default() });
-            return Ok(Begun { run, unit, equations: None, inputs: None, aside: None, rhs_squared: 0.0 });
+            return Ok(Begun { run, unit, equations: None, inputs: None, step: None, aside: None, rhs_squared: 0.0 });
         };
         let patch = patch.map_or_else(|| open(rows.clone(), id, &layout), Ok)?;
         let vector = |bytes, length| Slab::<f64>::from_bytes(bytes).filter(|vector| vector.len() == length);
         let rhs = StoredRhs::decode(rhs, patch.stored_rows()).ok_or("its right-hand side has the wrong length")?.values;
-        let [guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
+        // Newton's steps need the very guess that is stored, since a successor takes its slopes there.
+        let may_predict = aim == Aim::Solution
+            && !method.linearises(&layout)
+            && guess.as_ref() == past.as_ref().map(|(_, heads)| heads);
+        let [mut guess, centre] = [guess, centre].map(|bytes| vector(bytes?, patch.own_rows()));
         let mut equations = Equations::new(&Territory::of(&layout, patch.block), patch, patch_hash, rhs, rhs_hash)
             .balancing_water(layout.is_water_balance());
         let inputs = Inputs { rhs: rhs_hash, past: past.as_ref().map(|(hash, _)| *hash) };
+        let mut step = None;
         if let Some((hash, heads)) = past {
+            step = Slab::from_bytes(heads.clone()).map(|past| LastStep { past, frozen: None });
+            let prediction = last_step.zip(guess.as_ref()).filter(|_| may_predict);
+            guess = prediction.and_then(|(last, heads)| last.predict(heads, hash)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
         let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
@@ -175,7 +185,7 @@ impl Beginning {
         let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, Some(patch.clone()))).into());
         unit.begin_lacking(patch, start, Lacking { overlap: inputs.past.is_some(), tailoring });
         let rhs_squared = aside.as_ref().filter(|_| aim.is_witness()).unwrap_or(&equations).rhs_squared();
-        Ok(Begun { run, unit, equations: Some(equations), inputs: Some(inputs), aside, rhs_squared })
+        Ok(Begun { run, unit, equations: Some(equations), inputs: Some(inputs), step, aside, rhs_squared })
     }
 }
 

@@ -4,16 +4,18 @@ use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_iteration::UnitId;
 
-use super::{fair_share::Share, idling::Idling, resident::Resident, rest::Rest, shelf::Shelf};
+use super::{fair_share::Share, idling::Idling, resident::Resident, rest::Rest, sequel::Ahead, shelf::Shelf};
 use crate::{
     BlobName, SnapshotNumber, Time,
-    notice::{Assignment, Progress, Subject, Work},
+    notice::{Assignment, Duty, Progress, Subject, Work},
     post::Mailbox,
     worker::Outputs,
 };
 
 pub(super) struct Troupe {
+    /// Its run is the sequel of the one that was ordered, while it is `ahead`.
     pub work: Work,
+    pub ahead: Option<Ahead>,
     pub residents: BTreeMap<UnitId, Resident>,
     pub share: Share,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
@@ -36,6 +38,7 @@ impl Troupe {
     pub fn new(work: Work) -> Self {
         Self {
             work,
+            ahead: None,
             residents: BTreeMap::new(),
             share: Share::default(),
             credit_s: 0.0,
@@ -50,11 +53,17 @@ impl Troupe {
     }
 
     pub fn follow(&mut self, Assignment { work, duties }: &Assignment, mailbox: &mut Mailbox) {
-        let (former, run) = (std::mem::replace(&mut self.work, *work), work.run);
+        self.ahead.take_if(|ahead| ahead.ordered != work.run);
+        let run = if self.ahead.is_some() { self.work.run } else { work.run };
+        let former = std::mem::replace(&mut self.work, Work { run, ..*work });
         self.residents.retain(|id, _| run.setup == former.run.setup && duties.contains_key(id));
         mailbox.advance_to(run.setup);
         for (&id, &duty) in duties {
-            self.residents.entry(id).or_insert_with(|| Resident::new(id, duty, run)).renew(duty, mailbox);
+            // The vectors of these duties are not the sequel's. A block that comes now has none, and waits for its orders.
+            let unready = Duty { rhs: None, past: None, guess: None, ..duty };
+            let resident = self.residents.entry(id).or_insert_with(|| Resident::new(id, unready, run));
+            let (tenure, mirror) = (duty.tenure, duty.mirror);
+            resident.renew(if self.ahead.is_some() { Duty { tenure, mirror, ..resident.duty } } else { duty }, mailbox);
         }
         if run.job != former.run.job {
             (self.longest_task, self.share) = (Duration::ZERO, Share::default());
@@ -66,7 +75,7 @@ impl Troupe {
         if snapshot.is_some() && snapshot != former.snapshot.map(|order| order.number) {
             self.effort.snapshot_s = 0.0;
         }
-        self.rest.follow(work.snapshot);
+        self.rest.follow(work.snapshot.filter(|_| self.ahead.is_none()));
     }
 
     /// How long it takes to sweep each of its blocks once, when it has the processor to itself.
@@ -90,6 +99,11 @@ impl Troupe {
             {
                 cut.keep(now, block, resident.duty.mirror, shelf, out);
             }
+            // It is read ahead, to be at hand once the block is frozen.
+            let sequel = snapshot.and_then(|order| order.sequel).zip(resident.id.block()).zip(resident.duty.next_rhs);
+            sequel
+                .into_iter()
+                .for_each(|((it, block), hash)| _ = shelf.fetch(BlobName { dataset: it.rhs, block, hash }, out));
         }
     }
 
@@ -101,6 +115,8 @@ impl Troupe {
         let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);
         let wanted_guess = resident.duty.guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
         let frozen = snapshot.map(|order| order.number.into());
-        [Some(run.rows), Some(run.rhs), run.past, run.centre(), frozen].contains(&Some(name.dataset)) || wanted_guess
+        let next_rhs = snapshot.and_then(|order| Some(order.sequel?.rhs));
+        [Some(run.rows), Some(run.rhs), run.past, run.centre(), frozen, next_rhs].contains(&Some(name.dataset))
+            || wanted_guess
     }
 }

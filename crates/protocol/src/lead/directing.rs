@@ -62,7 +62,7 @@ impl Lead {
         plan: &mut Plan,
         moves: &mut Moves,
     ) {
-        let Work { run, running, .. } = order.work;
+        let Work { run, running, snapshot, .. } = order.work;
         let joined_underway = order.underway || self.inherited.contains(&run.run);
         let places: Vec<(UnitId, _)> = cast.placement.units.iter().map(|(&unit, &place)| (unit, place)).collect();
         for (unit, place) in places {
@@ -104,15 +104,17 @@ impl Lead {
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
             let (centre, past) = (run.centre().and_then(blob), run.past.and_then(blob));
-            let vectors = [past, guess, centre].map(|vector| (host, vector.filter(|_| running)));
+            let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
+            let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {
                 if let Some(name) = name.filter(|name| lacks(worker, name)) {
                     plan.copy(name, &self.sources(name), &[worker], URGENT_COPY);
                 }
             }
-            let (rows, rhs) = (rows.map(|name| name.hash), rhs.map(|name| name.hash));
+            let [rows, rhs, next_rhs] = [rows, rhs, next_rhs].map(|name| name.map(|name| name.hash));
             let mirror = if host == home { place.mirror } else { Some(home) };
-            plan.duties(host, order.work).insert(unit, Duty { tenure, late, rows, rhs, past, guess, centre, mirror });
+            plan.duties(host, order.work)
+                .insert(unit, Duty { tenure, late, rows, rhs, next_rhs, past, guess, centre, mirror });
         }
     }
 }

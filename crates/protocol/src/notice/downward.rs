@@ -107,6 +107,12 @@ impl RunOrder {
         self.polishes.unwrap_or(self.method)
     }
 
+    /// The order for a sequel, if the snapshot passes.
+    pub fn followed_by(self, Sequel { job, run, rhs }: Sequel, snapshot: SnapshotNumber) -> Self {
+        let heads = Some(snapshot.into());
+        Self { job, run, rhs, past: heads, guess: heads, began_s: 0.0, ..self }
+    }
+
     /// On one track a worker never goes back to a lower rank, since it has thrown away that run's letters.
     pub fn rank(&self) -> (SetupId, RunId) {
         (self.setup, self.run)
@@ -125,6 +131,15 @@ pub(crate) struct SnapshotOrder {
     /// How long a block waits for coarse values that all can share, before it freezes on its own.
     pub patience: Duration,
     pub subject: Subject,
+    pub sequel: Option<Sequel>,
+}
+
+/// The time step that goes on from a snapshot's values if they are certified, with the run that it will then have.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Sequel {
+    pub job: JobId,
+    pub run: RunId,
+    pub rhs: DatasetId,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -250,6 +265,8 @@ pub(crate) struct Duty {
     /// A block's blobs in the run's datasets. The right-hand side has no hash yet if its host is to make it.
     pub rows: Option<Hash>,
     pub rhs: Option<Hash>,
+    /// That of the snapshot's sequel.
+    pub next_rhs: Option<Hash>,
     pub past: Option<BlobName>,
     pub guess: Option<BlobName>,
     pub centre: Option<BlobName>,

@@ -118,6 +118,8 @@ pub(crate) struct Progress {
     pub detection_s: f64,
     /// Some unit cannot be set up on this system.
     pub unsuited: bool,
+    /// Some unit has gone on to a later run, and cannot come back.
+    pub is_abandoned: bool,
 }
 
 impl Progress {
@@ -145,6 +147,7 @@ impl Progress {
         self.busy_s += other.busy_s;
         self.detection_s += other.detection_s;
         self.unsuited |= other.unsuited;
+        self.is_abandoned |= other.is_abandoned;
     }
 }
 

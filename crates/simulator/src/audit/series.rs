@@ -34,6 +34,9 @@ impl Auditor {
             let rival = self.certified_members.insert((member.series, member.index), job.id);
             require!(EndsOnce, rival.is_none(), "jobs {rival:?} and {} are both results of {member:?}", job.id);
             self.count("members certified");
+            if job.events.iter().any(|event| event.text.contains("moved on too soon")) {
+                self.count("steps certified after their sequel was called off");
+            }
         } else if job.awaits_predecessor() && job.version == 1 {
             self.count("steps acknowledged ahead of their past");
         }

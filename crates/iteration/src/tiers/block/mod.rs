@@ -118,10 +118,7 @@ impl TieredBlock {
     }
 
     fn open(&mut self, publish: &mut Vec<Update>) {
-        for (i, neighbour) in self.patch.neighbours.iter().enumerate() {
-            let guess = guess_for(&self.patch, i, self.run.start.guess.as_deref());
-            publish.push(Update::values(neighbour.block.into(), GUESS, guess));
-        }
+        self.announce(self.run.start.guess.as_deref(), publish);
         self.run.has_opened = true;
     }
 
@@ -227,6 +224,12 @@ impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
         self.circle.begin(start.late, !start.late && start.guess.is_none());
         self.run = Run { interim: Some(Interim::new(Arc::clone(&self.patch), &start)), start, ..Run::default() };
+    }
+
+    fn announce(&self, guess: Option<&[f64]>, publish: &mut Vec<Update>) {
+        for (i, neighbour) in self.patch.neighbours.iter().enumerate() {
+            publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(&self.patch, i, guess)));
+        }
     }
 
     fn receive(&mut self, update: Update) {

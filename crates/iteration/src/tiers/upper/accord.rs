@@ -14,7 +14,7 @@ use crate::{Update, channels::ACCORD, tiers::circle::Contact};
 pub(super) struct Accord {
     /// The latest that is sought, and the latest that has been handed down.
     pub sought: Option<u64>,
-    passed_on: Option<u64>,
+    pub passed_on: Option<u64>,
     /// A top's own offer, and its occasion.
     offer: Option<(u64, Vec<f64>)>,
     /// What a top last said to the others.

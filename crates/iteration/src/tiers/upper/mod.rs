@@ -306,7 +306,7 @@ impl Unit for UpperUnit {
 
     fn seek_accord(&mut self, occasion: u64) -> bool {
         self.run.accord.sought = Some(occasion);
-        true
+        self.run.accord.passed_on >= Some(occasion)
     }
 
     fn values(&mut self) -> Vec<f64> {

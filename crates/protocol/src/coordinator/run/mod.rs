@@ -17,7 +17,7 @@ use super::{
     vigil::{HoldUp, Vigil},
 };
 use crate::{
-    Activity, Dataset, Event, JobId, JobState, Time,
+    Activity, Dataset, Event, JobId, JobState, RunId, Time,
     notice::{Aim, Guessing, Progress, RunOrder, Subject},
 };
 
@@ -43,6 +43,8 @@ pub(super) struct JobSoFar {
     /// They wait for the next write of the record, so that they do not stand in the last one's way.
     events: Vec<Event>,
     pub stuck_after: Duration,
+    /// The run in which one of its snapshots was given a sequel.
+    pub sequel_of: Option<RunId>,
 }
 
 impl Run {

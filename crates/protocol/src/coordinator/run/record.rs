@@ -26,7 +26,7 @@ impl Coordinator {
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {
-                (JobState::Paused, Some(advice_on(&blocks, sites.unreachable(&run.layout))), blocks)
+                (JobState::Paused, Some(advice_on(job, &blocks, sites.unreachable(&run.layout))), blocks)
             }
             Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
             None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {
@@ -60,11 +60,18 @@ impl Coordinator {
     }
 }
 
-fn advice_on(missing: &[freewheel_model::BlockId], silent_site: Option<&str>) -> String {
+fn advice_on(job: &JobRecord, missing: &[freewheel_model::BlockId], silent_site: Option<&str>) -> String {
     let remedy = match silent_site {
         Some(site) => format!(", since site {site} does not answer. Bring it back"),
         None => ". Start a worker that held one".into(),
     };
+    if job.member.is_some() && job.is_time_step() {
+        return format!(
+            "no copy of {} can be reached{remedy}, or cancel the simulation and start it again. If it is the heads before \
+             this step that are gone for good, delete the job that found them first",
+            name_blocks(missing)
+        );
+    }
     format!(
         "no copy of {} can be reached{remedy}, or load the same model again under the same name (and, if the job had \
          edits or a right-hand side from a file, submit it again with the same key). The job then resumes",

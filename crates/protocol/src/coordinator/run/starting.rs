@@ -32,7 +32,8 @@ impl Coordinator {
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
         let strategy = strategy.without(|method| sites.can_never_hold(&layout, method));
-        let so_far = JobSoFar { strategy, clock: (now, job.elapsed_s), events: Vec::new(), stuck_after: STUCK };
+        let so_far =
+            JobSoFar { strategy, clock: (now, job.elapsed_s), events: Vec::new(), stuck_after: STUCK, sequel_of: None };
         let order = inherited.unwrap_or_else(|| self.new_order(id, track, &so_far.strategy, false, so_far.clock.1));
         let me = self.me;
         let run = self.begin(now, order, layout, so_far);
@@ -75,7 +76,7 @@ impl Coordinator {
         let kept = self.tracks.latest(track).filter(|last| fits(last) && !set_up_anew && !strategy.is_linearised());
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
-        RunOrder {
+        let order = RunOrder {
             track,
             is_vacant: false,
             job: id,
@@ -90,7 +91,8 @@ impl Coordinator {
             guess,
             aim,
             began_s,
-        }
+        };
+        self.tracks.foretold_as(&order).unwrap_or(order)
     }
 
     fn begin(&mut self, now: Time, order: RunOrder, layout: Arc<Layout>, job: JobSoFar) -> &mut Run {
