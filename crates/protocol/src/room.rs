@@ -18,19 +18,53 @@ pub struct Room {
     pub killed_at_bytes: Option<u64>,
 }
 
-/// Bytes that are shared equally by the workers that give the same name.
+/// Bytes that are shared by the workers that give the same name.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pool {
     pub name: u64,
     pub bytes: u64,
 }
 
-/// Each worker's share of the tightest of its pools.
+/// Each worker's equal share of the tightest of its pools. What fits in these is sure to fit, so admission goes by them.
 pub(crate) fn shares<'a>(workers: impl Iterator<Item = (WorkerId, &'a [Pool])> + Clone) -> BTreeMap<WorkerId, u64> {
     let mut sharers = BTreeMap::<u64, u64>::new();
     workers.clone().flat_map(|(_, pools)| pools).for_each(|pool| *sharers.entry(pool.name).or_default() += 1);
     let share = |pools: &[Pool]| pools.iter().map(|pool| pool.bytes / sharers[&pool.name]).min().unwrap_or(u64::MAX);
     workers.map(|(worker, pools)| (worker, share(pools))).collect()
+}
+
+/// What is left in each pool as units are placed. A quick worker may use what a slow one on its machine does not.
+#[derive(Clone, Default)]
+pub(crate) struct FreeMemory {
+    pools_of: BTreeMap<WorkerId, Vec<u64>>,
+    left: BTreeMap<u64, u64>,
+}
+
+impl FreeMemory {
+    pub fn new<'a>(workers: impl Iterator<Item = (WorkerId, &'a [Pool])>) -> Self {
+        let mut free = Self::default();
+        for (worker, pools) in workers {
+            free.pools_of.insert(worker, pools.iter().map(|pool| pool.name).collect());
+            free.left.extend(pools.iter().map(|pool| (pool.name, pool.bytes)));
+        }
+        free
+    }
+
+    pub fn has(&self, worker: WorkerId, bytes: u64) -> bool {
+        self.pools_of.get(&worker).is_some_and(|pools| pools.iter().all(|pool| self.left[pool] >= bytes))
+    }
+
+    /// For memory that is in use, whether or not there was room for it.
+    pub fn charge(&mut self, worker: WorkerId, bytes: u64) {
+        for pool in self.pools_of.get(&worker).into_iter().flatten() {
+            self.left.entry(*pool).and_modify(|left| *left = left.saturating_sub(bytes));
+        }
+    }
+
+    /// Takes so much, if the worker has that much.
+    pub fn claim(&mut self, worker: WorkerId, bytes: u64) -> bool {
+        self.has(worker, bytes).then(|| self.charge(worker, bytes)).is_some()
+    }
 }
 
 /// What a lead tells the coordinator of its workers' room.

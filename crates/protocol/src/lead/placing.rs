@@ -2,7 +2,7 @@
 //!
 //! This says only where each unit should be. When it may go there is for [directing](super::directing) to say.
 
-use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+use std::{cmp::Reverse, sync::Arc};
 
 use freewheel_iteration::{Method, UnitId};
 use freewheel_model::Layout;
@@ -18,6 +18,7 @@ use crate::{
     DatasetId, TrackId, WorkerId,
     notice::{Orders, Profile, Work},
     post::Post,
+    room::FreeMemory,
 };
 
 impl Lead {
@@ -54,7 +55,7 @@ impl Lead {
             if is_wanted && placement.even_out(&self.lateness.stragglers, &candidates, holders) {
                 placement.settle(&candidates, holders);
             }
-            if placement.respect_memory(&rooms, |unit| self.casts.get(&first?)?.host_of(unit), holders) {
+            if placement.respect_memory(rooms, &candidates, |unit| self.casts.get(&first?)?.host_of(unit), holders) {
                 placement.settle(&candidates, holders);
             }
             for track in works.iter().map(|work| work.run.track) {
@@ -64,7 +65,12 @@ impl Lead {
                     own = cast.placement.clone();
                     own.follow(&self.placements[&model]);
                     own.settle(&candidates, holders);
-                    if own.respect_memory(&self.memory_left_for(Some(track)), |unit| cast.host_of(unit), holders) {
+                    if own.respect_memory(
+                        self.memory_left_for(Some(track)),
+                        &candidates,
+                        |unit| cast.host_of(unit),
+                        holders,
+                    ) {
                         own.settle(&candidates, holders);
                     }
                 }
@@ -90,18 +96,9 @@ impl Lead {
         self.setups_adopted += 1;
     }
 
-    /// The memory of each worker that may be given units, less what the other tracks take of it. A model with no track has
-    /// only its data placed, and is taken to have the workers to itself.
-    fn memory_left_for(&self, track: Option<TrackId>) -> BTreeMap<WorkerId, u64> {
-        let mut rooms = self.memory_shares();
-        rooms.retain(|worker, _| {
-            self.members.usable_profile(*worker).is_some() && !self.members.aside.contains_key(worker)
-        });
-        let others = self.casts.iter().filter(|(other, _)| track.is_some_and(|track| track != **other));
-        for (host, bytes) in others.flat_map(|(_, cast)| cast.memory()) {
-            rooms.entry(host).and_modify(|room| *room = room.saturating_sub(bytes));
-        }
-        rooms
+    /// A model with no track has only its data placed, and is taken to have the workers to itself.
+    fn memory_left_for(&self, track: Option<TrackId>) -> FreeMemory {
+        self.free_memory(|other| track.is_some_and(|track| track != other))
     }
 }
 

@@ -85,11 +85,11 @@ impl Lead {
             return;
         };
         // Its rows come on top of the set-ups that are kept from the latest jobs.
-        let (mut needs, rooms) = (placement.memory_by_home(), self.memory_shares());
+        let (mut needs, mut free) = (placement.memory_by_home(), self.free_memory(|_| true));
+        needs.retain(|&home, need| free.claim(home, *need));
         for (host, bytes) in self.casts.values().flat_map(Cast::memory) {
             needs.entry(host).and_modify(|need| *need = need.saturating_add(bytes));
         }
-        needs.retain(|home, need| rooms.get(home).is_some_and(|room| *need <= *room));
         let homes = placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place.home?)));
         for (block, home) in homes.filter(|(_, home)| needs.contains_key(home)) {
             plan.of(home).warm.get_or_insert(Warm { model, datasets, blocks: BTreeSet::new() }).blocks.insert(block);

@@ -4,20 +4,28 @@ use std::collections::BTreeMap;
 
 use super::{Lead, cast::Cast};
 use crate::{
-    WorkerId,
-    room::{SiteRoom, shares},
+    Pool, TrackId, WorkerId,
+    room::{FreeMemory, SiteRoom, shares},
 };
 
 impl Lead {
-    pub(super) fn memory_shares(&self) -> BTreeMap<WorkerId, u64> {
-        shares(self.members.alive.iter().map(|(&id, member)| (id, &*member.profile.room.memory)))
+    /// The memory that is left beside the set-ups of the tracks that `count`.
+    pub(super) fn free_memory(&self, count: impl Fn(TrackId) -> bool) -> FreeMemory {
+        let mut free = FreeMemory::new(self.memory_pools());
+        let casts = self.casts.iter().filter(|(track, _)| count(**track));
+        casts.flat_map(|(_, cast)| cast.memory()).for_each(|(host, bytes)| free.charge(host, bytes));
+        free
+    }
+
+    fn memory_pools(&self) -> impl Iterator<Item = (WorkerId, &[Pool])> + Clone {
+        self.members.alive.iter().map(|(&id, member)| (id, &*member.profile.room.memory))
     }
 
     /// Workers that are set aside count, since they are soon tried again.
     pub(super) fn site_room(&self) -> SiteRoom {
         let usable = Vec::from_iter(self.members.usable());
         let (memories, disks) =
-            (self.memory_shares(), shares(usable.iter().map(|(id, it)| (*id, it.room.disk.as_slice()))));
+            (shares(self.memory_pools()), shares(usable.iter().map(|(id, it)| (*id, it.room.disk.as_slice()))));
         let (mut room, mut disk_by_machine) = (SiteRoom::default(), BTreeMap::<_, u128>::new());
         for (id, profile) in &usable {
             *room.memory.entry(memories[id]).or_default() += 1;

@@ -6,41 +6,45 @@ use std::collections::BTreeMap;
 
 use freewheel_iteration::UnitId;
 
-use super::Placement;
-use crate::WorkerId;
+use super::{Candidate, Placement, loads::Loads};
+use crate::{WorkerId, room::FreeMemory};
 
 impl Placement {
-    /// `rooms` is each candidate's memory. A unit that fits nowhere keeps its home, for its data's sake, but is *cramped*
-    /// and does not start. Returns whether any has a new home.
+    /// A unit that fits nowhere keeps its home, for its data's sake, but is *cramped* and does not start. Returns whether any
+    /// has a new home.
     pub fn respect_memory(
         &mut self,
-        rooms: &BTreeMap<WorkerId, u64>,
+        mut free: FreeMemory,
+        candidates: &[Candidate],
         host_of: impl Fn(UnitId) -> Option<WorkerId>,
         holders: impl Fn(UnitId) -> Vec<WorkerId>,
     ) -> bool {
-        let (mut free, mut has_moved) = (rooms.clone(), false);
+        let (mut loads, mut has_moved) = (Loads::new(candidates).bearing(self.units.iter()), false);
         for (&unit, place) in &self.units {
-            if let Some(free) = host_of(unit).and_then(|host| free.get_mut(&host)) {
-                *free = free.saturating_sub(place.bytes);
-            }
+            host_of(unit).into_iter().for_each(|host| free.charge(host, place.bytes));
         }
         // A unit that is running elsewhere must not take the room of one that has nowhere to run.
-        let is_running = |unit: UnitId| host_of(unit).is_some_and(|host| rooms.contains_key(&host));
+        let is_running = |unit: UnitId| host_of(unit).is_some_and(|host| loads.find(host).is_some());
         let (running, waiting): (Vec<_>, Vec<_>) = self.units.iter_mut().partition(|(unit, _)| is_running(**unit));
         let mut turned_away = Vec::new();
         for (&unit, place) in waiting {
             place.is_cramped = false;
-            turned_away.extend(place.home.filter(|&home| !claim(&mut free, home, place.bytes)).map(|_| (unit, place)));
+            turned_away.extend(place.home.filter(|&home| !free.claim(home, place.bytes)).map(|_| (unit, place)));
         }
         for (unit, place) in turned_away {
-            let roomiest = free.iter().max_by_key(|(_, free)| **free).map(|(&worker, _)| worker);
-            let other = holders(unit).into_iter().chain(roomiest).find(|&other| claim(&mut free, other, place.bytes));
-            (place.home, place.is_cramped) = (other.or(place.home), other.is_none());
-            has_moved |= other.is_some();
+            let has_room = |&at: &usize| free.has(loads[at].id, place.bytes);
+            let holder = holders(unit).into_iter().filter_map(|holder| loads.find(holder)).find(has_room);
+            let other = holder.or_else(|| loads.soonest((0..loads.len()).filter(has_room), place.weight));
+            place.is_cramped = other.is_none();
+            if let Some(other) = other {
+                free.charge(loads[other].id, place.bytes);
+                loads[other].add(unit, place.weight);
+                (place.home, has_moved) = (Some(loads[other].id), true);
+            }
         }
         for (&unit, place) in running {
             place.is_cramped = false;
-            if place.home != host_of(unit) && !place.home.is_some_and(|home| claim(&mut free, home, place.bytes)) {
+            if place.home != host_of(unit) && !place.home.is_some_and(|home| free.claim(home, place.bytes)) {
                 (place.home, has_moved) = (host_of(unit), true);
             }
         }
@@ -56,9 +60,4 @@ impl Placement {
         }
         needs
     }
-}
-
-/// Takes so much of a worker's free memory, if it has that much.
-fn claim(free: &mut BTreeMap<WorkerId, u64>, worker: WorkerId, bytes: u64) -> bool {
-    free.get_mut(&worker).filter(|free| **free >= bytes).map(|free| *free -= bytes).is_some()
 }

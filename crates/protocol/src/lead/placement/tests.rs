@@ -3,6 +3,7 @@ use std::collections::BTreeSet;
 use freewheel_model::{Gallery, SiteShare};
 
 use super::*;
+use crate::{Pool, room::FreeMemory};
 
 /// One site of a basin, on workers of which every fourth is five times slower.
 struct Site {
@@ -43,6 +44,12 @@ impl Site {
     fn holders(&self) -> impl Fn(UnitId) -> Vec<WorkerId> + use<> {
         let units = self.placement.units.clone();
         move |unit| units[&unit].home.into_iter().chain(units[&unit].mirror).collect()
+    }
+
+    fn respect_memory(&mut self, pool_of: impl Fn(usize) -> Pool) -> bool {
+        let (pools, holders) = (Vec::from_iter((0..self.speeds.len()).map(|number| [pool_of(number)])), self.holders());
+        let free = FreeMemory::new((0..).map(worker).zip(pools.iter().map(|pools| &pools[..])));
+        self.placement.respect_memory(free, &candidates(&self.machines, &self.speeds), |_| None, holders)
     }
 
     fn units_of(&self, number: usize) -> Vec<UnitId> {
@@ -147,7 +154,16 @@ fn a_newcomer_is_given_its_share() {
 #[test]
 fn at_full_size_every_unit_fits_on_workers_of_1_6_gb() {
     let mut site = Site::full_size();
-    let (rooms, holders) = ((0..336).map(|number| (worker(number), 1_600_000_000)).collect(), site.holders());
-    site.placement.respect_memory(&rooms, |_| None, holders);
+    site.respect_memory(|number| Pool { name: number as u64, bytes: 1_600_000_000 });
     assert!(site.placement.units.values().all(|place| !place.is_cramped));
+}
+
+#[test]
+fn quick_workers_may_use_the_memory_that_slow_ones_on_their_machine_do_not() {
+    let mut site = Site::full_size();
+    let needs = site.placement.memory_by_home();
+    let on = |machine: usize| (16 * machine..16 * (machine + 1)).filter_map(|number| needs.get(&worker(number))).sum();
+    assert!(!site.respect_memory(|number| Pool { name: number as u64 / 16, bytes: on(number / 16) }));
+    site.respect_memory(|number| Pool { name: number as u64 / 16, bytes: on(number / 16) / 2 });
+    assert!(site.placement.units.values().any(|place| place.is_cramped));
 }
