@@ -6,6 +6,7 @@ use axum::{
 };
 use freewheel_layered::{Aquifer, Inventory, Summary, Vectors};
 use freewheel_model::{Layout, groundwater::Budget};
+use freewheel_protocol::ModelId;
 use futures::{FutureExt, future::OptionFuture};
 use utoipa_axum::routes;
 
@@ -99,7 +100,7 @@ async fn block_budget(State(gateway): Worker, Json(of): Json<BlockBudget>) -> Re
         tokio::try_join!(gateway.intake(of.rows), gateway.blob(of.rhs), gateway.blob(of.heads), past)?;
     let mut vectors = Vectors { heads, rhs, past, loaded_rhs: None };
     if !intake.explains(&vectors.rhs) {
-        let model = gateway.remembered_model(&of.model.to_string()).await?;
+        let model = gateway.numbered_model(ModelId(of.model)).await?;
         let (loaded, block) = (gateway.pinned(model.rhs, model.id).await?, of.rows.block);
         if block.index() >= loaded.blocks.len() {
             return Err(Error::invalid(format!("the model has no block {block}")));
