@@ -13,12 +13,12 @@ use crate::{
 
 /// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
 pub(crate) const TAILORED_AT: f64 = 1e-8;
-/// The nonlinear tiers slow down within this factor of the bound on rounding.
-const TIERS_FLOOR: f64 = 100.0;
-/// A centre may be worse by this factor for each of Newton's steps that has gained little.
+/// The nonlinear tiers come quickly within this factor of the floor, and then linger. So they first try a centre that is so rough.
+const ROUGHNESS: f64 = 32.0;
+/// A centre may be worse by this factor for each [draw](Strategy::is_draw) that has gained little.
 const LENIENCE: f64 = 1.3;
 /// After so many of them, a fence is sought twice as far out.
-const UNLUCKY_STEPS: u32 = 10;
+const UNLUCKY_DRAWS: u32 = 10;
 
 const SEEKING_FENCES: &str = "began to solve for a fence on each side of the answer, which bound its error";
 
@@ -42,10 +42,14 @@ impl<V: Copy + PartialEq> Strategy<V> {
         has_no_margin && self.tolerance.max_error.is_some()
     }
 
-    /// Whether the method can only come near a centre. Fences need one that is right to its rounding. The nonlinear tiers
-    /// work on the unknowns themselves, so they leave the last digits to Newton's steps, which work on corrections.
-    pub(crate) fn is_approaching_centre(&self) -> bool {
-        self.stage.method == Method::NonlinearTiers && self.needs_fences() && !self.methods_left().is_empty()
+    /// By what factor the next centre may miss the floor.
+    fn roughness(&self) -> f64 {
+        if self.stage.method == Method::NonlinearTiers && !self.chances.needs_finest_centre { ROUGHNESS } else { 1.0 }
+    }
+
+    /// A fence must be found to within half its shift, which should be no harder than the centre was allowed to be.
+    fn least_shift(&self, centre: &Residual) -> f64 {
+        (self.roughness() - 1.0) * 2.0 * Fence::demand_on_centre(centre).limit
     }
 
     /// What the job should be seeking, if it has a centre. Once that is bounded, what it sought last.
@@ -62,13 +66,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn demands_on_centre(&self, residual: &Residual) -> Option<Vec<Demand>> {
         let on_centre = if !self.stage.aim.is_solution() {
             return None;
-        } else if self.is_approaching_centre() {
-            let limit = (TAILORED_AT * residual.rhs_norm).max(TIERS_FLOOR * residual.rounding_bound);
-            Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
         } else if self.needs_fences() {
-            // At the floor each step is a new draw. Fences stand further from a worse centre, and are as sound.
-            let demand = Fence::demand_on_centre(residual);
-            Demand { limit: demand.limit * LENIENCE.powf(self.newton.steps_since_stride.into()), ..demand }
+            // Fences stand further from a worse centre, and are as sound.
+            let (demand, lenience) =
+                (Fence::demand_on_centre(residual), LENIENCE.powf(self.newton.steps_since_stride.into()));
+            Demand { limit: demand.limit * lenience.max(self.roughness()), ..demand }
         } else if self.needs_amplification() && self.can_tailor() {
             let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
             Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
@@ -79,17 +81,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
         Some(on_residual.chain([on_centre]).collect())
     }
 
-    /// The checkpoint, which has this residual, is to be the centre, or is as near to it as the method can come.
+    /// The checkpoint, which has this residual, is to be the centre.
     pub(crate) fn begin_enclosing(&mut self, centre: &Residual) -> Next {
-        if self.is_approaching_centre() {
-            let (method, next) = (self.stage.method, self.methods_left()[0]);
-            self.news.push(format!("the {method} method left the last digits, which fences need, to {next}"));
-            self.shown_target = None;
-            return self.change_method(next, false);
-        }
         let (shift, news) = match self.diagnosis.dominance().filter(|_| self.layout.nonlinear.is_none()) {
             Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
-            None => (Fence::shift_around(centre), SEEKING_FENCES),
+            None => (Fence::shift_around(centre).max(self.least_shift(centre)), SEEKING_FENCES),
         };
         self.news.push(news.into());
         self.findings.enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
@@ -117,7 +113,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let verdict = self.supervise(trial, &[demand], from_scratch(trial));
         // The centre's residual was a lucky draw, and the floor is too high for a fence so near.
         let is_unlucky =
-            self.ends_step(sighting) && self.newton.futile_steps >= UNLUCKY_STEPS && hopeless::has_met_the_floor(trial);
+            self.is_draw(sighting) && self.newton.futile_steps >= UNLUCKY_DRAWS && hopeless::has_met_the_floor(trial);
         match sighting.clearance {
             Some(clearance) => self.handle_clearance(clearance),
             None if trial.meets(demand) => self.give_up("a larger right-hand side does not raise every unknown".into()),
@@ -134,6 +130,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
             None => self.enclosing().above = Some(clearance),
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 self.enclosing().enclosure = Some(found)
+            }
+            Some(_) if self.roughness() > 1.0 => {
+                self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
+                (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }
             Some((above, found)) => return self.give_up(shortfall(found, above)),
         }

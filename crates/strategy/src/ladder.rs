@@ -16,6 +16,8 @@ const MOST_POLISHINGS: u32 = 3;
 pub(crate) struct Chances {
     /// Some method has diverged or stalled.
     pub has_failed: bool,
+    /// Fences round a rough centre have stood too far apart.
+    pub needs_finest_centre: bool,
     /// The last method may diverge once, since nothing follows it.
     is_reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.

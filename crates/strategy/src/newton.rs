@@ -5,8 +5,9 @@
 //! residual, and is a checkpoint.
 
 use freewheel_certificate::Residual;
+use freewheel_iteration::Method;
 
-use crate::{Live, Next, Purpose, Sighting, Strategy, supervisor::Verdict};
+use crate::{Live, Next, Purpose, Sighting, Strategy, hopeless::has_met_the_floor, supervisor::Verdict};
 
 /// How far a step's live residual must fall. A step's set-up and snapshot cost as much as gaining some digits.
 const FORCING: f64 = 1e-2;
@@ -59,25 +60,34 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.is_last_of_step(sighting) && !has_blown_up(&sighting.residual)
     }
 
+    /// Whether a vector is a new attempt at the smallest residual that rounding allows. The end of each step is one. The nonlinear
+    /// tiers take no steps, but at the floor each of their snapshots is as good as one.
+    pub(crate) fn is_draw(&self, sighting: &Sighting) -> bool {
+        self.ends_step(sighting) || self.stage.method == Method::NonlinearTiers && has_met_the_floor(&sighting.residual)
+    }
+
     fn is_last_of_step(&self, sighting: &Sighting) -> bool {
         self.is_linearised() && sighting.purpose == Purpose::Finish
     }
 
     /// Follows the verdict on a vector, unless that is the end of a step.
     pub(crate) fn follow_step(&mut self, verdict: Verdict, sighting: &Sighting) -> Next {
+        if self.is_draw(sighting) {
+            self.newton.note_draw(sighting.residual.norm);
+        }
         match verdict {
             Verdict::Hopeless(_) => self.follow(verdict),
-            _ if self.ends_step(sighting) => self.step_on(sighting.residual.norm),
+            _ if self.ends_step(sighting) => self.step_on(),
             Verdict::CarryOn if self.is_last_of_step(sighting) => self.follow(Verdict::Diverged),
             _ => self.follow(verdict),
         }
     }
 
-    /// Starts the next step from its origin, whose residual has this norm.
-    fn step_on(&mut self, norm: f64) -> Next {
+    /// Starts the next step from its origin.
+    fn step_on(&mut self) -> Next {
         self.earlier_sweeps = self.sweeps();
         match self.methods_left().last().copied() {
-            _ if self.newton.goes_on(norm) => self.restart(true),
+            _ if self.newton.goes_on() => self.restart(true),
             // Every method but the last would take the same steps.
             Some(last) => {
                 self.news.push(format!("Newton's steps did not settle, so the job stepped down to {last}"));
@@ -129,9 +139,14 @@ impl Newton {
         self.has_stalled || live.rounds >= LEAST_ROUNDS && live.residual <= enough
     }
 
-    /// Notes the true residual at the end of a step, and says whether another is worth taking.
-    fn goes_on(&mut self, norm: f64) -> bool {
+    /// At the end of a step, says whether another is worth taking.
+    fn goes_on(&mut self) -> bool {
         self.had_stalled = self.has_stalled;
+        self.futile_steps < PATIENCE
+    }
+
+    /// Notes the norm of a true residual.
+    fn note_draw(&mut self, norm: f64) {
         self.futile_steps += 1;
         if norm < PROGRESS * self.least_norm {
             (self.least_norm, self.futile_steps) = (norm, 0);
@@ -140,7 +155,6 @@ impl Newton {
         if norm < STRIDE * self.stride_norm {
             (self.stride_norm, self.steps_since_stride) = (norm, 0);
         }
-        self.futile_steps < PATIENCE
     }
 }
 

@@ -4,6 +4,7 @@
 //! other norms stand to it. This only times snapshots: a wrong target costs time, and nothing else.
 
 use freewheel_certificate::{Criterion, Demand, Norm, Residual};
+use freewheel_iteration::Method;
 
 use crate::{Aim, Strategy, enclosing::TAILORED_AT};
 
@@ -32,6 +33,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let Criterion { tolerance, start, amplification, .. } = self.criterion();
         let (rhs_norm, start) = (self.live.rhs, start.unwrap_or(0.0));
         let limit = tolerance.limit(self.live.scale, start);
+        let fences_in_one_run = self.needs_fences() && self.stage.method == Method::NonlinearTiers;
         let first_look = match (self.stage.aim, tolerance.max_error, tolerance.norm) {
             (Aim::Solution, None, Norm::Two) => {
                 // Live flows are only an estimate, and say nothing of a floor that rounding may set.
@@ -39,13 +41,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 return shown.unwrap_or(Target { norm: limit, is_known: true });
             }
             (Aim::Solution, None, Norm::Max) => limit * (self.layout.active() as f64).sqrt(),
-            (Aim::Solution, Some(_), _)
-                if amplification.is_none() && self.can_tailor() || self.is_approaching_centre() =>
-            {
+            (Aim::Solution, Some(_), _) if amplification.is_none() && self.can_tailor() || fences_in_one_run => {
                 let usual = Target { norm: TAILORED_AT * rhs_norm, is_known: true };
                 return self.shown_target.unwrap_or(usual);
             }
             (Aim::Solution, Some(_), _) => FIRST_LOOK_AT_ERROR * rhs_norm,
+            (Aim::Fence { .. }, ..) if fences_in_one_run => {
+                let floor = self.findings.best.map_or(0.0, |centre| centre.rounding_bound);
+                return self.shown_target.unwrap_or(Target { norm: floor, is_known: true });
+            }
             // Its steps end by themselves, and relaxation is looked at often enough.
             (Aim::Fence { .. }, ..) => 0.0,
             _ => FIRST_LOOK_AT_WITNESS * rhs_norm,

@@ -3,7 +3,8 @@
 use freewheel_certificate::{Dominance, Enclosure, Proof, Side, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
-use freewheel_strategy::{Aim, Next, Purpose, Sighting, Subject};
+use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting, Subject};
+use serde_json::json;
 
 use crate::job::{AGAIN, Job, ROUNDING, dominance, gives_up, residual};
 
@@ -23,11 +24,17 @@ fn tailoring() -> Job {
     job
 }
 
-/// A job on the wetland that the nonlinear tiers have left to Newton's steps.
+/// A job on the wetland that has taken one of Newton's steps.
 fn taking_steps() -> Job {
-    let mut job = Job::new(WETLAND, to_a_millimetre());
-    assert_eq!(job.runs([1e-9]), AGAIN);
+    let mut job = Job::resumed(WETLAND, to_a_millimetre(), Some(Method::GridTiers), Findings::default());
+    assert_eq!(job.steps_to(1e-9), Next::Begin { set_up_anew: true });
     job
+}
+
+fn fence(side: Side, gap: f64) -> Sighting {
+    let fields =
+        json!({"side": side, "gap": gap, "reach": 1.0, "least_reaching_row": 0, "subject_hash": Hash::default()});
+    Sighting { clearance: serde_json::from_value(fields).unwrap(), enclosure: None, ..witness_of_radius(0.0) }
 }
 
 fn witness_of_radius(radius: f64) -> Sighting {
@@ -112,9 +119,21 @@ fn a_vector_that_solves_a_fences_equations_and_is_no_fence_ends_the_job() {
 }
 
 #[test]
-fn the_nonlinear_tiers_solve_to_the_usual_tolerance_and_leave_the_centre_to_newtons_steps() {
+fn the_nonlinear_tiers_find_the_centre_and_its_fences_by_themselves() {
     let mut job = Job::new(WETLAND, to_a_millimetre());
-    assert_eq!((job.runs([1e-6]), job.method()), (Next::CarryOn, Method::NonlinearTiers));
-    assert_eq!((job.runs([1e-9]), job.method(), job.strategy.guess()), (AGAIN, Method::GridTiers, Some(2)));
-    assert!(job.strategy.stage().aim.is_solution() && job.has_said("left the last digits"));
+    assert_eq!((job.runs([1e-6, 1e-9]), job.runs([0.5 * ROUNDING])), (Next::CarryOn, AGAIN));
+    assert!(matches!(job.strategy.stage().aim, Aim::Fence { .. }) && job.method() == Method::NonlinearTiers);
+}
+
+#[test]
+fn the_nonlinear_tiers_go_back_for_a_finer_centre_once_if_its_fences_stand_too_far_apart() {
+    let mut job = Job::new(WETLAND, to_a_millimetre());
+    assert_eq!(job.runs([5.0 * ROUNDING]), AGAIN);
+    assert_eq!((job.sights(fence(Side::Above, 1e-2)), job.sights(fence(Side::Below, 1e-2))), (AGAIN, AGAIN));
+    assert_eq!((job.strategy.stage().aim, job.runs([5.0 * ROUNDING])), (Aim::Solution, Next::CarryOn));
+
+    // If it can come no nearer to the floor, it makes do.
+    assert_eq!((job.runs(std::iter::repeat_n(5.0 * ROUNDING, 10)), job.method()), (AGAIN, Method::NonlinearTiers));
+    assert_eq!(job.sights(fence(Side::Above, 1e-2)), AGAIN);
+    assert!(gives_up(job.sights(fence(Side::Below, 1e-2)), "too far apart"));
 }
