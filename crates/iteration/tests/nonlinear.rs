@@ -4,7 +4,7 @@ mod rehearsal;
 
 use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
 use freewheel_model::{
-    Gallery, Parts, SiteShare,
+    Gallery, Parts, Patch, SiteShare, Slab,
     kind::{Kind, Nonlinear, Rounded, Row, Terms},
 };
 use rehearsal::{Fleet, Rehearsal, basin, block, survives_any_losses};
@@ -77,6 +77,42 @@ fn a_good_guess_is_not_spoilt_and_a_wild_or_partial_one_does_no_harm() {
         let outcome = rehearsal.solve(1e-6, 10.0);
         assert!(outcome.residual <= 1e-6, "{rise} m too high in one block of {every}: {outcome:?}");
     }
+}
+
+/// Each of these once swung for ever: the first by leaping over the drains, and the others on levels that were built while some cell was dry.
+#[test]
+fn a_guess_that_leaves_every_cell_dry_is_recovered_from() {
+    for seed in [4602_u64, 5254, 5640, 7162] {
+        let mut state = seed.wrapping_mul(0x9E37_79B9_7F4A_7C15) | 1;
+        let mut draws = std::iter::repeat_with(|| {
+            state ^= state << 13;
+            state ^= state >> 7;
+            state ^= state << 17;
+            (state >> 11) as f64 / (1_u64 << 53) as f64
+        });
+        let [_, _, side, sites, blocks, workers, delay, row] = std::array::from_fn(|_| draws.next().unwrap());
+        let (gallery, sites) =
+            (Gallery::Wetland { side: 16 + (13.0 * side) as u32, seed, night: 0 }, 1 + (3.0 * sites) as u32);
+        let shares = SiteShare::equal((0..sites).map(|site| format!("s{site}")));
+        let parts = gallery.parts(&gallery.layout(&shares, Some(sites + (5.0 * blocks) as u32)).unwrap());
+        let (delay_s, row_s) = (0.002 * 30_f64.powf(delay), Some(2e-6 * 5_f64.powf(row)));
+        let fleet = Fleet { workers_a_site: 1 + (4.0 * workers) as usize, delay_s, row_s, mbit_s: 10.0, ..FLEET };
+        let near_zero = |patch: &Patch| draws.by_ref().take(patch.own_rows()).map(|draw| 2.0 * draw - 1.0).collect();
+        let guesses: Vec<Slab<f64>> = parts.patches.iter().map(near_zero).collect();
+        let mut rehearsal = Rehearsal::new(&parts, METHOD, fleet);
+        rehearsal.begin(parts.rhs.clone(), |block| Some(guesses[block].clone()));
+        let outcome = rehearsal.solve(1e-2, 6.0);
+        assert!(outcome.residual <= 1e-2, "seed {seed}: {outcome:?}");
+    }
+}
+
+/// A dead band on the shares once held this run at 7e-8.
+#[test]
+fn nothing_but_rounding_holds_up_the_last_digits() {
+    let gallery: Gallery = "wetland:side=300".parse().unwrap();
+    let parts = gallery.parts(&gallery.layout(&SiteShare::equal(["a", "b", "c"]), Some(24)).unwrap());
+    let outcome = Rehearsal::new(&parts, METHOD, Fleet { row_s: Some(400e-9), ..FLEET }).solve(1.5e-8, 4.2);
+    assert!(outcome.residual <= 1.5e-8, "{outcome:?}");
 }
 
 #[test]

@@ -12,13 +12,13 @@ mod sites;
 mod slopes;
 mod staleness;
 mod tangents;
-
-use std::ops::RangeInclusive;
+mod trust;
 
 use freewheel_model::Slab;
 use lag::Lag;
 pub(super) use sites::Sites;
 use tangents::Tangents;
+use trust::trusted;
 
 use super::Layered;
 use crate::hierarchy::{Hierarchy, Revised, Thirds};
@@ -33,15 +33,17 @@ pub(super) struct Nonlinear {
     /// Its ground when its links were last revised, and what the switches add to that.
     built_ground: Vec<f64>,
     added_ground: Vec<f64>,
-    /// The least and the greatest of the coarse values that the kind would start from.
-    starts: RangeInclusive<f64>,
+    /// The coarse values that the kind would start from.
+    starts: Vec<f64>,
+    /// Whether this run has been given any `x`.
+    is_placed: bool,
 }
 
 impl Nonlinear {
     pub fn new(linear: Layered, sites: Sites) -> Self {
         let (tangents, built_ground, added_ground) = (Tangents::new(sites), Vec::new(), Vec::new());
-        let mut this =
-            Self { linear, tangents, lag: None, revised: None, built_ground, added_ground, starts: 0.0..=0.0 };
+        let (lag, revised, starts) = (None, None, Vec::new());
+        let mut this = Self { linear, tangents, lag, revised, built_ground, added_ground, starts, is_placed: false };
         this.note_links();
         this
     }
@@ -51,7 +53,16 @@ impl Nonlinear {
         (self.revised, self.built_ground) = (Some(Revised::Links(matrix.entries(points))), matrix.ground(points));
     }
 
+    /// Sets `x` to where the kind would have it start. That reads every row, so a run that has a guess does without.
+    fn place_start(&mut self) {
+        self.linear.frame.amend(|frame| self.tangents.sites.start(frame.x));
+        (self.starts, self.is_placed) = (self.linear.frame.coarse_values().to_vec(), true);
+    }
+
     fn linearise_first(&mut self) {
+        if !self.is_placed {
+            self.place_start();
+        }
         let Self { linear: Layered { frame, cells, rhs }, tangents, .. } = self;
         // What the stored matrix makes of a row with terms is so far off that taking it back would leave its rounding behind.
         let of_linear_rows = |x: &[f64], r: &mut [f32]| {
@@ -65,8 +76,12 @@ impl Nonlinear {
         self.lag = Some(Lag::default());
     }
 
+    fn has_stale_links(&self) -> bool {
+        self.tangents.links.is_too_large() || self.tangents.links.is_outgrown
+    }
+
     fn revise(&mut self) {
-        let follows_links = self.tangents.links.is_too_large();
+        let follows_links = self.has_stale_links();
         if follows_links {
             self.linear.frame.follow_links();
             self.note_links();
@@ -79,30 +94,21 @@ impl Nonlinear {
     }
 }
 
-fn span(values: impl Iterator<Item = f64> + Clone) -> RangeInclusive<f64> {
-    values.clone().fold(f64::INFINITY, f64::min)..=values.fold(f64::NEG_INFINITY, f64::max)
-}
-
-/// A trust region. With every drain off the coarse problem is all but singular, and would send the heads up by miles. So a
-/// coarse value moves by no more than the span of the block's present and starting ones, which may double at each sweep.
-fn within_span(wanted: &[f64], present: &[f64], starts: RangeInclusive<f64>) -> Vec<f64> {
-    let span = span(present.iter().copied().chain([*starts.start(), *starts.end()]));
-    let most = Some(span.end() - span.start()).filter(|&most| most > 0.0).unwrap_or(f64::INFINITY);
-    wanted.iter().zip(present).map(|(wanted, present)| wanted.min(present + most).max(present - most)).collect()
-}
-
 impl Hierarchy for Nonlinear {
     fn begin(&mut self, rhs: Slab<f64>) {
-        self.linear.frame.amend(|frame| self.tangents.sites.start(frame.x));
-        self.starts = span(self.linear.frame.coarse_values().iter().copied());
-        (self.linear.rhs, self.lag) = (rhs, None);
+        (self.linear.rhs, self.lag, self.is_placed) = (rhs, None, false);
     }
 
     fn start_from(&mut self, x: &[f64], _: &[f64]) {
+        if self.starts.is_empty() {
+            self.place_start();
+        }
         self.linear.frame.amend(|frame| self.linear.cells.place(x, frame.x));
+        self.is_placed = true;
     }
 
     fn start_from_coarse(&mut self, u: &[f64]) {
+        self.place_start();
         self.linear.frame.interpolate(u);
     }
 
@@ -113,7 +119,7 @@ impl Hierarchy for Nonlinear {
     fn relax(&mut self, u: &[f64]) -> f64 {
         let Self { linear: Layered { frame, cells, rhs }, tangents, lag, starts, .. } = self;
         let lag = lag.as_mut().expect("a share has been asked for");
-        let u = &within_span(u, frame.coarse_values(), starts.clone());
+        let u = &trusted(u, frame.coarse_values(), starts);
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
             tangents.residual(x, r);
@@ -128,7 +134,7 @@ impl Hierarchy for Nonlinear {
                 tangents.take_due(frame);
             }
         });
-        if tangents.ground.is_too_large() || tangents.links.is_too_large() {
+        if self.tangents.ground.is_too_large() || self.has_stale_links() {
             self.revise();
         }
         (residual_squared + added).abs()

@@ -45,9 +45,10 @@ impl Slopes {
         Self { ground: [0.0; LANES], ..self }
     }
 
+    /// The links by which the coarser levels are judged stale. In a sum of all, a thin cell's upright link would hide these.
     #[inline]
-    pub fn links(&self, lane: usize) -> f32 {
-        self.links[lane]
+    pub fn sideways(&self, lane: usize) -> f32 {
+        self.faces[1][lane] + self.faces[2][lane]
     }
 
     /// How hard the ground holds a cell's surroundings, which is no harder than its links allow.

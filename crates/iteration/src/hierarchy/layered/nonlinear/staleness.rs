@@ -5,17 +5,24 @@
 
 /// The levels are stale once the changes in any square come to this part of what they follow there.
 const MOST_CHANGE: f32 = 0.5;
+/// A row has outgrown the levels once it has this many times what they follow, unless that is still this part of its square's mean.
+const MOST_GROWTH: f32 = 4.0;
+const NEGLIGIBLE: f32 = 0.1;
 
 /// Of one kind of conductance.
 pub(super) struct Staleness {
     /// What the levels follow, for each row.
     followed: Vec<f32>,
     squares: Vec<Square>,
+    /// Levels that are too stiff are only slow, but those that are too soft overshoot. One cell that was dry when they were built
+    /// can do that, if it is a coarse point, and no sum would show it.
+    pub is_outgrown: bool,
 }
 
 /// Sums over a square.
 #[derive(Clone, Copy, Default)]
 struct Square {
+    rows: f32,
     followed: f32,
     /// Of the sizes of the changes since.
     changed: f32,
@@ -26,16 +33,19 @@ impl Staleness {
     pub fn new(squares: usize, rows: impl Iterator<Item = (u32, f32)>) -> Self {
         let mut squares = vec![Square::default(); squares];
         let add = |(square, conductance): (u32, f32)| {
+            squares[square as usize].rows += 1.0;
             squares[square as usize].followed += conductance;
             conductance
         };
-        Self { followed: rows.map(add).collect(), squares }
+        Self { followed: rows.map(add).collect(), squares, is_outgrown: false }
     }
 
     /// Notes a change in the `k`-th row.
     #[inline]
     pub fn note(&mut self, k: usize, square: u32, old: f32, new: f32) {
-        self.squares[square as usize].changed += (new - self.followed[k]).abs() - (old - self.followed[k]).abs();
+        let (square, followed) = (&mut self.squares[square as usize], self.followed[k]);
+        square.changed += (new - followed).abs() - (old - followed).abs();
+        self.is_outgrown |= (new - MOST_GROWTH * followed) * square.rows > NEGLIGIBLE * square.followed;
     }
 
     pub fn is_too_large(&self) -> bool {

@@ -79,7 +79,7 @@ impl Tangents {
         let standing = |group: &Group| Standing { zone: group.likeness.zone, is_due: true, moved_squared: 0.0 };
         let (anchors, standings) = (groups.clone().map(anchor).collect(), groups.clone().map(standing).collect());
         let slopes = Vec::from_iter(groups.map(|group| sites.slopes_at_set_up(group)));
-        let (ground, links) = (staleness(&sites, &slopes, Slopes::hold), staleness(&sites, &slopes, Slopes::links));
+        let (ground, links) = (staleness(&sites, &slopes, Slopes::hold), staleness(&sites, &slopes, Slopes::sideways));
         Self { sites, anchors, standings, slopes, ground, links, doubts: Doubts::default() }
     }
 
@@ -173,7 +173,7 @@ impl Tangents {
                 let slots = slot..(slot + 1).next_multiple_of(sites.width);
                 slots.zip(new.cells(lane, group.likeness.drop)).for_each(|(slot, cell)| frame.set_cell(slot, cell));
                 ground.note(site, square, old.hold(lane), new.hold(lane));
-                links.note(site, square, old.links(lane), new.links(lane));
+                links.note(site, square, old.sideways(lane), new.sideways(lane));
                 old.copy_lane(lane, &new);
             }
         }
@@ -195,7 +195,7 @@ impl Tangents {
     pub fn handle_revision(&mut self, follows_links: bool) {
         self.ground = staleness(&self.sites, &self.slopes, Slopes::hold);
         if follows_links {
-            self.links = staleness(&self.sites, &self.slopes, Slopes::links);
+            self.links = staleness(&self.sites, &self.slopes, Slopes::sideways);
         }
     }
 }
