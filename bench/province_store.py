@@ -28,11 +28,12 @@ CONDUCTANCES = {
 }
 
 
-def write(province, path, months=0, only_stresses=False, as_formula=False):
+def write(province, path, months=0, only_stresses=False, as_formula=False, only_land=False):
     """With `months`, it is a transient model with a seasonal recharge. `only_stresses` leaves out all but the night's.
 
     `as_formula` writes no chunks, but names the formula by which the solver's own copy of the province makes them.
     Such a store is small at any size. It must be sealed, or its absent chunks are taken for lost.
+    So must one with `only_land`, which has NaN under the open sea, and takes far less room for that.
     """
     side, times = province.basin.side, MONTH * np.arange(1, months + 1)
     attributes = {}
@@ -61,7 +62,11 @@ def write(province, path, months=0, only_stresses=False, as_formula=False):
         return {name: grid for name, grid in found.items() if months or name != "initial_head"}
 
     def write_chunk(window):
+        active = province.active(window) if only_land else None
         for name, (_, values) in () if as_formula else grids(window).items():
+            if only_land and name != "active":
+                is_used = active if name in ("k", "k_vertical") else active.any(axis=-1, keepdims=values.ndim == 3)
+                values = np.where(is_used, values, np.nan)
             zarr.open_array(path, path=name)[window.within(province.basin.whole)] = values
         pumping = province.stresses(window)[1]
         rows, columns = np.nonzero(pumping)

@@ -20,9 +20,9 @@ that turns out slow hands over."""
 class Cluster:
     """Returns once every worker has joined. It ends with the lab."""
 
-    def __init__(self, lab, worker_options=(), fallible_disks=False):
+    def __init__(self, lab, worker_options=(), fallible_disks=False, s3_endpoints=()):
         self.lab, self.workers, self._worker_options = lab, lab.workers, worker_options
-        self._fallible_disks = fallible_disks
+        self._fallible_disks, self._s3_endpoints = fallible_disks, s3_endpoints
         self.credentials = lab.folder / "credentials"
         self.etcd = Etcd([lab.add_machine(f"etcd{site}", site) for site in range(SITES)], self.credentials)
         seats = [lab.add_machine(f"client{site}", site) for site in range(SITES)]
@@ -44,6 +44,7 @@ class Cluster:
         command = [program("freewheel"), "worker", "--site", f"site{machine.site}", "--machine", machine.name]
         command += ["--listen", f"{machine.address}:{WORKER_PORT}", "--api-listen", f"{machine.address}:{API_PORT}"]
         command += ["--data", machine.data, "--etcd", self.etcd.urls(machine.site), "--credentials", self.credentials]
+        command += ["--s3-endpoint", self._s3_endpoints[machine.site]] if self._s3_endpoints else []
         command += self._worker_options
         machine.start(machine.with_fallible_disk(command) if self._fallible_disks else command)
 

@@ -116,6 +116,16 @@ class State:
         """`inflow` and `outflow` by kind of `boundary`. The workers sum it from what they hold, and need no store."""
         return _budget(self.cluster._run("budget", self.job.id))
 
+    def to_zarr(self, store: str | os.PathLike[str], *, chunk: int | None = None, by_site: bool = False) -> None:
+        """Has the workers write `head` with its coordinates, to a new store that `xarray.open_zarr` reads.
+
+        Args:
+            store: A path or an `s3://` address, as the workers see it, which ends in `.zarr`.
+            chunk: The rows and columns of each chunk. The default is 128.
+            by_site: Whether the sites share no storage, so that each is to write its own chunks to its own.
+        """
+        self.cluster._run("fetch", self.job.id, out=_zarr_name(store), chunk=chunk, by_site=by_site)
+
     def window(self, *, x: Ends = None, y: Ends = None, layer: Ends = None) -> xr.DataArray:
         """The heads of the cells whose centres lie between these ends, which are included. NaN where inactive."""
         spans = {axis: _joined(":", ends) for axis, ends in zip(AXES, (y, x, layer), strict=True) if ends is not None}
@@ -142,6 +152,9 @@ def simulate(
     *,
     name: str | None = None,
     keep: Iterable[int] | None = None,
+    out: str | os.PathLike[str] | None = None,
+    chunk: int | None = None,
+    by_site: bool = False,
     rtol: float | None = None,
     atol: float = 0.0,
     max_error: float | None = None,
@@ -156,6 +169,7 @@ def simulate(
 
     Args:
         keep: The steps whose heads stay stored and are returned, counted from 0, besides the last. The default is all.
+        out, chunk, by_site: A new store to which the workers write those steps along `time`, as for `State.to_zarr`.
     """
     keep = None if keep is None else list(keep)
     lines = _simulate(
@@ -167,6 +181,9 @@ def simulate(
         keep=keep,
         keep_last=keep == [],
         no_budget=True,
+        out=None if out is None else _zarr_name(out),
+        chunk=chunk,
+        by_site=by_site,
         rtol=rtol,
         atol=atol,
         max_error=max_error,
@@ -200,6 +217,12 @@ def night(
     )
     job = cluster.watch(job, progress=progress)
     return State(None, job.certified(), job, cluster)
+
+
+def _zarr_name(store: str | os.PathLike[str]) -> str:
+    if Path(store).suffix != ".zarr":
+        raise BadInput(f"the name of a store for heads must end in .zarr, and {store} does not")
+    return os.fspath(store)
 
 
 def _simulate(

@@ -10,7 +10,10 @@ mod hedge;
 pub mod json;
 mod server;
 
-pub use client::{Access, Afterwards, Client, Cut, Layered, Member, Progress, ReadBy, Reader, Series, Source, Vectors};
+pub use client::{
+    Access, Afterwards, Client, Cut, Destination, Layered, Member, Progress, ReadBy, Reader, Series, Source, TimeSlot,
+    Vectors,
+};
 pub use error::{Error, ErrorKind, Result};
 pub use server::{Server, openapi};
 

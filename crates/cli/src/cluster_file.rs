@@ -32,6 +32,8 @@ pub struct ClusterFile {
 struct Site {
     /// The address of its member of etcd, if it has one.
     etcd: Option<String>,
+    /// The server at which its workers find `s3://` stores.
+    s3_endpoint: Option<String>,
     /// Addresses, by name.
     #[serde(default)]
     machines: BTreeMap<String, String>,
@@ -52,6 +54,7 @@ pub struct Whereabouts {
     /// The addresses of etcd's members, that of its own site first.
     pub etcd: Vec<SocketAddr>,
     pub credentials: PathBuf,
+    pub s3_endpoint: Option<String>,
 }
 
 impl ClusterFile {
@@ -102,6 +105,7 @@ impl ClusterFile {
             api_listen: (ip, port + 1).into(),
             etcd: members.iter().map(|member| member.client).collect(),
             credentials: self.credentials.clone(),
+            s3_endpoint: self.sites[site].s3_endpoint.clone(),
         })
     }
 
@@ -173,6 +177,7 @@ mod tests {
         machines = { far = "203.0.113.2" }
         [sites.west]
         etcd = "203.0.113.3"
+        s3_endpoint = "https://203.0.113.4:9000"
         machines = { here = "127.0.0.1" }
     "#;
 
@@ -188,6 +193,7 @@ mod tests {
             api_listen: at("127.0.0.1:7707"),
             etcd: vec![at("203.0.113.3:2379"), at("203.0.113.1:2379")],
             credentials: "/etc/keys".into(),
+            s3_endpoint: Some("https://203.0.113.4:9000".into()),
         };
         assert_eq!(file.whereabouts(None, 3).unwrap(), expected);
         assert_eq!(file.apis(Some("west")), ["https://127.0.0.1:7701", "https://203.0.113.2:7701"]);

@@ -82,7 +82,26 @@ pub struct Summary {
 
 impl Aquifer {
     pub fn open(path: &str) -> Result<Self> {
-        let store = Store::open(path)?;
+        Self::of(Store::open(path, None)?)
+    }
+
+    /// The store of the model with this origin. If that was sealed, this must be a true copy of it.
+    pub fn reopen(origin: &Origin) -> Result<Self> {
+        let aquifer = Self::of(Self::store_of(origin)?)?;
+        aquifer.check_origin(origin).map(|()| aquifer)
+    }
+
+    /// The same, of which only the coordinates must be as they were.
+    pub fn reopen_grid(origin: &Origin) -> Result<Self> {
+        let aquifer = Some(Self::of(Self::store_of(origin)?)?).filter(|aquifer| aquifer.has_grid_of(origin));
+        aquifer.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))
+    }
+
+    fn store_of(origin: &Origin) -> Result<Store> {
+        Store::open(&origin.store, Some(origin.variables.keys().cloned().collect()))
+    }
+
+    fn of(store: Store) -> Result<Self> {
         check_variables(&store)?;
         ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
         let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
@@ -114,7 +133,7 @@ impl Aquifer {
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
     pub(crate) fn open_stresses(path: &str, origin: &Origin) -> Result<Self> {
-        let store = Store::open(path)?;
+        let store = Store::open(path, None)?;
         check_variables(&store)?;
         if let Some(variable) = store.variables().find(|it| is_stress(&it.name) && it.length("time").is_some()) {
             return Err(invalid!("{} varies along time, but must be that of one night", variable.name));
@@ -149,7 +168,7 @@ impl Aquifer {
         for name in self.store.data() {
             gaps.extend(self.store.require(name)?.gaps(&[])?.next().map(|_| name.to_owned()));
         }
-        let (store, is_sealed) = (self.store.folder.path.to_string_lossy().into(), !self.store.folder.seals.is_empty());
+        let (store, is_sealed) = (self.store.folder.location.name.clone(), !self.store.folder.seals.is_empty());
         let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
         let origin = Origin { store, is_sealed, variables, plan, layers, step: None, after: None };
         let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
@@ -168,7 +187,7 @@ impl Aquifer {
     }
 
     /// Refuses a store that is not the sealed one from which a model's layout was made.
-    pub fn check_origin(&self, origin: &Origin) -> Result<()> {
+    fn check_origin(&self, origin: &Origin) -> Result<()> {
         let (wanted, found) = (&origin.variables, self.hashes());
         let names = BTreeSet::from_iter(wanted.keys().chain(found.keys()));
         match names.into_iter().find(|&name| origin.is_sealed && wanted.get(name) != found.get(name)) {
@@ -184,7 +203,7 @@ impl Aquifer {
     }
 
     /// Whether its coordinates name the same cells as those of the model with this origin.
-    pub fn has_grid_of(&self, origin: &Origin) -> bool {
+    pub(crate) fn has_grid_of(&self, origin: &Origin) -> bool {
         self.plan() == origin.plan && self.layers == origin.layers
     }
 

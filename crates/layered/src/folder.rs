@@ -1,29 +1,33 @@
 //! A store's files as `zarrs` reads them. If the store is sealed, no byte gets through unchecked.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_model::{Hash, Result};
-use zarrs::{
-    filesystem::FilesystemStore,
-    storage::{
-        MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey, WritableStorageTraits,
-        byte_range::ByteRangeIterator, store::MemoryStore,
-    },
+use freewheel_model::{Error, Hash, Result};
+use zarrs::storage::{
+    MaybeBytesIterator, ReadableStorageTraits, StorageError, StoreKey,
+    byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{invalid, seal::Seal};
+use crate::{location::Location, seal::Seal};
 
 pub(crate) struct Folder {
-    pub path: PathBuf,
+    pub location: Location,
+    pub variables: BTreeSet<String>,
     /// By variable. Empty if the store is not sealed.
     pub seals: BTreeMap<String, Seal>,
-    files: FilesystemStore,
 }
 
 impl Folder {
-    pub fn open(path: &str) -> Result<Self> {
-        let files = FilesystemStore::new(path).map_err(|why| invalid!("{why}"))?;
-        Ok(Self { path: path.into(), seals: Seal::of_all(path.as_ref())?, files })
+    /// If the variables are `known` from an earlier opening, the store is not listed, which an object store may do slowly.
+    pub fn open(name: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
+        let location = Location::new(name)?;
+        let is_listed = known.is_none();
+        let variables = known.map_or_else(|| location.top().map(|top| top.folders), Ok)?;
+        let seals = Seal::of_all(&location, &variables)?;
+        if is_listed {
+            Seal::check_variables(&seals, &variables)?;
+        }
+        Ok(Self { location, variables, seals })
     }
 }
 
@@ -33,22 +37,44 @@ impl ReadableStorageTraits for Folder {
         key: &StoreKey,
         ranges: ByteRangeIterator<'a>,
     ) -> Result<MaybeBytesIterator<'a>, StorageError> {
-        let (variable, file) = key.as_str().split_once('/').unwrap_or_default();
-        let Some(seal) = self.seals.get(variable) else { return self.files.get_partial_many(key, ranges) };
-        let whole = self.files.get(key)?;
-        seal.check(variable, file, whole.as_deref().map(Hash::of)).map_err(|why| why.to_string())?;
-        let checked = MemoryStore::new();
-        whole.map_or(Ok(()), |bytes| checked.set(key, bytes))?;
-        let parts = checked.get_partial_many(key, ranges)?.map(Vec::from_iter);
-        Ok(parts.map(|parts| Box::new(parts.into_iter()) as _))
+        let (path, ranges) = (key.as_str(), Vec::from_iter(ranges));
+        let (variable, file) = path.split_once('/').unwrap_or_default();
+        let seal = self.seals.get(variable);
+        let needs_all = seal.is_some() || ranges == [ByteRange::FromStart(0, None)];
+        let whole = if needs_all { self.location.read(path).map_err(failure)? } else { None };
+        if let Some(seal) = seal {
+            seal.check(variable, file, whole.as_deref().map(Hash::of)).map_err(failure)?;
+        }
+        let size = if needs_all { whole.as_ref().map(|whole| whole.len() as u64) } else { self.size_key(key)? };
+        let Some(size) = size else { return Ok(None) };
+        let part = |range: ByteRange| {
+            let (start, end) = match range {
+                ByteRange::FromStart(start, None) => (Some(start), Some(size)),
+                ByteRange::FromStart(start, Some(length)) => (Some(start), start.checked_add(length)),
+                ByteRange::Suffix(length) => (size.checked_sub(length), Some(size)),
+            };
+            let ends = start.zip(end).filter(|&(start, end)| start <= end && end <= size);
+            let (start, end) = ends.ok_or(InvalidByteRangeError::new(range, size))?;
+            match &whole {
+                Some(whole) => Ok(whole.slice(start as usize..end as usize)),
+                None => {
+                    self.location.read_part(path, start..end).map_err(failure)?.ok_or(format!("{path} has gone").into())
+                }
+            }
+        };
+        Ok(Some(Box::new(Vec::from_iter(ranges.into_iter().map(part)).into_iter())))
     }
 
     fn size_key(&self, key: &StoreKey) -> Result<Option<u64>, StorageError> {
-        self.files.size_key(key)
+        self.location.size(key.as_str()).map_err(failure)
     }
 
     /// A hash is of a whole file, so `zarrs` had better ask once for all of it.
     fn supports_get_partial(&self) -> bool {
         self.seals.is_empty()
     }
+}
+
+fn failure(error: Error) -> StorageError {
+    error.to_string().into()
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     invalid,
-    seal::{SEAL_FILE, files_under, hash_of_file, hash_of_variable},
+    seal::{SEAL_FILE, files_of, hash_of_variable},
     store::{Store, wide},
 };
 
@@ -21,13 +21,13 @@ pub struct Inventory(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
 impl Inventory {
     /// One of some parts of the inventory of a copy, from which these tiles will be read.
     pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2]) -> Result<Self> {
-        let (store, mut inventory) = (Store::open(path)?, Self::default());
+        let (store, mut inventory) = (Store::open(path, None)?, Self::default());
         for variable in store.variables() {
-            let (name, folder) = (&variable.name, store.folder.path.join(&variable.name));
+            let (name, location) = (&variable.name, &store.folder.location);
             let seal = store.folder.seals.get(name).map(|seal| seal.hash);
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal)]);
             if seal.is_none() {
-                let mut files = files_under(&folder)?;
+                let mut files = files_of(location, name)?;
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
                     files.extend(variable.chunks(&[])?.map(|it| it.file));
@@ -43,7 +43,7 @@ impl Inventory {
                     u32::from_le_bytes([a, b, c, d]).checked_rem(parts) == Some(part)
                 };
                 for file in files.into_iter().filter(is_mine) {
-                    hashes.insert(file.clone(), hash_of_file(&folder.join(file))?);
+                    hashes.insert(file.clone(), location.hash(&format!("{name}/{file}"))?);
                 }
             }
             inventory.0.insert(name.clone(), hashes);

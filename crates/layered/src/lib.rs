@@ -8,6 +8,8 @@
 //! The water budget comes from there too.
 //!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
+//!
+//! A store lies in a folder or at an object store. So does an [`Export`], to which many processes write the heads.
 
 mod active;
 mod aquifer;
@@ -15,11 +17,13 @@ mod axis;
 mod balance;
 mod budget;
 mod chunks;
+mod export;
 mod folder;
 mod formula;
 mod ground;
 mod intake;
 mod inventory;
+mod location;
 mod seal;
 mod store;
 mod stresses;
@@ -28,8 +32,10 @@ mod window;
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
 pub use budget::Vectors;
+pub use export::{Export, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::Inventory;
+pub use location::{is_at_object_store, use_s3_endpoint};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
 pub use window::{Stored, Window};

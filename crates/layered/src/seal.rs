@@ -5,16 +5,12 @@
 //! folder, where other readers of Zarr do not look. Each also names all the variables, so that the loss of a whole
 //! variable, or of one seal, is noticed too.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs, io,
-    path::Path,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_model::{Error, Hash, Result};
+use freewheel_model::{Hash, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::invalid;
+use crate::{folder::Folder, invalid, location::Location};
 
 pub(crate) const SEAL_FILE: &str = "freewheel-seal.json";
 
@@ -38,36 +34,34 @@ pub struct Sealed {
 }
 
 /// Seals a store as it now is, in place of any earlier seals.
-pub fn seal(store: &Path) -> Result<Sealed> {
-    let variables = variables(store)?;
+pub fn seal(store: &str) -> Result<Sealed> {
+    let location = Location::new(store)?;
+    let variables = location.top()?.folders;
     for variable in &variables {
-        let (folder, mut files) = (store.join(variable), BTreeMap::new());
-        for file in files_under(&folder)? {
-            files.extend(hash_of_file(&folder.join(&file))?.map(|hash| (file, hash)));
+        let mut files = BTreeMap::new();
+        for file in files_of(&location, variable)? {
+            files.extend(location.hash(&format!("{variable}/{file}"))?.map(|hash| (file, hash)));
         }
-        let seal = Seal { variables: variables.clone(), files, hash: Hash::default() };
-        let path = folder.join(SEAL_FILE);
-        fs::write(&path, serde_json::to_vec(&seal).expect("its keys are strings")).map_err(at(&path))?;
+        Seal::write(&location, variable, &variables, files)?;
     }
-    Sealed::of(store, &Seal::of_all(store)?)
+    Sealed::of(&Folder::open(store, None)?)
 }
 
 /// Checks every file of a store against its seals. A load checks only those that it reads.
-pub fn check_seal(store: &Path) -> Result<Sealed> {
-    let seals = Seal::of_all(store)?;
-    for (variable, seal) in &seals {
-        let folder = store.join(variable);
-        for file in &files_under(&folder)? | &seal.files.keys().cloned().collect() {
-            seal.check(variable, &file, hash_of_file(&folder.join(&file))?)?;
+pub fn check_seal(store: &str) -> Result<Sealed> {
+    let folder = Folder::open(store, None)?;
+    for (variable, seal) in &folder.seals {
+        for file in &files_of(&folder.location, variable)? | &seal.files.keys().cloned().collect() {
+            seal.check(variable, &file, folder.location.hash(&format!("{variable}/{file}"))?)?;
         }
     }
-    Sealed::of(store, &seals)
+    Sealed::of(&folder)
 }
 
 impl Sealed {
-    fn of(store: &Path, seals: &BTreeMap<String, Seal>) -> Result<Self> {
+    fn of(Folder { location, seals, .. }: &Folder) -> Result<Self> {
         if seals.is_empty() {
-            return Err(invalid!("{} has no sealed variables", store.display()));
+            return Err(invalid!("{} has no sealed variables", location.name));
         }
         let files = seals.values().map(|seal| seal.files.len()).sum();
         Ok(Self { variables: seals.len(), files, hash: Hash::of_list(seals.values().map(|seal| &seal.hash)) })
@@ -75,19 +69,35 @@ impl Sealed {
 }
 
 impl Seal {
-    /// A seal for every variable, or none at all.
-    pub fn of_all(store: &Path) -> Result<BTreeMap<String, Self>> {
-        let (variables, mut seals) = (variables(store)?, BTreeMap::new());
-        for variable in &variables {
-            let path = store.join(variable).join(SEAL_FILE);
-            if let Some(bytes) = read_if_present(&path)? {
+    pub fn write(
+        location: &Location,
+        variable: &str,
+        variables: &BTreeSet<String>,
+        files: BTreeMap<String, Hash>,
+    ) -> Result<()> {
+        let seal = Self { variables: variables.clone(), files, hash: Hash::default() };
+        location
+            .write(&format!("{variable}/{SEAL_FILE}"), serde_json::to_vec(&seal).expect("its keys are strings"))
+            .map(drop)
+    }
+
+    /// Those that these variables have.
+    pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Self>> {
+        let mut seals = BTreeMap::new();
+        for variable in variables {
+            if let Some(bytes) = location.read(&format!("{variable}/{SEAL_FILE}"))? {
                 let seal: Self = serde_json::from_slice(&bytes)
                     .map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
                 seals.insert(variable.clone(), Self { hash: hash_of_variable(&seal.files), ..seal });
             }
         }
+        Ok(seals)
+    }
+
+    /// A store must have a seal for every variable, or none at all.
+    pub fn check_variables(seals: &BTreeMap<String, Self>, variables: &BTreeSet<String>) -> Result<()> {
         for seal in seals.values() {
-            if let Some(lost) = seal.variables.difference(&variables).next() {
+            if let Some(lost) = seal.variables.difference(variables).next() {
                 return Err(invalid!("the store has lost the variable {lost} since it was sealed; {ADVICE}"));
             } else if let Some(new) =
                 variables.iter().find(|it| !seal.variables.contains(*it) || !seals.contains_key(*it))
@@ -95,7 +105,7 @@ impl Seal {
                 return Err(invalid!("the store is sealed, but its variable {new} is not; {ADVICE}"));
             }
         }
-        Ok(seals)
+        Ok(())
     }
 
     /// `found` is the file's hash, or `None` if it is absent.
@@ -112,45 +122,12 @@ impl Seal {
 
 const ADVICE: &str = "copy the store again or, if the change is meant, run `freewheel seal` on it";
 
-/// The names of a store's folders.
-pub(crate) fn variables(store: &Path) -> Result<BTreeSet<String>> {
-    Ok(entries(store)?.into_iter().filter(|name| store.join(name).is_dir()).collect())
-}
-
 /// The paths of a variable's chunks and descriptions, within its folder.
-pub(crate) fn files_under(folder: &Path) -> Result<BTreeSet<String>> {
-    let mut files = BTreeSet::new();
-    for name in entries(folder)?.into_iter().filter(|name| name != SEAL_FILE) {
-        if folder.join(&name).is_dir() {
-            files.extend(files_under(&folder.join(&name))?.iter().map(|file| format!("{name}/{file}")));
-        } else {
-            files.insert(name);
-        }
-    }
-    Ok(files)
+pub(crate) fn files_of(location: &Location, variable: &str) -> Result<BTreeSet<String>> {
+    Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE).collect())
 }
 
 /// From those of its files, in order of name. It is the same whether or not the variable is sealed.
 pub(crate) fn hash_of_variable<'a>(files: impl IntoIterator<Item = (&'a String, &'a Hash)>) -> Hash {
     Hash::of_list(&Vec::from_iter(files.into_iter().flat_map(|(name, &hash)| [Hash::of(name.as_bytes()), hash])))
-}
-
-pub(crate) fn hash_of_file(path: &Path) -> Result<Option<Hash>> {
-    Ok(read_if_present(path)?.map(|bytes| Hash::of(&bytes)))
-}
-
-fn entries(folder: &Path) -> Result<Vec<String>> {
-    let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().to_string_lossy().into_owned());
-    fs::read_dir(folder).and_then(|entries| entries.map(name).collect()).map_err(at(folder))
-}
-
-fn read_if_present(path: &Path) -> Result<Option<Vec<u8>>> {
-    match fs::read(path) {
-        Err(why) if why.kind() == io::ErrorKind::NotFound => Ok(None),
-        read => read.map(Some).map_err(at(path)),
-    }
-}
-
-fn at(path: &Path) -> impl Fn(io::Error) -> Error {
-    move |cause| Error::Io { path: path.into(), cause }
 }

@@ -1,4 +1,4 @@
-//! A Zarr folder, of version 2 or 3, under xarray's conventions for dimensions, missing values and packing.
+//! A Zarr store, of version 2 or 3, under xarray's conventions for dimensions, missing values and packing.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,7 +15,7 @@ use zarrs::{
     group::Group,
 };
 
-use crate::{chunks::RecentChunks, folder::Folder, formula, invalid, seal};
+use crate::{chunks::RecentChunks, folder::Folder, formula, invalid};
 
 /// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
@@ -51,18 +51,22 @@ pub(crate) struct Field<const N: usize> {
 }
 
 impl Store {
-    pub fn open(path: &str) -> Result<Self> {
+    /// `known` are its variables, if it was opened before.
+    pub fn open(path: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
         let unreadable = |why: &dyn std::fmt::Display| invalid!("cannot read {path} as Zarr: {why}");
         if Path::new(path).is_file() {
             return Err(unreadable(
                 &"it is a file; give NetCDF to `freewheel.layered.solve`, or save it with `to_zarr`",
             ));
         }
-        let folder = Arc::new(Folder::open(path).map_err(|why| unreadable(&why))?);
+        let folder = Arc::new(Folder::open(path, known).map_err(|why| unreadable(&why))?);
+        if folder.variables.is_empty() {
+            return Err(unreadable(&"it has no variables"));
+        }
         let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
-        for name in seal::variables(&folder.path)? {
+        for name in folder.variables.clone() {
             let array = match Array::open(folder.clone(), &format!("/{name}")) {
                 Ok(array) => array,
                 Err(why) => {
@@ -173,8 +177,17 @@ impl Variable {
     /// Those of them that are absent, with no seal to say whether their writer left them out or they were lost.
     pub fn gaps(&self, axes: &[(&str, Range<u64>)]) -> Result<impl Iterator<Item = Chunk> + use<'_>> {
         let folder = self.array.storage();
-        let chunks = folder.seals.is_empty().then(|| self.chunks(axes)).transpose()?;
-        Ok(chunks.into_iter().flatten().filter(move |chunk| !folder.path.join(&self.name).join(&chunk.file).exists()))
+        let (location, is_sealed) = (&folder.location, !folder.seals.is_empty());
+        let mut present = BTreeSet::new();
+        if !is_sealed && axes.is_empty() {
+            present = location.files_under(&self.name)?;
+        } else if !is_sealed {
+            for Chunk { file, .. } in self.chunks(axes)? {
+                present.extend(location.size(&format!("{}/{file}", self.name))?.map(|_| file));
+            }
+        }
+        let chunks = (!is_sealed).then(|| self.chunks(axes)).transpose()?;
+        Ok(chunks.into_iter().flatten().filter(move |chunk| !present.contains(&chunk.file)))
     }
 
     /// The places that a chunk holds along an axis: all of them, if the variable is constant along it.

@@ -29,8 +29,7 @@ impl Stresses {
 
     fn of_step(layout: &Layout, step: u32) -> Result<Aquifer> {
         let origin = layout.origin.as_ref().ok_or_else(|| invalid!("only a model from Zarr has time steps"))?;
-        let store = Aquifer::open(&origin.store)?;
-        store.check_origin(origin)?;
+        let store = Aquifer::reopen(origin)?;
         let rows_of_step = store.rows_of_step();
         let [wanted, own] = [Some(step), origin.step].map(|step| rows_of_step.get(step? as usize));
         if wanted.is_none() || wanted != own || !store.has_grid_of(origin) {

@@ -23,8 +23,7 @@ impl Assembly {
         let past = client.result_to_follow(origin(&layout)?.after, &layout).await?;
         blocking(move || {
             let origin = origin(&layout)?;
-            let aquifer = Aquifer::open(&origin.store)?;
-            aquifer.check_origin(origin)?;
+            let aquifer = Aquifer::reopen(origin)?;
             let step = Forcing::TimeStep(origin.step.unwrap_or(0));
             let past = past.map(|past| Stresses::open(&layout, &step).map(|stresses| (past, stresses))).transpose()?;
             Ok(Arc::new(Self { aquifer, layout, past, loose_pieces: Mutex::default() }))
@@ -75,9 +74,10 @@ pub(super) fn warn_of_islands(layout: &Layout, pieces: LoosePieces) -> Option<St
     ))
 }
 
-pub(super) async fn open(store: &str) -> Result<Aquifer> {
-    let store = store.to_owned();
-    blocking(move || Ok(Aquifer::open(&store)?)).await
+/// The store of a stored model, for its coordinates and its times.
+pub(super) async fn reopen_grid(origin: &Origin) -> Result<Aquifer> {
+    let origin = origin.clone();
+    blocking(move || Ok(Aquifer::reopen_grid(&origin)?)).await
 }
 
 pub(super) fn origin(layout: &Layout) -> Result<&Origin> {

@@ -3,7 +3,7 @@
 use freewheel_model::{Census, Count, Cutting, Layout, Origin};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Call, Client, Layered, ReadBy, assembly::open, copies::quick, failover::MOST_ASKED};
+use super::{Call, Client, Layered, ReadBy, assembly::reopen_grid, copies::quick, failover::MOST_ASKED};
 use crate::{Error, Result, blocking, hedge, json::CountCells};
 
 /// Each window takes a worker a few hundredths of a second, so more at once would only use up the client's sockets.
@@ -15,7 +15,7 @@ impl Client {
         let census = match read_by {
             _ if !summary.has_mask => None,
             ReadBy::Client => {
-                let (aquifer, threads) = (open(&origin.store).await?, cutting.threads);
+                let (aquifer, threads) = (reopen_grid(&origin).await?, cutting.threads);
                 Some(blocking(move || Ok(aquifer.census(threads)?)).await?)
             }
             // The first site is sure to get blocks, and so to have its copy compared with the others'.

@@ -11,7 +11,7 @@ use serde_json::json;
 
 use super::{
     Client, Progress, ReadBy,
-    assembly::{open, origin},
+    assembly::{origin, reopen_grid},
     edited::derived_name,
 };
 use crate::{
@@ -108,7 +108,7 @@ impl Client {
 /// For each step of a transient model as it was first loaded, the first step that has the same rows.
 pub(crate) async fn rows_of_step(layout: &Layout) -> Result<Vec<u32>> {
     let origin = origin(layout)?;
-    let rows_of_step = if origin.step == Some(0) { open(&origin.store).await?.rows_of_step() } else { Vec::new() };
+    let rows_of_step = if origin.step == Some(0) { reopen_grid(origin).await?.rows_of_step() } else { Vec::new() };
     if rows_of_step.is_empty() { Err(Error::invalid("this model has no time steps")) } else { Ok(rows_of_step) }
 }
 

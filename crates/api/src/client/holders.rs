@@ -124,6 +124,12 @@ impl Holders {
         self.ask_in_turn(block, true, call, accept).await
     }
 
+    /// The address of the block's home, as far as is known.
+    pub async fn home(&self, block: BlockId) -> Result<Option<String>> {
+        let places = self.places_near(block, None).await?;
+        Ok(places.iter().find(|place| place.block == block.0).and_then(|place| place.home.clone()))
+    }
+
     async fn ask_in_turn<T: Send + 'static>(
         &self,
         block: BlockId,

@@ -2,11 +2,11 @@
 //!
 //! Where they cannot reach it, the same code runs in the client, which then sends the blocks as it would a matrix's.
 
-use freewheel_layered::Summary;
+use freewheel_layered::{Aquifer, Summary};
 use freewheel_model::Origin;
 
-use super::{Call, Client, assembly::open};
-use crate::{Result, json::Store};
+use super::{Call, Client};
+use crate::{Result, blocking, json::Store};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadBy {
@@ -25,7 +25,7 @@ pub struct Layered {
 impl Layered {
     /// Opens a store that this process can read. So can its workers, if they are threads of it.
     pub async fn here(store: String, read_by: ReadBy) -> Result<Self> {
-        let summary = open(&store).await?.summary()?;
+        let summary = blocking(move || Ok(Aquifer::open(&store)?.summary()?)).await?;
         Ok(Self { origin: summary.origin.clone(), summary, read_by })
     }
 }

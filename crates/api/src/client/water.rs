@@ -5,11 +5,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Call, Client, Progress, Reader,
-    assembly::{open, origin},
+    assembly::{origin, reopen_grid},
     transport::parse,
 };
 use crate::{
-    Error, Result,
+    Result,
     json::{BlockBudget, Heads, Selection},
 };
 
@@ -45,11 +45,7 @@ impl Reader {
 
     /// To be called where the store can be read.
     pub(crate) async fn heads(&self, selection: Selection) -> Result<Heads> {
-        let origin = origin(&self.layout)?;
-        let aquifer = open(&origin.store).await?;
-        if !aquifer.has_grid_of(origin) {
-            return Err(Error::conflict("the model's grid has changed since it was loaded"));
-        }
+        let aquifer = reopen_grid(origin(&self.layout)?).await?;
         let windows = selection.windows(&aquifer)?;
         let span = |range: &std::ops::Range<u32>| Some(Span::Between(range.start.into(), range.end.into()));
         let zone = |[rows, columns, layers]: &[_; 3]| Zone {

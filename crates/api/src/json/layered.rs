@@ -13,7 +13,7 @@ use crate::{Error, Result};
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Store {
-    /// The path of a Zarr folder, as the worker sees it.
+    /// The path or the `s3://` address of a Zarr store, as the worker sees it.
     pub path: String,
 }
 

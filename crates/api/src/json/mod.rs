@@ -2,6 +2,7 @@
 
 mod checkup;
 mod cluster;
+mod export;
 mod inspection;
 mod job;
 mod layered;
@@ -17,6 +18,7 @@ mod transfer;
 
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
+pub(crate) use export::{ExportOrder, ExportPart, GetPieces, Piece, Written};
 pub use freewheel_model::groundwater::Budget;
 pub use inspection::{Dominance, Finding, Inspection};
 pub use job::{Event, Job, JobPage, JobState, Milestone, News};

@@ -48,8 +48,7 @@ async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> R
 async fn census(State(gateway): Worker, Json(CountCells { origin, window }): Json<CountCells>) -> Result<Vec<u8>> {
     let _turn = gateway.makings.acquire().await;
     let count = move || {
-        let aquifer = Aquifer::open(&origin.store)?;
-        aquifer.check_origin(&origin)?;
+        let aquifer = Aquifer::reopen(&origin)?;
         postcard::to_stdvec(&aquifer.count(&window)?).map_err(Error::invalid)
     };
     blocking(count).await.map_err(|error| gateway.locate(error))

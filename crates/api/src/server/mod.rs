@@ -2,6 +2,7 @@
 
 mod blocks;
 mod cluster;
+mod exports;
 mod feeder;
 mod gateway;
 mod guard;
@@ -60,6 +61,7 @@ fn routes() -> Routes {
         uploads::routes(),
         makings::routes(),
         layered::routes(),
+        exports::routes(),
     ];
     parts.into_iter().fold(Routes::with_openapi(<Description as utoipa::OpenApi>::openapi()), Routes::merge)
 }

@@ -6,6 +6,7 @@ use freewheel_api::{ErrorKind, Reader, json::Which};
 use freewheel_model::{VectorWriter, Zone};
 use serde_json::json;
 
+use super::options::ZarrOutput;
 use crate::{
     connection::Connection,
     display::{self, Output, Steps, count},
@@ -39,6 +40,7 @@ impl Choice {
 #[command(after_help = "\
 Examples:
   freewheel fetch 17 --out heads.npy
+  freewheel fetch 17 --out s3://results/heads.zarr   The workers write it, with coordinates
   freewheel fetch 17 --range 1000:1008          Prints rows 1000 to 1007
   freewheel fetch 17 --zone row=0:100,column=50:90,layer=3 --out window.npy
   freewheel fetch 18 --uncertified --out best.npy
@@ -56,9 +58,11 @@ pub struct Fetch {
     /// Only the cells in this window, or this one cell, such as row=0:100,column=7,layer=3. May be repeated
     #[arg(long, conflicts_with = "range")]
     zone: Vec<Zone>,
-    /// Where to write the values [default: print them]
+    /// Where to write the values: a file, or a store NAME.zarr that the workers write [default: print them]
     #[arg(long, value_name = "X.NPY")]
     out: Option<PathBuf>,
+    #[command(flatten)]
+    zarr: ZarrOutput,
     #[command(flatten)]
     connection: Connection,
 }
@@ -74,6 +78,10 @@ impl Fetch {
     const MOST_PRINTED: u64 = 1_000_000;
 
     pub async fn run(self, output: Output) -> Result {
+        let destination = self.zarr.destination(self.out.as_deref())?;
+        if destination.is_some() && (self.witness || self.range.is_some() || !self.zone.is_empty()) {
+            return Err(Failure::bad_input("a Zarr store gets all of a job's heads: no --range, --zone or --witness"));
+        }
         let reader = self.choice.reader(self.witness, &self.connection).await?;
         let (start, end) = self.range.unwrap_or_default();
         let range = start..end.unwrap_or(reader.layout().unknowns);
@@ -90,10 +98,16 @@ impl Fetch {
         }
         match self.out {
             Some(path) => {
-                let file = VectorWriter::create(&path, length)?;
-                match chosen {
-                    Some(values) => file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?,
-                    None => reader.save(range, file, &Steps::new("fetching").progress()).await?,
+                match (destination, chosen) {
+                    (Some(store), _) => reader.export(&store, None, &Steps::new("writing").progress()).await?,
+                    (None, Some(values)) => {
+                        let file = VectorWriter::create(&path, length)?;
+                        file.write(&Vec::from_iter(0..length), &values).and_then(|()| file.finish())?;
+                    }
+                    (None, None) => {
+                        let file = VectorWriter::create(&path, length)?;
+                        reader.save(range, file, &Steps::new("fetching").progress()).await?;
+                    }
                 }
                 fetched["out"] = path.to_string_lossy().into();
                 output.result(&fetched, || {

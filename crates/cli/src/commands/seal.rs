@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use freewheel_layered::{check_seal, seal};
 
-use super::blocking;
+use super::{blocking, options::store_path};
 use crate::{
     display::{self, Output, many},
     exit::{Exit, Result},
@@ -19,7 +19,7 @@ Examples:
 
 A seal vouches for the store as it is now. Seal it again after any change that you mean.")]
 pub struct Seal {
-    /// The Zarr folder
+    /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,
     /// Write nothing, but check every file against the seal
     #[arg(long)]
@@ -28,7 +28,7 @@ pub struct Seal {
 
 impl Seal {
     pub async fn run(self, output: Output) -> Result {
-        let (store, check) = (self.store.clone(), self.check);
+        let (store, check) = (store_path(&self.store)?, self.check);
         let sealed = blocking(move || Ok(if check { check_seal(&store) } else { seal(&store) }?)).await?;
         output.result(&sealed, || {
             let (files, variables) = (many(sealed.files as u64, "file"), many(sealed.variables as u64, "variable"));

@@ -3,13 +3,14 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, Layered, Progress, ReadBy, Source,
+    Client, Cut, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use serde::Serialize;
+use serde_json::json;
 
 use super::{
-    options::{JobOptions, Keeping, open_layered, usual_name},
+    options::{JobOptions, Keeping, ZarrOutput, open_layered, usual_name},
     solve::embedded,
 };
 use crate::{
@@ -25,14 +26,16 @@ Examples:
   freewheel simulate /data/valley.zarr              The workers read it, each its own windows
   freewheel simulate valley.zarr --send             They cannot reach it, so it is sent from here
   freewheel simulate valley.zarr --here --out heads/
+  freewheel simulate s3://models/valley.zarr --out s3://results/heads.zarr
   freewheel simulate /data/years.zarr --detach --keep-every 12
 
 docs/python.md lists the variables. --out writes 0.npy, 1.npy and so on, by y, then x, then layer.
+If it ends in .zarr, the workers write one store there, which xarray opens once the last step is in it.
 A cluster takes the time steps by itself, so Ctrl-C stops only the following. See `freewheel simulations`.
 Run again, it follows again, or goes on where it stopped: --discard spares the last step.
 The exit status is 0 if every step is certified and 3 if not.")]
 pub struct Simulate {
-    /// The Zarr folder
+    /// The Zarr folder, or s3://BUCKET/PREFIX
     store: PathBuf,
     /// Solve on this machine, with no service
     #[arg(long)]
@@ -63,6 +66,8 @@ pub struct Simulate {
     #[command(flatten)]
     keeping: Keeping,
     #[command(flatten)]
+    zarr: ZarrOutput,
+    #[command(flatten)]
     connection: Connection,
 }
 
@@ -81,7 +86,12 @@ impl Simulate {
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a layered model takes no --x0"));
         }
-        self.keeping.create_folder()?;
+        let destination = self.zarr.destination(self.keeping.out.as_deref())?;
+        match destination {
+            Some(_) if self.send => return Err(Failure::bad_input("with --send the workers cannot write Zarr")),
+            Some(_) => {}
+            None => self.keeping.create_folder()?,
+        }
         let usual = self.job.submission(&self.name.clone().unwrap_or_else(|| usual_name(&self.store)))?;
         let cluster = (!self.here).then(|| self.connection.client()).transpose()?;
         let model = match self.send {
@@ -118,7 +128,14 @@ impl Simulate {
                 if !self.no_budget {
                     state.budget = Some(reader.budget(&Progress::default()).await?);
                 }
-                state.out = self.keeping.save(&step.to_string(), &reader).await?;
+                state.out = match &destination {
+                    Some(store) => {
+                        let slot = time_slot(&client, &plan, times, step).await?;
+                        reader.export(store, slot, &Progress::default()).await?;
+                        Some(store.store.clone().into())
+                    }
+                    None => self.keeping.save(&step.to_string(), &reader).await?,
+                };
             }
             exit = Exit::after(job);
             let name = time.map_or("steady state".into(), |time| format!("time {time}"));
@@ -134,6 +151,17 @@ impl Simulate {
         client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, hear).await?;
         Ok(exit)
     }
+}
+
+/// Where a step comes among those that are kept, unless the model is steady.
+async fn time_slot(client: &Client, plan: &Plan, times: &[f64], step: usize) -> Result<Option<TimeSlot>> {
+    if times.is_empty() {
+        return Ok(None);
+    }
+    let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
+    let simulation = json!([client.model(&plan.each.model).await?.id, plan]);
+    let index = kept.clone().take_while(|&earlier| earlier < step).count();
+    Ok(Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index }))
 }
 
 /// List the transient models that the cluster is solving, or has solved

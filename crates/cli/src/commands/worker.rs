@@ -61,6 +61,9 @@ pub struct Worker {
     /// How long to spend on handing over after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     drain_limit: Duration,
+    /// The server behind this site's s3:// stores [default: the site's in the cluster file, or $AWS_ENDPOINT_URL]
+    #[arg(long, value_name = "URL")]
+    s3_endpoint: Option<String>,
     /// How to write logs, which go to standard error
     #[arg(long, value_name = "FORMAT", default_value = "text")]
     log_format: logs::Format,
@@ -122,13 +125,18 @@ impl Worker {
             api_listen: *api_listen,
             etcd: etcd.clone(),
             credentials: credentials.clone(),
+            s3_endpoint: None,
         })
     }
 
     pub async fn run(self, output: Output) -> Result {
         let mut terminate = signal(SignalKind::terminate()).trying_to("listen for SIGTERM")?;
         logs::start(self.log_format, LevelFilter::INFO);
-        let Whereabouts { site, machine, data, listen, api_listen, etcd, credentials } = self.whereabouts()?;
+        let Whereabouts { site, machine, data, listen, api_listen, etcd, credentials, s3_endpoint } =
+            self.whereabouts()?;
+        if let Some(url) = self.s3_endpoint.clone().or(s3_endpoint) {
+            freewheel_layered::use_s3_endpoint(url);
+        }
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
         let credentials = Credentials::load(&credentials)?;
 

@@ -116,8 +116,11 @@ pub async fn open_layered(store: &Path, cluster: Option<&Client>) -> Result<Laye
     Ok(model)
 }
 
-/// The absolute path that the workers will be told. The folder need not exist on this machine.
+/// The absolute path or the address that the workers will be told. The folder need not exist on this machine.
 pub fn store_path(store: &Path) -> Result<String> {
+    if let Some(address) = store.to_str().filter(|name| freewheel_layered::is_at_object_store(name)) {
+        return Ok(address.into());
+    }
     let path = std::path::absolute(store).ok().and_then(|path| path.into_os_string().into_string().ok());
     path.ok_or_else(|| Failure::bad_input(format!("the workers cannot be told the path {}", store.display())))
 }

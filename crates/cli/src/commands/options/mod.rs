@@ -3,7 +3,9 @@
 mod input;
 mod job;
 mod keeping;
+mod zarr_output;
 
 pub use input::*;
 pub use job::JobOptions;
 pub use keeping::Keeping;
+pub use zarr_output::ZarrOutput;

@@ -1,0 +1,201 @@
+//! Having the workers write a grid's heads as Zarr. The client only says who writes what, and gets back hashes.
+//!
+//! Each chunk goes to the site that has most of its cells, and there to the home of the block that has most. So all that
+//! crosses between sites is the lesser part of each chunk that lies on a border between them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_layered::{Export, Record, Writer};
+use freewheel_model::{BlockId, Hash, Layout, Slab, Tile};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use serde_json::{Map, Value, json};
+
+use super::{Call, Progress, Reader, transport::parse};
+use crate::{
+    Error, Result, blocking,
+    json::{ExportOrder, ExportPart, GetPieces, Piece, Written},
+};
+
+/// No bulk passes through the client, so only its sockets limit this.
+const ORDERS_AT_ONCE: usize = 256;
+/// Keeps an order's answer well within the time that a call may take, and a worker's death from undoing much.
+const GROUPS_PER_ORDER: usize = 32;
+/// While one group is being compressed, another is read and a third written.
+const GROUPS_AT_ONCE: usize = 3;
+
+/// Where and how heads are to be written.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    /// A path or an `s3://` address, as the workers see it.
+    pub store: String,
+    /// The rows and columns of a chunk.
+    pub chunk: u32,
+    /// Whether each site has a place of its own by that name, which is to get only its own chunks.
+    pub is_by_site: bool,
+}
+
+/// One result's place in a store of several.
+#[derive(Clone, Debug)]
+pub struct TimeSlot {
+    /// What tells this simulation from any other. It is the same when the simulation is taken up again.
+    pub simulation: Value,
+    pub times: Vec<f64>,
+    pub index: usize,
+}
+
+impl Reader {
+    /// Writes this vector as a store of its own, or as one time of a store, which is finished with its last.
+    pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
+        let is_tiled = self.layout.block_ids().all(|block| self.layout.tile(block).is_some());
+        let grid = self.layout.grid.filter(|_| is_tiled);
+        let grid = grid.ok_or(Error::invalid("only the heads of a layered grid can be written as Zarr"))?;
+        let (identity, times, state) = match slot {
+            Some(TimeSlot { simulation, times, index }) => (simulation, Some(times), index),
+            None => (json!([self.job.id, self.hash()]), None, 0),
+        };
+        let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
+        let export = Export { store: to.store.clone(), token, grid, chunk: to.chunk, times, is_by_site: to.is_by_site };
+
+        self.order_at_each_place(&export, || ExportPart::Begin).await?;
+        let Written { chunks, cells } = self.order_chunks(&export, state, progress).await?;
+        if cells != self.layout.active() {
+            return Err(Error::conflict("the model's blocks do not cover its active cells exactly once"));
+        }
+        let record = Record { attributes: self.provenance(), chunks };
+        self.order_at_each_place(&export, || ExportPart::Record { state, record: record.clone() }).await
+    }
+
+    /// One after another, since the places of the sites may be the same after all.
+    async fn order_at_each_place(&self, export: &Export, part: impl Fn() -> ExportPart) -> Result<()> {
+        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
+        for block in Vec::from_iter(firsts.take(if export.is_by_site { usize::MAX } else { 1 })) {
+            self.order(block, export, part()).await?;
+        }
+        Ok(())
+    }
+
+    async fn order_chunks(&self, export: &Export, state: usize, progress: &Progress) -> Result<Written> {
+        let mut by_home = BTreeMap::<_, Vec<_>>::new();
+        for (block, chunks) in chunks_by_block(&self.layout, export) {
+            by_home
+                .entry((self.layout.site_of(block), self.rows.home(block).await?))
+                .or_default()
+                .push((block, chunks));
+        }
+        // Every home's first order comes before any home's second.
+        let mut batches =
+            Vec::from_iter(by_home.values().flat_map(|groups| groups.chunks(GROUPS_PER_ORDER).enumerate()));
+        batches.sort_by_key(|&(turn, _)| turn);
+        let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
+            let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
+            let part = ExportPart::Chunks { job: self.job.id, snapshot: self.snapshot(), state, groups };
+            self.order(batch[0].0, export, part)
+        };
+        let orders = Vec::from_iter(batches.iter().map(order));
+        let (mut orders, mut written, mut done) =
+            (stream::iter(orders).buffer_unordered(ORDERS_AT_ONCE), Written::default(), 0);
+        while let Some(part) = orders.try_next().await? {
+            written.merge(part);
+            done += 1;
+            progress.0(done, batches.len());
+        }
+        Ok(written)
+    }
+
+    /// Any worker at the block's site could do it, so if the block's home fails another of its holders is asked.
+    async fn order(&self, block: BlockId, export: &Export, part: ExportPart) -> Result<Written> {
+        let call = Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.job.model, part });
+        let settled = |bytes: bytes::Bytes| {
+            let outcome = parse::<Result<Written>>(&bytes).flatten();
+            Some(outcome).filter(|outcome| !outcome.as_ref().is_err_and(Error::is_passing))
+        };
+        self.rows.ask_home_first(block, &call.slow(), settled).await?
+    }
+
+    /// The job and its certificate, as attributes.
+    fn provenance(&self) -> Map<String, Value> {
+        let job = &self.job;
+        let mut attributes = json!({
+            "job": job.id, "model": job.model, "snapshot": self.snapshot(), "vector_hash": self.hash(),
+            // A number, since NetCDF has no booleans among its attributes.
+            "certified": u8::from(self.certified),
+        });
+        if let Some(report) = job.report.filter(|_| self.certified).map(|report| json!(report)) {
+            for name in
+                ["absolute_residual", "relative_residual", "rounding_bound", "error_bound", "matrix_hash", "rhs_hash"]
+            {
+                attributes[name] = report[name].clone();
+            }
+        }
+        attributes
+            .as_object()
+            .into_iter()
+            .flatten()
+            .filter(|(_, it)| !it.is_null())
+            .map(|(name, it)| (name.clone(), it.clone()))
+            .collect()
+    }
+
+    /// To be called at the worker that was given these chunks.
+    pub(crate) async fn write_chunks(&self, writer: Writer, state: usize, groups: Vec<Vec<Tile>>) -> Result<Written> {
+        let writer = Arc::new(writer);
+        let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), state, group)));
+        let (mut groups, mut written) = (stream::iter(groups).buffer_unordered(GROUPS_AT_ONCE), Written::default());
+        while let Some(part) = groups.try_next().await? {
+            written.merge(part);
+        }
+        Ok(written)
+    }
+
+    async fn write_group(&self, writer: Arc<Writer>, state: usize, chunks: Vec<Tile>) -> Result<Written> {
+        let meets = |&block: &BlockId| {
+            self.layout.tile(block).is_some_and(|(_, tile)| chunks.iter().any(|it| it.intersection(tile).area() > 0))
+        };
+        let pieces = Vec::from_iter(self.layout.block_ids().filter(meets).map(|block| self.pieces(block, &chunks)));
+        let pieces = try_join_all(pieces).await?;
+        blocking(move || {
+            let mut written = Written::default();
+            for (at, chunk) in chunks.iter().enumerate() {
+                let cells = pieces.iter().flat_map(|of_block| of_block[at].0.iter().zip(&*of_block[at].1));
+                written.cells += pieces.iter().map(|of_block| of_block[at].0.len() as u64).sum::<u64>();
+                written.chunks.extend(writer.write_chunk(state, chunk, cells.map(|(&id, &head)| (id, head)))?);
+            }
+            Ok(written)
+        })
+        .await
+    }
+
+    /// A tile's unknowns and values in each window. They are picked out where it lies, so only they travel.
+    async fn pieces(&self, block: BlockId, windows: &[Tile]) -> Result<Vec<(Slab<u64>, Slab<f64>)>> {
+        let [rows, values] = [&self.rows, &self.values].map(|it| it.pinned().blob(block));
+        let (grid, _) = self.layout.tile(block).expect("only a tile meets a window");
+        let call = Call::post("/v1/pieces", &GetPieces { grid, rows, values, windows: windows.into() }).slow();
+        let (wanted, unknowns) = (windows.len(), self.layout.unknowns);
+        let accept = move |bytes: bytes::Bytes| {
+            let pieces = postcard::from_bytes::<Vec<Piece>>(&bytes).ok().filter(|pieces| pieces.len() == wanted)?;
+            let open = |Piece(runs, values)| runs.ids(unknowns).zip(Slab::from_bytes(values));
+            pieces.into_iter().map(|piece| open(piece).filter(|(ids, values)| ids.len() == values.len())).collect()
+        };
+        self.rows.ask_home_first(block, &call, accept).await
+    }
+}
+
+/// Gives each chunk that meets a tile to one block. A tile's active cells are taken to be spread evenly over it.
+fn chunks_by_block(layout: &Layout, export: &Export) -> BTreeMap<BlockId, Vec<Tile>> {
+    let mut shares = BTreeMap::<_, (Tile, Vec<_>)>::new();
+    for (block, (_, tile)) in layout.block_ids().filter_map(|block| Some((block, layout.tile(block)?))) {
+        for chunk in export.chunks_of(tile) {
+            let cells = chunk.intersection(tile).area() * u64::from(layout.block(block).rows) / tile.area();
+            let place = (chunk.rows.start, chunk.columns.start);
+            shares.entry(place).or_insert((chunk, Vec::new())).1.push((block, cells));
+        }
+    }
+    let mut chunks = BTreeMap::<_, Vec<_>>::new();
+    for (chunk, shares) in shares.into_values() {
+        let at_site =
+            |site| shares.iter().filter(|(it, _)| layout.site_of(*it) == site).map(|(_, cells)| cells).sum::<u64>();
+        let chosen = shares.iter().max_by_key(|&&(block, cells)| (at_site(layout.site_of(block)), cells));
+        chunks.entry(chosen.expect("some tile met it").0).or_default().push(chunk);
+    }
+    chunks
+}

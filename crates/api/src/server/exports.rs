@@ -1,0 +1,82 @@
+//! The routes by which workers write heads as Zarr, and give each other the pieces of chunks.
+
+use std::{convert::Infallible, sync::Arc, time::Duration};
+
+use axum::{Extension, Json, body::Body, extract::State};
+use freewheel_model::{Slab, Tile};
+use freewheel_protocol::ModelId;
+use futures::{FutureExt, TryFutureExt};
+use tokio::time::timeout;
+use utoipa_axum::routes;
+
+use super::{Gateway, Routes, Worker, blocks::row_ids};
+use crate::{
+    Client, Error, Result, blocking,
+    json::{ExportOrder, ExportPart, Extent, GetPieces, Piece, Runs, Which, Written},
+};
+
+/// After this long a worker's way to the store is taken to hang, and the client turns to another.
+const WRITING_LIMIT: Duration = Duration::from_secs(120);
+
+pub(super) fn routes() -> Routes {
+    Routes::new().routes(routes!(export)).routes(routes!(pieces))
+}
+
+/// Does one part of writing heads as Zarr. The bodies are private to a release of Freewheel.
+#[utoipa::path(post, path = "/v1/exports", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Json(order): Json<ExportOrder>) -> Body {
+    // A client asks a second worker if the first is slow to begin its answer, and a chunk should have one writer. So the
+    // answer begins at once, and its body says how the work went.
+    let outcome = async move {
+        let outcome = timeout(WRITING_LIMIT, carry_out(&gateway, client, order)).await;
+        outcome.unwrap_or(Err(Error::unavailable("writing takes too long"))).map_err(|error| gateway.locate(error))
+    };
+    Body::from_stream(outcome.map(|outcome| Ok::<_, Infallible>(serde_json::json!(outcome).to_string())).into_stream())
+}
+
+async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
+    let ExportOrder { export, model, part } = order;
+    let layout = gateway.layout(ModelId(model)).await?;
+    if layout.grid != Some(export.grid) || export.chunk == 0 {
+        return Err(Error::invalid("the export does not fit the model's grid"));
+    }
+    match part {
+        ExportPart::Begin => blocking(move || Ok(export.begin(&layout)?)).await?,
+        ExportPart::Record { state, record } => blocking(move || Ok(export.record(&layout, state, &record)?)).await?,
+        ExportPart::Chunks { job, snapshot, state, groups } => {
+            let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() });
+            let (reader, writer) = tokio::try_join!(reader, blocking(move || Ok(export.writer()?)))?;
+            let _turn = gateway.windows.acquire().await;
+            return reader.write_chunks(writer, state, groups).await;
+        }
+    }
+    Ok(Written::default())
+}
+
+/// A tile's values in some windows. The bodies are private to a release of Freewheel.
+#[utoipa::path(post, path = "/v1/pieces", tag = "transfer",
+    request_body(content = Object, content_type = "application/json"),
+    responses((status = 200, content_type = "application/octet-stream", body = String)))]
+async fn pieces(State(gateway): Worker, Json(get): Json<GetPieces>) -> Result<Vec<u8>> {
+    let _turn = gateway.turns.acquire().await;
+    let values = gateway.blob(get.values).map_ok(Slab::<f64>::from_bytes);
+    let (ids, values) = tokio::try_join!(row_ids(&gateway, get.rows, Extent::Own), values)?;
+    let values = values.filter(|values| values.len() == ids.len());
+    let values = values.ok_or(Error::invalid("the vector does not fit the rows"))?;
+    blocking(move || {
+        // A block's own rows are in order, so each row of the grid is one stretch of them.
+        let position = |row, column| ids.partition_point(|&id| id < get.grid.top(row, column));
+        let piece = |window: &Tile| {
+            let Tile { rows, columns } = window.intersection(&get.grid.whole());
+            let lines = rows
+                .filter(|_| !columns.is_empty())
+                .map(|row| position(row, columns.start)..position(row, columns.end));
+            let (ids, values): (Vec<_>, Vec<_>) = lines.flatten().map(|at| (ids[at], values[at])).unzip();
+            Piece(Runs::of(&ids), Slab::from(values).bytes().clone())
+        };
+        postcard::to_stdvec(&Vec::from_iter(get.windows.iter().map(piece))).map_err(Error::invalid)
+    })
+    .await
+}

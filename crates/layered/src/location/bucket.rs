@@ -1,0 +1,153 @@
+//! A store at a server that speaks S3's protocol.
+//!
+//! The server's address, the region and the credentials are those of the usual `AWS_` environment variables of this process.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::{Arc, LazyLock, Mutex, OnceLock, mpsc},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use freewheel_model::Result;
+use futures::TryStreamExt;
+use object_store::{
+    BackoffConfig, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
+    path::Path,
+};
+use tokio::runtime::{Builder, Handle};
+
+use super::{Files, Listing, if_present};
+use crate::invalid;
+
+/// How long a request is repeated while the server fails or cannot be reached. That outlasts a restart, and a try
+/// that hangs until it is given up after 30 seconds.
+const PATIENCE: Duration = Duration::from_secs(60);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+
+static ENDPOINT: OnceLock<String> = OnceLock::new();
+
+/// Names this process's server, in place of `AWS_ENDPOINT_URL`. To be called once, before any store is opened.
+pub fn use_s3_endpoint(url: String) {
+    ENDPOINT.get_or_init(|| url);
+}
+
+pub(super) struct Bucket {
+    client: Arc<AmazonS3>,
+    prefix: Path,
+}
+
+impl Bucket {
+    /// `place` is `BUCKET/PREFIX`.
+    pub fn new(place: &str) -> Result<Self> {
+        // A store is opened for each batch of blocks, so the connections and any temporary credentials outlive it.
+        static CLIENTS: Mutex<BTreeMap<String, Arc<AmazonS3>>> = Mutex::new(BTreeMap::new());
+        let (bucket, prefix) = place.split_once('/').unwrap_or((place, ""));
+        if bucket.is_empty() || place.contains(['@', '?']) {
+            return Err(invalid!("write a store as s3://BUCKET/PREFIX; credentials go in each worker's environment"));
+        }
+        let prefix = Path::parse(prefix).map_err(|why| invalid!("{why}"))?;
+        let mut clients = CLIENTS.lock().expect("no holder panics");
+        let client = clients.get(bucket).cloned().map_or_else(|| connect(bucket).map(Arc::new), Ok)?;
+        clients.insert(bucket.into(), client.clone());
+        Ok(Self { client, prefix })
+    }
+
+    /// Waits for a request about one path. It runs on a thread of its own, so that any other may wait.
+    fn ask<T: Send + 'static, F>(&self, file: &str, request: impl FnOnce(Arc<AmazonS3>, Path) -> F) -> io::Result<T>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        static RUNTIME: LazyLock<Handle> = LazyLock::new(|| {
+            let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime can be made");
+            let (handle, thread) = (runtime.handle().clone(), std::thread::Builder::new().name("s3".into()));
+            thread.spawn(move || runtime.block_on(std::future::pending::<()>())).expect("a thread can be made");
+            handle
+        });
+        let path = Path::parse(format!("{}/{file}", self.prefix)).map_err(io::Error::other)?;
+        let (request, (sender, answer)) = (request(self.client.clone(), path), mpsc::channel());
+        RUNTIME.spawn(async move { sender.send(request.await).ok() });
+        answer.recv().map_err(io::Error::other)?.map_err(without_secrets)
+    }
+}
+
+fn connect(bucket: &str) -> Result<AmazonS3> {
+    // It fails only if there is a provider already. The cluster's own connections name theirs, and do not use this.
+    #[allow(deprecated, reason = "ring has no post-quantum key exchange, but it builds with a C compiler alone")]
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let backoff = BackoffConfig { max_backoff: LONGEST_PAUSE, ..BackoffConfig::default() };
+    let retry = RetryConfig { backoff, max_retries: usize::MAX, retry_timeout: PATIENCE };
+    // Not every server can delete in bulk, and only a few files are ever deleted.
+    let mut builder =
+        AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).with_disable_bulk_delete(true);
+    let of_environment = || builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
+    if let Some(url) =
+        ENDPOINT.get().cloned().or_else(|| std::env::var("AWS_ENDPOINT_URL_S3").ok()).or_else(of_environment)
+    {
+        if url.contains('@') || !["http://", "https://"].iter().any(|scheme| url.starts_with(scheme)) {
+            return Err(invalid!("the object store's endpoint must be like https://HOST:PORT, with no credentials"));
+        }
+        builder = builder.with_allow_http(url.starts_with("http://")).with_config(AmazonS3ConfigKey::S3Endpoint, url);
+    }
+    builder.build().map_err(|why| invalid!("cannot use the bucket {bucket}: {}", without_secrets(why)))
+}
+
+/// Errors reach clients, logs and the catalog. A server's refusal may quote the key and the session's token that it was
+/// sent, so of the XML in which it does so only the code is kept.
+fn without_secrets(error: object_store::Error) -> io::Error {
+    let text = error.to_string();
+    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map_or("", |(code, _)| code);
+    let is_absent = matches!(error, object_store::Error::NotFound { .. }) && code != "NoSuchBucket";
+    let kind = if is_absent { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+    io::Error::new(kind, format!("{}{code}", text.split('<').next().unwrap_or_default()))
+}
+
+impl Files for Bucket {
+    fn read(&self, file: &str, part: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
+        let options = GetOptions { range: part.map(Into::into), ..GetOptions::default() };
+        if_present(self.ask(file, async |client, path| client.get_opts(&path, options).await?.bytes().await))
+    }
+
+    fn size(&self, file: &str) -> io::Result<Option<u64>> {
+        if_present(self.ask(file, async |client, path| Ok(client.head(&path).await?.size)))
+    }
+
+    fn write(&self, file: &str, bytes: Bytes) -> io::Result<()> {
+        self.ask(file, async |client, path| client.put(&path, bytes.into()).await.map(drop))
+    }
+
+    fn remove(&self, file: &str) -> io::Result<()> {
+        if_present(self.ask(file, async |client, path| client.delete(&path).await)).map(drop)
+    }
+
+    fn top(&self) -> io::Result<Listing> {
+        let found = self.ask("", async |client, path| client.list_with_delimiter(Some(&path)).await)?;
+        let name = |path: &Path| path.filename().map(str::to_owned);
+        let folders = found.common_prefixes.iter().filter_map(name).collect();
+        let files = found.objects.iter().filter(|it| it.location != self.prefix).filter_map(|it| name(&it.location));
+        Ok(Listing { folders, files: files.collect() })
+    }
+
+    fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>> {
+        self.ask(folder, async |client, folder| {
+            let within = |path: Path| Some(path.as_ref().strip_prefix(folder.as_ref())?.strip_prefix('/')?.to_owned());
+            let found: Vec<_> = client.list(Some(&folder)).map_ok(|it| it.location).try_collect().await?;
+            Ok(found.into_iter().filter_map(within).collect())
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_refusal_keeps_its_code_and_loses_the_token_that_it_quotes() {
+        let answer = "400 Bad Request: <?xml?><Error><Code>ExpiredToken</Code><Token-0>FQoGZX</Token-0></Error>";
+        let error = without_secrets(object_store::Error::Generic { store: "S3", source: answer.into() });
+        assert_eq!(error.to_string(), "Generic S3 error: 400 Bad Request: ExpiredToken");
+    }
+}
