@@ -196,7 +196,8 @@ class Province:
 
     def squared_norms(self, heads, window=None, held=None, month=None, before=None):
         """Of the cells' imbalances, and of their outer flows: when steady, or in a month that starts from the heads `before`."""
-        heads = heads.reshape(-1, self.basin.side, LAYERS)
+        held = held or self.basin.whole
+        heads = heads.reshape(len(held.rows), len(held.columns), LAYERS)
 
         def squares(strip):
             return [np.square(gain).sum() for gain in reversed(self.gains(heads, strip, month, before, held))]

@@ -50,7 +50,7 @@ def test_a_province_by_formula_balances_by_the_check_that_has_its_own(fleet, tmp
         return ["--physics", physics, "--night", number, "--store", store]
 
     def total(job, flags):
-        parts = [fleet("check", job, *flags, "--part", f"{part}/2", me=MACHINES[5 * part]) for part in range(2)]
+        parts = [fleet("check", job, *flags, "--square", 40, me=machine) for machine in MACHINES]
         return json.loads(fleet("total", given="".join(parts)))["relative_residual"]
 
     first, second = night(0), night(1)
