@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
-"""Writes the province as the input of MODFLOW 6, with the solver settings that suited MODFLOW best of those tried.
+"""Writes the province as the input of MODFLOW 6.
 
-    province_modflow.py FOLDER --side 490 [--seed 1] [--physics table]
+    province_modflow.py FOLDER --side 500 [--seed 1] [--physics table]
 
-At side 490 it has a million active cells. `bench/modflow` then compares the routes on it.
+At side 500 it has 1.17 million active cells. `bench/modflow` then compares the routes on it.
 """
 
 import argparse

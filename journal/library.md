@@ -29,10 +29,11 @@ solves will follow. So the object keeps an account, and factorises once that wou
 | 100 right-hand sides on that Poisson matrix | Ours | PyAMG 5 (Ruge-Stüben under CG), in the same minute |
 | --- | --- | --- |
 | `faer`'s own substitution, and multigrid for the first 11 solves | 4.1 s | 9.3 s |
-| Our substitution, and multigrid for the first 4 | 3.3 s | 9.4 and 11.3 s |
+| Our substitution, and multigrid for the first 4 | 2.6 to 3.3 s | 7.8 to 13.4 s |
 
 `faer`'s substitution makes a matrix product for each supernode, most of which have a few columns. Ours is 40 lines. What remains is reading the factor from memory twice a solve, and a tenth for the certificate.
-Less padding in the supernodes made no difference that this machine could show.
+Less padding in the supernodes made no difference that this machine could show. A factor with no supernodes at all took 2.2 to 2.5 s beside 2.6 to 2.7. It was not kept, for fear of slower factorisations
+on layered grids, which we did not measure.
 
 A call of `freewheel.solve` on 100 unknowns takes 0.15 ms.
 
@@ -49,3 +50,8 @@ Python calls the C library through `ctypes`, on NumPy's own memory. We did not b
 `cargo test` would need Python to link. The price is two structures declared again in Python, which a test holds to the header, as it does Fortran's.
 
 maturin builds a program or a library, but not both. So `deploy/wheel_builder.py` builds the library first, and maturin packs it with the command.
+
+## Random matrices
+
+Of 10,875 random systems of 1 to 2,500 unknowns (dominant, indefinite, singular, permuted, scaled over 16 decades and by up to 1e290), 8,622 were certified and each passed SciPy's check. 987 were refused for an empty row or an overflow.
+Of the 1,266 that were not certified, none that was left to choose its route is one that SuperLU solves with a digit to spare.

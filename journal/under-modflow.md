@@ -33,3 +33,33 @@ The opposite occurs too: two examples ask for a residual that is under its own r
 | Refused by MODFLOW itself | 0 | 3 |
 
 No term of any budget differed by more than 1e-4 of the largest. No solve was given back to MODFLOW. No run took more than 1.5 times MODFLOW's time plus a second; the nearest was `maw-p02`, at 4.2 s against 2.6.
+
+MODFLOW's closure bounds its last step, and not its error. `toth` has a loose one: with its inner closure tightened to 1e-9, MODFLOW's heads come within 9e-7 of those that we gave for the unchanged input. We did not
+repeat that for the 17. MODFLOW's own test suite of 231 models was not to be had, so it has not been run.
+
+## The province
+
+At side 500, seed 9301, it has 1.17 million active cells (`bench/province_modflow.py`). One run each, at a load of 80 to 120.
+
+| Processor seconds | Confined | Water table, rivers and drains |
+| --- | --- | --- |
+| `mf6` | 480 | 666 |
+| `freewheel modflow` | 8.6 | 41 |
+| `import`, and then `simulate` (by the clock, on 6 cores) | 4.5 + 4.3 (8.3) | 4.4 + 8.6 (10.7) |
+
+On the confined one, against heads that were proved to 1e-5, MODFLOW was out by up to 0.059, `freewheel modflow` by 4e-8, and `simulate` at its default tolerance by 0.003.
+MODFLOW had conjugate gradients under ILU(0) with a relaxation of 0.97. At side 160, 0.99 took a tenth fewer iterations and 0 a tenth more; 1 did not converge, and two settings of ILUT were stopped after five times as long.
+We need twice MODFLOW's memory: 1.9 GB against 0.95.
+
+## Importing
+
+MODFLOW reads the input and we take its arrays, so the oddities of its input language stop mattering. Of the 61 unusual cases that it runs, 47 are imported and match its heads to 1e-7, and 14 are refused by name.
+
+- **Its memory is no public format.** 6.2.1 keeps a package's values in one table, already multiplied and turned into volumes. 6.7 keeps named arrays, and multiplies late. Our first reading of 6.7 took the multipliers
+  from an array that it allocates and never fills, which turned two wells off and raised the heads by 0.7 m without a word. So each entry is now held against the flow that MODFLOW assembles for it. That check caught our second wrong guess at once.
+  It sees only the branch that the initial heads select, and does not cover conductances or storage.
+- **Nearly every transient model begins with a steady period**, which a layered model cannot have. Refusing those left 3 of the 61. Now MODFLOW solves that period during the import.
+- **MODFLOW empties its files of output as it starts**, so it is given a copy of the folder.
+
+Python's reader through FloPy stays for now, as `modflow.solve`. It makes no equations of its own, but it is still the only way into ours for DISV and DISU grids, perched water and segments of evapotranspiration.
+It can go when `import` writes `aquifer.npz` for those.

@@ -44,8 +44,9 @@ def meets_the_tolerance(x):
     return sum(it**2 for it in residual) <= Fraction(RTOL) ** 2 * sum(Fraction(it) ** 2 for it in B)
 
 
-def test_the_check_can_fail():
-    x = freewheel.solve(A, B, rtol=RTOL).x
+@pytest.mark.parametrize("workers", [None, 2], ids=["in this process", "by the command"])
+def test_the_check_can_fail(workers):
+    x = freewheel.solve(A, B, rtol=RTOL, workers=workers).x
     assert meets_the_tolerance(x) and not meets_the_tolerance([float(f"{value:.13g}") for value in x])
 
 

@@ -53,15 +53,17 @@ def test_a_tolerance_out_of_reach_raises_and_returns_nothing():
         (sparse.eye(3), np.ones(3), {"method": "magic"}, "magic"),
     ],
 )
-def test_bad_input_is_a_value_error_that_says_where(a, b, options, message):
+@pytest.mark.parametrize("workers", [None, 1], ids=["in this process", "by the command"])
+def test_bad_input_is_a_value_error_that_says_where(a, b, options, message, workers):
     with pytest.raises(ValueError, match=message):
-        freewheel.solve(a, b, **options)
+        freewheel.solve(a, b, **options, workers=workers)
 
 
-def test_a_bar_is_shown_only_on_request_when_nobody_is_looking(capsys):
-    freewheel.solve(*aquifer())
+@pytest.mark.parametrize("workers", [None, 1], ids=["in this process", "by the command"])
+def test_a_bar_is_shown_only_on_request_when_nobody_is_looking(capsys, workers):
+    freewheel.solve(*aquifer(), workers=workers)
     assert capsys.readouterr().err == ""
-    freewheel.solve(*aquifer(), progress=True)
+    freewheel.solve(*aquifer(), progress=True, workers=workers)
     assert "→ 1e-08" in capsys.readouterr().err
 
 

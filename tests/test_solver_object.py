@@ -1,7 +1,9 @@
 """The solver in Python's own process, judged by SciPy."""
 
+import importlib
 import os
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -168,3 +170,10 @@ def test_ctrl_c_or_a_time_limit_ends_a_solve_and_the_solver_lives_on(monkeypatch
     with pytest.raises(freewheel.NotCertified, match="stopped after 1 steps"):
         solver.solve(b, time_limit_s=1e-9)
     assert relative_residual(a, b, solver.solve(b).x) <= 1e-8
+
+
+def test_a_missing_extra_says_what_to_install(monkeypatch):
+    monkeypatch.setitem(sys.modules, "xarray", None)
+    monkeypatch.delitem(sys.modules, "freewheel.layered", raising=False)
+    with pytest.raises(ModuleNotFoundError, match=r"needs xarray.*pip install 'freewheel\[xarray\]'"):
+        importlib.import_module("freewheel.layered")

@@ -6,25 +6,33 @@
 //! | Module | Holds |
 //! | --- | --- |
 //! | `library` | finding and loading libmf6, and reading its variables |
+//! | `steps` | leading it through a simulation |
 //! | `redirect` | sending MODFLOW's calls of one of its own routines to ours |
+//! | `stand_in` | that routine of ours |
 //! | `solution` | one of its systems of equations, and one solve of it |
 //! | `simulation` | the run as a whole |
+//! | `import` | another use of the library: reading a model, for our own equations |
 //!
 //! MODFLOW keeps its state in globals, works in the current folder, and ends the process on bad input. So a process can run
 //! only one simulation, and should do nothing else.
 
+mod import;
 mod library;
 mod redirect;
 mod report;
 mod screen;
 mod simulation;
 mod solution;
+mod stand_in;
+mod steps;
 
 pub use freewheel_solver::CsrView;
+pub use import::{Imported, import};
 pub use library::Library;
 pub use report::{Closure, Report, Solves};
 pub use screen::Diversion;
-pub use simulation::{Elsewhere, run};
+pub use simulation::run;
+pub use stand_in::Elsewhere;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

@@ -67,7 +67,10 @@ impl Library {
         let handle = NonNull::new(unsafe { libc::dlopen(name.as_ptr(), libc::RTLD_NOW) });
         // SAFETY: after a failure, `dlerror` gives a string.
         let handle = handle.ok_or_else(|| unusable(&unsafe { CStr::from_ptr(libc::dlerror()) }.to_string_lossy()))?;
-        Ok(Self { path, handle })
+        let library = Self { path, handle };
+        // Before MODFLOW has emptied the files of its last run.
+        library.linear_solver()?;
+        Ok(library)
     }
 
     pub fn path(&self) -> &Path {
@@ -81,12 +84,9 @@ impl Library {
         if status == 0 { Ok(()) } else { Err(Error::Failed(format!("MODFLOW's `{name}` failed; see mfsim.lst"))) }
     }
 
-    /// As a library, MODFLOW would write to a file what as a program it writes to the screen.
-    pub(crate) fn print_to_screen(&self) {
-        if let Ok(flag) = self.symbol("ISTDOUTTOFILE") {
-            // SAFETY: it is an integer that the interface exports for this purpose.
-            unsafe { flag.cast::<c_int>().write(0) };
-        }
+    /// The private routine that does one linear solve.
+    pub(crate) fn linear_solver(&self) -> Result<NonNull<c_void>> {
+        self.member("imslinearmodule", "imslinear_ap")
     }
 
     /// The address of a Fortran module's routine or variable, under the name that GNU's compiler or Intel's gives it.
@@ -110,14 +110,14 @@ impl Library {
         Ok(Variables { library: self, spellings })
     }
 
-    fn symbol(&self, name: &str) -> Result<NonNull<c_void>> {
+    pub(crate) fn symbol(&self, name: &str) -> Result<NonNull<c_void>> {
         let text = CString::new(name).expect("our names have no NUL");
         // SAFETY: the handle is open.
         NonNull::new(unsafe { libc::dlsym(self.handle.as_ptr(), text.as_ptr()) }).ok_or_else(|| self.lacks(name))
     }
 
     /// `F` must be the type of a pointer to that function.
-    unsafe fn function<F>(&self, name: &str) -> Result<F> {
+    pub(crate) unsafe fn function<F>(&self, name: &str) -> Result<F> {
         // SAFETY: the caller vouches for the type.
         self.symbol(name).map(|address| unsafe { std::mem::transmute_copy(&address) })
     }
@@ -142,6 +142,10 @@ impl Drop for Library {
 }
 
 impl Variables<'_> {
+    pub fn has(&self, name: &str) -> bool {
+        self.spellings.contains_key(name)
+    }
+
     /// The beginnings of the names that end so.
     pub fn owners_of<'a>(&'a self, ending: &'a str) -> impl Iterator<Item = &'a str> {
         self.spellings.keys().filter_map(move |name| name.strip_suffix(ending))
@@ -159,6 +163,20 @@ impl Variables<'_> {
             )
         };
         NonNull::new(pointer).filter(|_| status == 0).ok_or_else(|| self.library.lacks(name))
+    }
+
+    /// A copy of an array, in the order of its memory.
+    pub fn array<T: Number>(&self, name: &str) -> Result<Vec<T>> {
+        let (first, mut bytes) = (self.pointer::<T>(name)?, 0);
+        // SAFETY: this is the function's type, and MODFLOW has just given the pointer.
+        unsafe {
+            let size =
+                self.library.function::<unsafe extern "C" fn(*const c_char, *mut c_int) -> c_int>("get_var_nbytes")?;
+            size(self.spellings[name].as_ptr(), &mut bytes);
+            let bytes = usize::try_from(bytes)
+                .map_err(|_| Error::BadInput(format!("{name} is too large for MODFLOW's interface")))?;
+            Ok(std::slice::from_raw_parts(first.as_ptr(), bytes / size_of::<T>()).to_vec())
+        }
     }
 
     /// The value of a scalar.

@@ -1,8 +1,11 @@
-"""Runs a simulation in the user's own MODFLOW 6, with Freewheel as its linear solver."""
+"""What the user's own MODFLOW 6 does for us: runs a simulation with Freewheel as its linear solver, or reads a model."""
 
+import contextlib
 import functools
 import os
 import re
+import warnings
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -78,13 +81,11 @@ def run(simulation: Any, *, library: str | os.PathLike[str] | None = None, clust
         BadInput: MODFLOW refused the input, for the reasons given, or its library was not found.
         NotCertified: Some time step did not converge, or its last linear solve is not certified.
     """
-    folder = folder_of(simulation)
-    options: dict[str, Any] = {"library": library, "on_cluster": bool(cluster)}
-    try:
-        report = (cluster._run if cluster else command.run)("modflow", folder, **options)
-    except BadInput as error:
-        # MODFLOW has printed a banner first.
-        raise BadInput(re.sub(r"(?s).*?ERROR REPORT:\s*", "MODFLOW refused the input: ", str(error), count=1)) from None
+    folder = _folder(simulation)
+    with _in_modflows_words():
+        report = (cluster._run if cluster else command.run)(
+            "modflow", folder, library=library, on_cluster=bool(cluster)
+        )
     solutions = [read(Solves, solves) for solves in report["solutions"]]
     if report["unconverged_steps"]:
         failed = f"{report['unconverged_steps']} of the {report['time_steps']} time steps that it took"
@@ -96,6 +97,30 @@ def run(simulation: Any, *, library: str | os.PathLike[str] | None = None, clust
     return Run(folder, report["time_steps"], solutions, Path(report["library"]))
 
 
-def folder_of(simulation: Any) -> Path:
+def to_zarr(simulation: Any, store: str | os.PathLike[str], *, library: str | os.PathLike[str] | None = None) -> None:
+    """Has MODFLOW read a model, and writes it as a new store for `freewheel.layered` to solve, here or on a cluster.
+
+    That certifies the nonlinear equations, which are then Freewheel's own. It warns where those may part from MODFLOW's.
+    `simulation` and `library` are as for `run`.
+
+    Raises:
+        BadInput: The model is wrong, or has something that a layered model cannot say. The message names it.
+    """
+    with _in_modflows_words():
+        imported = command.run("import", _folder(simulation), os.fspath(store), library=library)
+    for caution in imported["cautions"]:
+        warnings.warn(caution, RuntimeWarning, stacklevel=2)
+
+
+@contextlib.contextmanager
+def _in_modflows_words() -> Iterator[None]:
+    """Leaves out the banner that MODFLOW prints before its complaints."""
+    try:
+        yield
+    except BadInput as error:
+        raise BadInput(re.sub(r"(?s).*?ERROR REPORT:\s*", "MODFLOW refused the input: ", str(error), count=1)) from None
+
+
+def _folder(simulation: Any) -> Path:
     path = Path(simulation if isinstance(simulation, str | os.PathLike) else simulation.sim_path).absolute()
     return path.parent if path.name == "mfsim.nam" else path

@@ -1,10 +1,12 @@
-//! Running the user's own MODFLOW 6, with us as its linear solver.
+//! Running the user's own MODFLOW 6, with us as its linear solver, or only to read a model.
 
+mod import;
 mod on_cluster;
 
 use std::path::{Path, PathBuf};
 
 use freewheel_modflow::{Diversion, Library};
+pub use import::Import;
 
 use crate::{
     connection::Connection,
@@ -49,10 +51,10 @@ impl Modflow {
             let (elsewhere, service) = on_cluster::connect(self.connection.client()?).await?;
             let run = self
                 .simulation
-                .host(output, |library, folder| freewheel_modflow::run(library, folder, Some(elsewhere)));
+                .host(output.json, |library, folder| freewheel_modflow::run(library, folder, Some(elsewhere)));
             tokio::join!(run, service).0?
         } else {
-            self.simulation.host(output, |library, folder| freewheel_modflow::run(library, folder, None)).await?
+            self.simulation.host(output.json, |library, folder| freewheel_modflow::run(library, folder, None)).await?
         };
         output.result(&report, || display::modflow(&report));
         Ok(if report.certified { Exit::Done } else { Exit::NotCertified })
@@ -60,17 +62,17 @@ impl Modflow {
 }
 
 impl Simulation {
-    /// Gives MODFLOW a thread to work on. With `--json`, what it prints goes to standard error.
+    /// Gives MODFLOW a thread to work on. If it is `diverted`, what it prints goes to standard error.
     async fn host<T: Send + 'static>(
         self,
-        output: Output,
+        diverted: bool,
         work: impl FnOnce(&Library, &Path) -> freewheel_modflow::Result<T> + Send + 'static,
     ) -> Result<T> {
         let mut folder = self.folder;
         if folder.ends_with("mfsim.nam") {
             folder.set_file_name(".");
         }
-        let _diversion = output.json.then(Diversion::begin).transpose().trying_to("redirect standard output")?;
+        let _diversion = diverted.then(Diversion::begin).transpose().trying_to("redirect standard output")?;
         let library = Library::open(self.library.as_deref());
         let (sender, outcome) = tokio::sync::oneshot::channel();
         let thread = std::thread::Builder::new().name("modflow".into()).stack_size(STACK_BYTES);

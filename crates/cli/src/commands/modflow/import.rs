@@ -1,0 +1,48 @@
+//! Turning a MODFLOW 6 model into a store of our own.
+
+use std::path::PathBuf;
+
+use super::Simulation;
+use crate::{
+    display::{self, Output, many},
+    exit::{Exit, Result},
+};
+
+/// Turn a MODFLOW 6 model into a layered model in Zarr, for a whole cluster to solve
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel import valley/ valley.zarr
+  freewheel simulate valley.zarr --here    With a certificate of the nonlinear equations
+
+MODFLOW's own library reads the model, in a temporary copy of the folder. What a layered model cannot say is refused by name.")]
+pub struct Import {
+    #[command(flatten)]
+    simulation: Simulation,
+    /// The Zarr folder to make
+    store: PathBuf,
+}
+
+impl Import {
+    pub async fn run(self, output: Output) -> Result {
+        let store = self.store.clone();
+        let imported = self
+            .simulation
+            .host(true, move |library, folder| freewheel_modflow::import(library, folder, &store))
+            .await?;
+        imported.cautions.iter().for_each(display::warn);
+        output.result(&imported, || {
+            let when =
+                if imported.time_steps == 0 { "steady".into() } else { many(imported.time_steps as u64, "time step") };
+            let spin_up =
+                |until| display::hint(format!("Its time 0 is MODFLOW's {until}, where the steady periods end."));
+            let done = display::done(format!(
+                "{} is written and sealed: {}, {when}.",
+                self.store.display(),
+                many(imported.active as u64, "active cell")
+            ));
+            done + &imported.spin_up_until.map(spin_up).unwrap_or_default()
+        });
+        Ok(Exit::Done)
+    }
+}

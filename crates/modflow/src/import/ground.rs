@@ -1,0 +1,123 @@
+//! What does not change with time: DIS, NPF, IC and STO.
+//!
+//! MODFLOW numbers its *cells* over the whole box, layer by layer, and its *nodes* over the active cells alone.
+
+use super::{Model, Refusals};
+use crate::Result;
+
+pub(super) struct Ground {
+    /// Layers, rows and columns.
+    pub shape: [usize; 3],
+    /// The cell of each node.
+    pub cells: Vec<usize>,
+    /// The centres and widths of the rows, and of the columns.
+    pub y: [Vec<f64>; 2],
+    pub x: [Vec<f64>; 2],
+    pub is_newton: bool,
+    /// By cell. `top` has only the first layer.
+    pub top: Vec<f64>,
+    pub bottom: Vec<f64>,
+    pub active: Vec<f64>,
+    /// By node.
+    pub k: Vec<f64>,
+    pub k_vertical: Vec<f64>,
+    pub convertible: Vec<f64>,
+    pub initial_head: Vec<f64>,
+    pub area: Vec<f64>,
+    thickness: Vec<f64>,
+}
+
+/// By node.
+pub(super) struct Storage {
+    pub specific_storage: Vec<f64>,
+    pub specific_yield: Vec<f64>,
+}
+
+impl Ground {
+    pub fn read(model: Model, refusals: &mut Refusals) -> Result<Self> {
+        let shape = ["NLAY", "NROW", "NCOL"].map(|size| model.integer(&format!("DIS/{size}")) as usize);
+        let (nodes, all) = (model.integer("DIS/NODES") as usize, shape.iter().product());
+        let mut cells = Vec::from_iter(0..all);
+        let mut active = vec![1.0; all];
+        if nodes < all {
+            cells = model.array::<i32>("DIS/NODEUSER")?.into_iter().map(|cell| cell as usize - 1).collect();
+            // This is 0 for a cell that is left out, and -1 for one that is passed through.
+            active = model.array::<i32>("DIS/NODEREDUCED")?.into_iter().map(|node| node.signum().into()).collect();
+        }
+        let k = model.array::<f64>("NPF/K11")?;
+        let other_k = |name| {
+            if model.integer(&format!("NPF/I{name}")) != 0 {
+                model.array(&format!("NPF/{name}"))
+            } else {
+                Ok(k.clone())
+            }
+        };
+        let (k22, k_vertical) = (other_k("K22")?, other_k("K33")?);
+        if k22 != k {
+            refusals.add("K22 other than K in NPF");
+        }
+        // A rotated grid keeps its own coordinates, from its lower left corner.
+        let place = |name| model.array::<f64>(&format!("DIS/{name}")).map(|value| value[0]);
+        let [left, lower] = if place("ANGROT")? == 0.0 { [place("XORIGIN")?, place("YORIGIN")?] } else { [0.0; 2] };
+        let (heights, widths) = (model.array::<f64>("DIS/DELC")?, model.array("DIS/DELR")?);
+        let (tops, bottoms) = (model.array::<f64>("DIS/TOP")?, model.array::<f64>("DIS/BOT")?);
+        // An inactive cell's bottom matters only as the top of an active one.
+        let (layer, mut levels) = (shape[1] * shape[2], vec![f64::NAN; all + shape[1] * shape[2]]);
+        for (node, &cell) in cells.iter().enumerate() {
+            (levels[cell], levels[cell + layer]) = (tops[node], bottoms[node]);
+        }
+        Ok(Self {
+            shape,
+            cells,
+            y: [centres(lower + heights.iter().sum::<f64>(), -1.0, &heights), heights],
+            x: [centres(left, 1.0, &widths), widths],
+            is_newton: model.integer("INEWTON") != 0,
+            bottom: levels.split_off(layer),
+            top: levels,
+            active,
+            k,
+            k_vertical,
+            convertible: model.array::<i32>("NPF/ICELLTYPE")?.into_iter().map(|kind| f64::from(kind != 0)).collect(),
+            initial_head: model.array("IC/STRT")?,
+            area: model.array("DIS/AREA")?,
+            thickness: tops.iter().zip(bottoms).map(|(top, bottom)| top - bottom).collect(),
+        })
+    }
+
+    pub fn storage(&self, model: Model, refusals: &mut Refusals) -> Result<Storage> {
+        let converts = model.array::<i32>("STO/ICONVERT")?;
+        if converts.iter().zip(&self.convertible).any(|(&stores, &flows)| (stores != 0) != (flows != 0.0)) {
+            refusals.add("ICONVERT in STO other than ICELLTYPE in NPF");
+        }
+        let over = |values: Vec<f64>, sizes: &[f64]| {
+            Vec::from_iter(values.iter().zip(sizes).map(|(value, size)| value / size))
+        };
+        if model.has("STO/SC1") {
+            // The oldest versions keep only what each whole cell stores.
+            let specific_storage = over(over(model.array("STO/SC1")?, &self.area), &self.thickness);
+            return Ok(Storage { specific_storage, specific_yield: over(model.array("STO/SC2")?, &self.area) });
+        }
+        let (given, is_coefficient) = (model.array("STO/SS")?, model.integer("STO/ISTOR_COEF") != 0);
+        let specific_storage = if is_coefficient { over(given, &self.thickness) } else { given };
+        Ok(Storage { specific_storage, specific_yield: model.array("STO/SY")? })
+    }
+
+    /// The layer, row and column of a node, from 0.
+    pub fn place(&self, node: usize) -> [usize; 3] {
+        let (cell, [_, rows, columns]) = (self.cells[node], self.shape);
+        [cell / (rows * columns), cell / columns % rows, cell % columns]
+    }
+
+    pub fn is_highest_in_its_column(&self, node: usize) -> bool {
+        let layer = self.shape[1] * self.shape[2];
+        (self.cells[node] % layer..self.cells[node]).step_by(layer).all(|above| self.active[above] <= 0.0)
+    }
+}
+
+fn centres(mut edge: f64, direction: f64, widths: &[f64]) -> Vec<f64> {
+    let centre = |width: &f64| {
+        edge += direction * width;
+        edge - direction * width / 2.0
+    };
+    widths.iter().map(centre).collect()
+}

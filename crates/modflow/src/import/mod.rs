@@ -1,0 +1,114 @@
+//! Turns a MODFLOW model into a layered model in Zarr, which a whole cluster can solve with a certificate of its nonlinear
+//! equations.
+//!
+//! Nothing here parses MODFLOW's input. MODFLOW reads it, in a copy of the folder, and is led through its time steps without
+//! solving them. We take the arrays that it then holds, and refuse by name whatever a layered model cannot say.
+
+mod ground;
+mod history;
+mod scope;
+mod scratch;
+mod store;
+mod stresses;
+
+use std::{collections::BTreeSet, path::Path};
+
+use serde::Serialize;
+
+use self::{ground::Ground, history::History, scratch::Scratch, stresses::Stresses};
+use crate::{Error, Library, Result, library::Variables, stand_in};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Imported {
+    /// Layers, rows and columns.
+    pub shape: [usize; 3],
+    pub active: usize,
+    /// 0 for a steady model.
+    pub time_steps: usize,
+    /// If steady periods came before the transient ones, the time at which they ended, which is the store's time 0. MODFLOW
+    /// has solved them, and their heads are the store's initial ones.
+    pub spin_up_until: Option<f64>,
+    /// Where our equations may part from MODFLOW's for this model.
+    pub cautions: Vec<&'static str>,
+}
+
+/// All that cannot be carried over, so that the user hears of it at once.
+#[derive(Default)]
+struct Refusals(BTreeSet<String>);
+
+impl Refusals {
+    fn add(&mut self, what: impl Into<String>) {
+        self.0.insert(what.into());
+    }
+
+    fn check(&self) -> Result<()> {
+        let all = Vec::from_iter(self.0.iter().map(String::as_str)).join("; ");
+        let advice = "`freewheel modflow` runs any simulation, in MODFLOW itself";
+        if all.is_empty() { Ok(()) } else { Err(Error::BadInput(format!("not supported: {all}. {advice}"))) }
+    }
+}
+
+/// The variables of the one flow model.
+#[derive(Clone, Copy)]
+struct Model<'a> {
+    variables: &'a Variables<'a>,
+    name: &'a str,
+}
+
+impl<'a> Model<'a> {
+    fn has(self, variable: &str) -> bool {
+        self.variables.has(&format!("{}/{variable}", self.name))
+    }
+
+    fn array<T: crate::library::Number>(self, variable: &str) -> Result<Vec<T>> {
+        self.variables.array(&format!("{}/{variable}", self.name))
+    }
+
+    /// 0 if this version of MODFLOW has no such variable, and so no such option.
+    fn integer(self, variable: &str) -> i32 {
+        self.variables.value(&format!("{}/{variable}", self.name)).unwrap_or(0)
+    }
+}
+
+/// Writes a new, sealed store. As with [`run`](crate::run), bad input may end the process, and the current folder changes.
+pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported> {
+    let store = std::path::absolute(store).map_err(|error| Error::BadInput(format!("{}: {error}", store.display())))?;
+    if store.exists() {
+        return Err(Error::BadInput(format!("{} exists already", store.display())));
+    }
+    let scratch = Scratch::with_copy_of(folder)?;
+    library.initialize_in(&scratch.copy())?;
+
+    let (variables, mut refusals) = (library.variables()?, Refusals::default());
+    let model = scope::the_flow_model(&variables, &mut refusals)?;
+    let packages = stresses::packages(model, &mut refusals);
+    scope::check_options(model, &mut refusals);
+    refusals.check()?;
+    let mut ground = Ground::read(model, &mut refusals)?;
+    stand_in::begin(library, None)?;
+    let history = History::read(library, model, &mut ground, &packages, &mut refusals)?;
+    let storage = (!history.times.is_empty()).then(|| ground.storage(model, &mut refusals)).transpose()?;
+    refusals.check()?;
+
+    store::write(&store, &ground, storage, &history)?;
+    let (shape, active, cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history));
+    Ok(Imported { shape, active, time_steps: history.times.len(), spin_up_until: history.spin_up_until, cautions })
+}
+
+fn cautions(model: Model, ground: &Ground, History { changes, times, .. }: &History) -> Vec<&'static str> {
+    let has_water_table = ground.convertible.contains(&1.0);
+    let pumps_it =
+        changes.iter().any(|(_, stresses)| stresses.withdrawals().any(|node| ground.convertible[node] > 0.0));
+    let cautions = [
+        (
+            has_water_table && !ground.is_newton,
+            "a cell that dries stays in the model and can wet again, unlike in MODFLOW",
+        ),
+        (pumps_it, "a well takes less as its cell dries, where MODFLOW's takes all or nothing"),
+        (
+            has_water_table && !times.is_empty() && model.has("STO/SC1"),
+            "specific storage under a water table is that of later versions of MODFLOW than this one",
+        ),
+    ];
+    cautions.into_iter().filter_map(|(applies, caution)| applies.then_some(caution)).collect()
+}

@@ -1,0 +1,239 @@
+//! What may change with time: the boundary packages and barriers, as MODFLOW holds them for one time step.
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use super::{Ground, Model, Refusals};
+use crate::{Error, Result};
+
+/// What a package is, and how a layered model says it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Kind {
+    FixedHead,
+    Well,
+    GeneralHead,
+    Drain,
+    River,
+    Recharge,
+    Evapotranspiration,
+    BarrierX,
+    BarrierY,
+}
+
+impl Kind {
+    /// The variables of the store, and the arrays of MODFLOW's package that they come from.
+    pub fn variables(self) -> &'static [(&'static str, &'static str)] {
+        match self {
+            Self::FixedHead => &[("fixed_head", "HEAD")],
+            Self::Well => &[("well_rate", "Q")],
+            Self::GeneralHead => &[("general_head", "BHEAD"), ("general_head_conductance", "COND")],
+            Self::Drain => &[("drain_elevation", "ELEV"), ("drain_conductance", "COND")],
+            Self::River => &[("river_stage", "STAGE"), ("river_conductance", "COND"), ("river_bottom", "RBOT")],
+            Self::Recharge => &[("recharge", "RECHARGE")],
+            Self::Evapotranspiration => &[
+                ("evapotranspiration_surface", "SURFACE"),
+                ("evapotranspiration_rate", "RATE"),
+                ("evapotranspiration_depth", "DEPTH"),
+            ],
+            Self::BarrierX => &[("barrier_x", "HYDCHR")],
+            Self::BarrierY => &[("barrier_y", "HYDCHR")],
+        }
+    }
+
+    /// Whether the store has it for each column of cells, and gives it to the highest active one.
+    pub fn is_areal(self) -> bool {
+        matches!(self, Self::Recharge | Self::Evapotranspiration)
+    }
+
+    /// What a cell gains from it at this head.
+    fn gain(self, [first, second, third]: [f64; 3], head: f64, area: f64) -> f64 {
+        match self {
+            Self::Well => first,
+            Self::Recharge => first * area,
+            Self::GeneralHead => second * (first - head),
+            Self::Drain => second * (first - head).min(0.0),
+            Self::River => second * (first - head.max(third)),
+            Self::Evapotranspiration if head >= first => -second * area,
+            Self::Evapotranspiration => -second * area * (1.0 - (first - head) / third).max(0.0),
+            Self::FixedHead | Self::BarrierX | Self::BarrierY => 0.0,
+        }
+    }
+
+    /// Which of its values says how much of it there is. AUXMULTNAME multiplies that one, and two in one cell add it.
+    fn amount(self) -> usize {
+        usize::from(self.variables().len() > 1)
+    }
+}
+
+/// A node and its values.
+type Stress = (usize, [f64; 3]);
+
+pub(super) struct Package {
+    name: String,
+    kind: Kind,
+}
+
+/// The boundary packages, each known by a variable that only its kind has. Fixed heads are read from the model instead.
+pub(super) fn packages(model: Model, refusals: &mut Refusals) -> Vec<Package> {
+    let names =
+        model.variables.owners_of("/NODELIST").filter_map(|path| path.strip_prefix(model.name)?.strip_prefix('/'));
+    let package = |name: &str| {
+        let (has, integer) = (|it| model.has(&format!("{name}/{it}")), |it| model.integer(&format!("{name}/{it}")));
+        // The older versions keep all values in the columns of one array, and then only their number tells.
+        let columns = if has("CONDINPUT") && has("AUXVAR_IDM") { 0 } else { integer("NCOLBND") };
+        let kind = match () {
+            _ if has("IBUDGETOUT") => None,
+            _ if has("IFLOWRED") => Some(Kind::Well),
+            _ if has("IAUXDDRNCOL") => Some(Kind::Drain),
+            _ if has("RECHARGE") || has("INIRCH") => Some(Kind::Recharge),
+            _ if has("NSEG") => Some(Kind::Evapotranspiration),
+            _ if has("RBOT") || columns == 3 => Some(Kind::River),
+            _ if has("BHEAD") || columns == 2 => Some(Kind::GeneralHead),
+            _ if has("RATECHDIN") || columns == 1 => Some(Kind::FixedHead),
+            _ => None,
+        };
+        let options = [
+            (kind.is_none(), "the package"),
+            (kind.is_some() && integer("IFLOWRED") != 0, "AUTO_FLOW_REDUCE in"),
+            (kind.is_some() && integer("IAUXDDRNCOL") != 0, "AUXDEPTHNAME in"),
+            (kind.is_some() && integer("NSEG") > 1, "segments in"),
+            (kind.is_some() && has("PETM0"), "SURF_RATE_SPECIFIED in"),
+        ];
+        options.iter().filter(|(is_given, _)| *is_given).for_each(|(_, what)| refusals.add(format!("{what} {name}")));
+        kind.filter(|&kind| kind != Kind::FixedHead).map(|kind| Package { name: name.into(), kind })
+    };
+    names.filter_map(package).collect()
+}
+
+/// For each kind, the values at each node that has it.
+#[derive(Default, PartialEq)]
+pub(super) struct Stresses(pub BTreeMap<Kind, BTreeMap<usize, [f64; 3]>>);
+
+impl Stresses {
+    pub fn read(model: Model, ground: &Ground, packages: &[Package], refusals: &mut Refusals) -> Result<Self> {
+        let mut stresses = Self::default();
+        let (status, heads) = (model.array::<i32>("IBOUND")?, model.array::<f64>("X")?);
+        if status.contains(&0) {
+            refusals.add("cells that are dry at the start, which MODFLOW takes out for good unless it has NEWTON");
+        }
+        for node in (0..status.len()).filter(|&node| status[node] < 0) {
+            stresses.add(Kind::FixedHead, node, [heads[node], 0.0, 0.0]);
+        }
+        for package @ Package { name, kind } in packages {
+            // A cell with a fixed head takes no notice of any other stress.
+            for (node, values) in package.entries(model, ground)?.into_iter().flatten().filter(|it| status[it.0] > 0) {
+                if values[kind.amount()] == 0.0 {
+                    continue;
+                } else if kind.is_areal() && !ground.is_highest_in_its_column(node) {
+                    refusals.add(format!("{name} beneath the highest active cell of a column"));
+                } else if !stresses.add(*kind, node, values) {
+                    refusals.add(format!("{name} in a cell that has another such boundary, at another level"));
+                }
+            }
+        }
+        stresses.add_barriers(model, ground, refusals)?;
+        Ok(stresses)
+    }
+
+    /// The nodes from which a well or a negative recharge takes water.
+    pub fn withdrawals(&self) -> impl Iterator<Item = usize> {
+        let sources = [Kind::Well, Kind::Recharge].into_iter().filter_map(|kind| self.0.get(&kind)).flatten();
+        sources.filter(|(_, values)| values[0] < 0.0).map(|(&node, _)| node)
+    }
+
+    /// Returns false if the node has one already, and the two are not one of the same kind.
+    fn add(&mut self, kind: Kind, node: usize, new: [f64; 3]) -> bool {
+        let old = match self.0.entry(kind).or_default().entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert(new);
+                return true;
+            }
+        };
+        match kind {
+            Kind::BarrierX | Kind::BarrierY => old[0] = (old[0].recip() + new[0].recip()).recip(),
+            Kind::GeneralHead => *old = [(old[0] * old[1] + new[0] * new[1]) / (old[1] + new[1]), old[1] + new[1], 0.0],
+            _ if (0..3).all(|at| at == kind.amount() || old[at] == new[at]) => old[kind.amount()] += new[kind.amount()],
+            _ => return false,
+        }
+        true
+    }
+
+    fn add_barriers(&mut self, model: Model, ground: &Ground, refusals: &mut Refusals) -> Result<()> {
+        let count = model.integer("HFB/NHFB") as usize;
+        if model.integer("INHFB") == 0 || count == 0 {
+            return Ok(());
+        }
+        let (ones, others) = (model.array::<i32>("HFB/NODEN")?, model.array::<i32>("HFB/NODEM")?);
+        for ((one, other), value) in ones.into_iter().zip(others).zip(model.array::<f64>("HFB/HYDCHR")?).take(count) {
+            // A barrier belongs to the first of its two cells.
+            let [first, second] = [one.min(other), one.max(other)].map(|node| node as usize - 1);
+            let ([layer, row, _], [other_layer, other_row, _]) = (ground.place(first), ground.place(second));
+            if layer != other_layer {
+                refusals.add("a barrier between layers in HFB");
+            } else if value < 0.0 {
+                refusals.add("a negative HYDCHR in HFB");
+            }
+            self.add(if row == other_row { Kind::BarrierX } else { Kind::BarrierY }, first, [value, 0.0, 0.0]);
+        }
+        Ok(())
+    }
+}
+
+impl Package {
+    /// Holds our reading against the flows that MODFLOW has just assembled. Its versions keep their values in different
+    /// places and units, and one that we have not met must not be misread in silence.
+    pub fn check_reading(&self, model: Model, ground: &Ground) -> Result<()> {
+        let (status, heads) = (model.array::<i32>("IBOUND")?, model.array::<f64>("X")?);
+        let entries = self.entries(model, ground)?;
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let [slopes, constants] = ["HCOF", "RHS"].map(|name| model.array::<f64>(&format!("{}/{name}", self.name)));
+        let agrees = |(entry, (slope, constant)): (&Option<Stress>, (f64, f64))| {
+            entry.filter(|&(node, _)| status[node] > 0).is_none_or(|(node, values)| {
+                let (ours, head) = (self.kind.gain(values, heads[node], ground.area[node]), heads[node]);
+                (slope * head - constant - ours).abs() <= 1e-9 * ((slope * head).abs() + constant.abs())
+            })
+        };
+        let is_right = entries.iter().zip(slopes?.into_iter().zip(constants?)).all(agrees);
+        let complaint = || {
+            format!("not supported: {}, whose flows in this libmf6 are not those of the values that we read", self.name)
+        };
+        if is_right { Ok(()) } else { Err(Error::BadInput(complaint())) }
+    }
+
+    /// An entry of an array that falls on an inactive cell is `None`.
+    fn entries(&self, model: Model, ground: &Ground) -> Result<Vec<Option<Stress>>> {
+        let path = |variable: &str| format!("{}/{variable}", self.name);
+        let integer = |variable| model.integer(&path(variable)) as usize;
+        let (count, names, amount) = (integer("NBOUND"), self.kind.variables(), self.kind.amount());
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let nodes = Vec::from_iter(
+            model.array::<i32>(&path("NODELIST"))?.into_iter().map(|node| usize::try_from(node - 1).ok()),
+        );
+        let mut values = vec![[0.0; 3]; count];
+        if model.has(&path(names[0].1)) {
+            for (at, (_, name)) in names.iter().enumerate() {
+                values.iter_mut().zip(model.array(&path(name))?).for_each(|(values, value)| values[at] = value);
+            }
+            if let Some(column) = integer("IAUXMULTCOL").checked_sub(1) {
+                let auxiliary =
+                    model.variables.array::<f64>(&format!("__INPUT__/{}/{}", model.name, path("AUXVAR")))?;
+                values
+                    .iter_mut()
+                    .zip(auxiliary.chunks(integer("NAUX")))
+                    .for_each(|(values, row)| values[amount] *= row[column]);
+            }
+        } else {
+            // The older versions have applied any multiplier already, and have turned a depth of water into a volume.
+            let table = model.array::<f64>(&path("BOUND"))?;
+            for ((values, row), node) in values.iter_mut().zip(table.chunks(integer("NCOLBND"))).zip(&nodes) {
+                values[..names.len()].copy_from_slice(&row[..names.len()]);
+                values[amount] /= node.filter(|_| self.kind.is_areal()).map_or(1.0, |node| ground.area[node]);
+            }
+        }
+        Ok(nodes.into_iter().zip(values).map(|(node, values)| Some((node?, values))).collect())
+    }
+}

@@ -1,0 +1,156 @@
+"""`freewheel import`: a MODFLOW model as a store, solved in our own equations and judged by MODFLOW's heads."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import tarfile
+import warnings
+
+import numpy as np
+import pytest
+import xarray as xr
+from flopy import mf6, utils
+
+import modflow_cases
+from freewheel import BadInput, layered, modflow
+
+
+def imported_heads(folder):
+    """By time, layer, row and column."""
+    modflow.to_zarr(folder, folder / "store.zarr")
+    heads = layered.solve(folder / "store.zarr")["head"].fillna(1e30).values
+    return heads.reshape(-1, *heads.shape[-3:])
+
+
+def valley(folder, periods=((1.0, 1, 1.0),), **changes):
+    """Uneven cells and ground, with holes, and two of nearly everything in some cell. `changes` replace packages."""
+    made, random = mf6.MFSimulation(sim_ws=folder, verbosity_level=0), np.random.default_rng(7)
+    mf6.ModflowTdis(made, nper=len(periods), perioddata=list(periods))
+    mf6.ModflowIms(made, outer_dvclose=1e-10, inner_dvclose=1e-11, outer_maximum=200)
+    flow, idomain = mf6.ModflowGwf(made, modelname="valley"), np.ones((3, 5, 7), int)
+    idomain[0, 0, :2], idomain[1, 3, 3], idomain[:, 4, 6] = 0, -1, 0
+    plan = dict(delr=random.uniform(20, 90, 7), delc=random.uniform(20, 90, 5), xorigin=1000.0, yorigin=5000.0)
+    packages = {
+        "dis": dict(nlay=3, nrow=5, ncol=7, **plan, top=30.0, botm=[5.0, -5.0, -30.0], idomain=idomain),
+        "npf": dict(k=random.lognormal(1, 1, (3, 5, 7)), k33=0.1, k33overk=True, icelltype=[1, 0, 0], save_flows=True),
+        "ic": dict(strt=20.0),
+        "chd": [((0, 2, 0), 18.0)],
+        "wel": dict(
+            auxiliary=["f"], auxmultname="f", stress_period_data=[((2, 1, 5), -30.0, 0.5), ((2, 1, 5), -9.0, 2.0)]
+        ),
+        "ghb": [((1, 0, 6), 22.0, 3.0), ((1, 0, 6), 25.0, 7.0)],
+        "riv": [((0, 3, 2), 23.0, 4.0, 22.5), ((0, 3, 2), 23.0, 1.0, 22.5), ((0, 1, 1), 19.0, 9.0, 10.0)],
+        "drn": [((0, 1, 3), 19.0, 20.0), ((0, 4, 4), 29.0, 20.0)],
+        "hfb": [((2, 1, 4), (2, 1, 3), 1e-3), ((0, 2, 5), (0, 3, 5), 2e-3)],
+        "rcha": dict(recharge=random.uniform(0, 2e-3, (5, 7))),
+        "evta": dict(surface=25.0, rate=1e-3, depth=6.0),
+        "oc": dict(head_filerecord="valley.hds", saverecord=[("head", "all")]),
+        "obs": dict(continuous={"heads.csv": [("here", "head", (0, 2, 2))]}),
+    }
+    for kind, arguments in (packages | changes).items():
+        make = mf6.ModflowUtlobs if kind == "obs" else getattr(mf6, f"ModflowGwf{kind}")
+        make(flow, **arguments if isinstance(arguments, dict) else {"stress_period_data": arguments})
+    made.write_simulation(silent=True)
+    return folder
+
+
+SEASONS = dict(
+    periods=[(50.0, 2, 1.5), (30.0, 1, 1.0), (40.0, 2, 1.0)],
+    npf=dict(k=3.0),
+    sto=dict(ss=2e-2, storagecoefficient=True, transient={0: True}),
+    chd=dict(
+        stress_period_data=[((0, 2, 0), "tide")],
+        timeseries=dict(
+            timeseries=[(0.0, 18.0), (120.0, 24.0)], time_series_namerecord="tide", interpolation_methodrecord="linear"
+        ),
+    ),
+    wel=dict(stress_period_data={0: [((2, 1, 5), -30.0)], 1: [], 2: [((1, 2, 2), 15.0)]}),
+    rcha=dict(recharge={0: 1e-3, 2: 0.0}),
+)
+SPUN_UP = SEASONS | dict(sto=dict(ss=1e-3, steady_state={0: True}, transient={1: True}))
+
+
+@pytest.mark.filterwarnings("ignore:a cell that dries")
+@pytest.mark.parametrize("changes", [{}, SEASONS, SPUN_UP], ids=["steady", "transient", "spun up"])
+def test_the_store_has_modflows_heads_and_the_folder_is_left_as_it_was(libmf6, tmp_path, changes):
+    subprocess.run(["mf6"], cwd=valley(tmp_path, **changes), check=True, stdout=subprocess.DEVNULL)
+    before = {file: file.read_bytes() for file in tmp_path.iterdir()}
+    theirs = utils.HeadFile(tmp_path / "valley.hds").get_alldata()[2 if changes is SPUN_UP else 0 :]
+    assert imported_heads(tmp_path) == pytest.approx(theirs, abs=1e-5)
+    assert {file: file.read_bytes() for file in tmp_path.iterdir() if file.name != "store.zarr"} == before
+
+    layered.seal(tmp_path / "store.zarr", check=True)
+    with xr.open_zarr(tmp_path / "store.zarr", consolidated=False) as store:
+        assert store.x[0] == 1000 + store.dx[0] / 2 and store.y[-1] == pytest.approx(5000 + store.dy[-1] / 2)
+        assert "time" not in store.river_stage.dims
+
+
+@pytest.mark.filterwarnings("ignore:a well takes less")
+def test_newtons_formulation_is_carried_over(libmf6, tmp_path):
+    modflow_cases.hillside(tmp_path, **modflow_cases.CASES["dry upland"])
+    assert imported_heads(tmp_path) == pytest.approx(np.load(modflow_cases.RECORDED)["dry upland"], abs=1e-4)
+
+
+def test_it_warns_where_our_equations_may_part_from_modflows(libmf6, tmp_path):
+    with pytest.warns(RuntimeWarning) as heard:
+        modflow.to_zarr(valley(tmp_path, wel=[((0, 1, 5), -3.0)]), tmp_path / "store.zarr")
+    assert ["dries stays" in str(it.message) for it in heard] == [True, False]
+    with pytest.raises(BadInput, match="exists already"):
+        modflow.to_zarr(tmp_path, tmp_path / "store.zarr")
+
+
+TWO_PERIODS, STORAGE = [(1.0, 1, 1.0)] * 2, dict(iconvert=[1, 0, 0], sy=0.1)
+WELL = dict(
+    nmawwells=1, packagedata=[(0, 0.1, -30.0, 20.0, "thiem", 1)], connectiondata=[(0, 0, (2, 2, 2), 0, -30, 0, 0)]
+)
+REFUSED = {
+    "ALTERNATIVE_CELL_AVERAGING in NPF; PERCHED": dict(
+        npf=dict(alternative_cell_averaging="amt-hmk", cvoptions=[("dewatered",)], perched=True)
+    ),
+    "K22": dict(npf=dict(k=1.0, k22=2.0)),
+    "the package MAW": dict(maw=WELL),
+    "AUTO_FLOW_REDUCE in WEL": dict(wel=dict(auto_flow_reduce=0.1, stress_period_data=[((0, 1, 5), -3.0)])),
+    "segments in EVT": dict(evt=dict(nseg=2, stress_period_data=[((0, 2, 2), 25.0, 1e-3, 6.0, 0.5, 0.2)])),
+    "DRN_0 in a cell that has another": dict(drn=[((0, 1, 3), 19.0, 20.0), ((0, 1, 3), 18.0, 20.0)]),
+    "RCH_\\d beneath the highest": dict(rch=[((1, 2, 2), 1e-3)]),
+    "negative HYDCHR": dict(hfb=[((2, 1, 4), (2, 1, 3), -0.5)]),
+    "dry at the start": dict(ic=dict(strt=1.0)),
+    "ICONVERT": dict(sto=dict(transient={0: True})),
+    "steady period after": dict(periods=TWO_PERIODS, sto=STORAGE | dict(steady_state={1: True}, transient={0: True})),
+    "several steady states": dict(periods=TWO_PERIODS, rcha=dict(recharge={0: 1e-3, 1: 2e-3})),
+}
+
+
+@pytest.mark.parametrize("complaint", REFUSED)
+def test_what_a_layered_model_cannot_say_is_refused_by_name(libmf6, tmp_path, complaint):
+    with pytest.raises(BadInput, match=f"^not supported: .*{complaint}"):
+        modflow.to_zarr(valley(tmp_path, **REFUSED[complaint]), tmp_path / "store.zarr")
+    assert not (tmp_path / "store.zarr").exists()
+
+
+def test_neither_the_users_results_nor_a_temporary_folder_suffer_from_bad_input(libmf6, tmp_path, monkeypatch):
+    (results := tmp_path / "results.hds").write_text("precious")
+    (scratch := tmp_path / "scratch").mkdir()
+    monkeypatch.setenv("TMPDIR", str(scratch))
+    with pytest.raises(BadInput, match="MODFLOW refused the input"):
+        modflow.to_zarr(valley(tmp_path / "one", npf=dict(k=-1.0)), tmp_path / "store.zarr")
+    control = valley(tmp_path / "two") / "valley.oc"
+    control.write_text(control.read_text().replace("valley.hds", str(results)))
+    with pytest.raises(BadInput, match="which MODFLOW would empty"):
+        modflow.to_zarr(tmp_path / "two", tmp_path / "store.zarr")
+    assert results.read_text() == "precious" and not os.listdir(scratch)
+
+
+def test_awkward_input_is_never_misread(libmf6, shared, tmp_path):
+    with tarfile.open(shared / "real/modflow6-suite/awkward.tar.xz") as archive:
+        archive.extractall(tmp_path, filter="data")
+    # The heads were recorded by 6.7. MODFLOW 6.2.1 reads this case otherwise: it overlooks a FACTOR that follows IPRN.
+    shutil.rmtree(tmp_path / "awkward/iprn_first")
+    matched = []
+    for recorded in (file for file in tmp_path.glob("*/*/mf6ref/*.hds") if file.stat().st_size):
+        with contextlib.suppress(BadInput), warnings.catch_warnings(action="ignore"):
+            ours, theirs = imported_heads(recorded.parents[1]), utils.HeadFile(recorded).get_alldata()
+            assert ours == pytest.approx(theirs[-len(ours) :], abs=1e-7), recorded
+            matched.append(recorded)
+    assert len(matched) >= 43
