@@ -84,11 +84,11 @@ impl Seal {
     /// Those that these variables have.
     pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Self>> {
         let mut seals = BTreeMap::new();
-        for variable in variables {
-            if let Some(bytes) = location.read(&format!("{variable}/{SEAL_FILE}"))? {
+        for (variable, found) in location.for_each(variables, |it| location.read(&format!("{it}/{SEAL_FILE}"))) {
+            if let Some(bytes) = found? {
                 let seal: Self = serde_json::from_slice(&bytes)
                     .map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
-                seals.insert(variable.clone(), Self { hash: hash_of_variable(&seal.files), ..seal });
+                seals.insert(variable, Self { hash: hash_of_variable(&seal.files), ..seal });
             }
         }
         Ok(seals)

@@ -66,8 +66,9 @@ impl Store {
         let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
-        for name in folder.variables.clone() {
-            let array = match Array::open(folder.clone(), &format!("/{name}")) {
+        let open = |name: &str| Array::open(folder.clone(), &format!("/{name}")).map_err(|why| why.to_string());
+        for (name, opened) in folder.location.for_each(&folder.variables, open) {
+            let array = match opened {
                 Ok(array) => array,
                 Err(why) => {
                     unopened.push((name, why));

@@ -56,22 +56,23 @@ impl Reader {
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
         let export = Export { store: to.store.clone(), token, grid, chunk: to.chunk, times, is_by_site: to.is_by_site };
 
-        self.order_at_each_place(&export, || ExportPart::Begin).await?;
+        let places = self.places(&export);
+        try_join_all(Vec::from_iter(places.iter().map(|&block| self.order(block, &export, ExportPart::Begin)))).await?;
         let Written { chunks, cells } = self.order_chunks(&export, state, progress).await?;
         if cells != self.layout.active() {
             return Err(Error::conflict("the model's blocks do not cover its active cells exactly once"));
         }
         let record = Record { attributes: self.provenance(), chunks };
-        self.order_at_each_place(&export, || ExportPart::Record { state, record: record.clone() }).await
+        let order = |&block: &BlockId| self.order(block, &export, ExportPart::Record { state, record: record.clone() });
+        // The sites' places may be the same after all, and one store must not be finished by two workers at once.
+        let at_once = if state + 1 == export.states() { 1 } else { places.len() };
+        stream::iter(Vec::from_iter(places.iter().map(order))).buffered(at_once).map_ok(drop).try_collect().await
     }
 
-    /// One after another, since the places of the sites may be the same after all.
-    async fn order_at_each_place(&self, export: &Export, part: impl Fn() -> ExportPart) -> Result<()> {
+    /// For each place that is written to, a block whose holders can reach it.
+    fn places(&self, export: &Export) -> Vec<BlockId> {
         let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
-        for block in Vec::from_iter(firsts.take(if export.is_by_site { usize::MAX } else { 1 })) {
-            self.order(block, export, part()).await?;
-        }
-        Ok(())
+        firsts.take(if export.is_by_site { usize::MAX } else { 1 }).collect()
     }
 
     async fn order_chunks(&self, export: &Export, state: usize, progress: &Progress) -> Result<Written> {

@@ -16,6 +16,8 @@ use freewheel_model::{Error, Hash, Result};
 pub(crate) const SCAFFOLDING: &str = "freewheel-unfinished";
 
 const S3_SCHEME: &str = "s3://";
+/// Each takes a thread. No model has so many variables.
+const MOST_AT_ONCE: usize = 64;
 
 /// Files are named by their paths within the store, joined by `/`. An absent one is `None`, and not an error.
 trait Files: Send + Sync {
@@ -88,6 +90,18 @@ impl Location {
 
     pub fn files_under(&self, folder: &str) -> Result<BTreeSet<String>> {
         self.files.files_under(folder).map_err(self.at(folder))
+    }
+
+    /// Does some reading for each of a few names. An object store is slow to answer, so there all wait at once.
+    pub fn for_each<T: Send>(&self, names: &BTreeSet<String>, read: impl Fn(&str) -> T + Sync) -> Vec<(String, T)> {
+        let read = |name: &String| (name.clone(), read(name));
+        if !is_at_object_store(&self.name) || names.len() > MOST_AT_ONCE {
+            return names.iter().map(read).collect();
+        }
+        std::thread::scope(|scope| {
+            let readers = Vec::from_iter(names.iter().map(|name| scope.spawn(|| read(name))));
+            readers.into_iter().map(|reader| reader.join().expect("no reader panics")).collect()
+        })
     }
 
     fn at(&self, file: &str) -> impl Fn(io::Error) -> Error {

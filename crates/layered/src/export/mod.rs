@@ -8,12 +8,15 @@
 //!
 //! Until that last file is there, no reader of Zarr takes the folder for a store. Each step is safe to repeat.
 
+mod arrays;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     sync::Arc,
 };
 
+use arrays::{array, coordinates, list};
 use freewheel_model::{Error, Grid, Hash, Layout, Result, Slab, Tile};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
@@ -23,7 +26,7 @@ use zarrs::{
 };
 
 use crate::{
-    Aquifer, invalid,
+    invalid,
     location::{Listing, Location, SCAFFOLDING},
     seal::Seal,
 };
@@ -65,8 +68,6 @@ pub struct Writer {
 impl Export {
     /// Takes up an unfinished store of this export, and refuses to touch anything else.
     pub fn begin(&self, layout: &Layout) -> Result<()> {
-        // So that a store which has lost its coordinates fails now, and not after all the work.
-        coordinates(layout, self.grid)?;
         let location = Location::new(&self.store)?;
         if location.size(&self.marker())?.is_some() {
             return Ok(());
@@ -83,6 +84,8 @@ impl Export {
                 self.store
             ));
         }
+        // So that a model's store which has lost its coordinates fails now, and not after all the work.
+        coordinates(layout, self.grid)?;
         location.write(&self.marker(), "Freewheel has not finished writing this store.\n").map(drop)
     }
 
@@ -166,7 +169,7 @@ impl Export {
         Tile { rows, columns }.places().map(chunk)
     }
 
-    fn states(&self) -> usize {
+    pub fn states(&self) -> usize {
         self.times.as_ref().map_or(1, Vec::len)
     }
 
@@ -239,39 +242,4 @@ impl Writer {
         let hash = self.location.write(&format!("{HEAD}/{file}"), bytes)?;
         Ok(Some((file, hash)))
     }
-}
-
-/// Each one's name, dimension and values. A grid that did not come from Zarr has its cells counted from 0.
-fn coordinates(layout: &Layout, grid: Grid) -> Result<Vec<(&'static str, &'static str, Vec<f64>)>> {
-    let Some(origin) = &layout.origin else {
-        let counted = |(name, length): (_, u32)| (name, name, (0..length).map(f64::from).collect());
-        return Ok([("layer", grid.layers), ("y", grid.rows), ("x", grid.columns)].map(counted).into());
-    };
-    let Aquifer { y, x, layers, .. } = Aquifer::reopen_grid(origin)?;
-    let (y, x) = ([("y", "y", y.centres), ("dy", "y", y.widths)], [("x", "x", x.centres), ("dx", "x", x.widths)]);
-    Ok([("layer", "layer", layers)].into_iter().chain(y).chain(x).collect())
-}
-
-/// The description of a coordinate, and its one chunk.
-fn list(name: &str, dimension: &str, values: Vec<f64>) -> (Value, Vec<u8>) {
-    let mut description = array(&[dimension], &[values.len() as u32], &[values.len() as u32]);
-    if name == "layer" && values.iter().all(|&value| value as i64 as f64 == value) {
-        (description["data_type"], description["fill_value"]) = ("int64".into(), 0.into());
-        return (description, values.iter().flat_map(|&value| (value as i64).to_le_bytes()).collect());
-    } else if name != dimension {
-        // This makes xarray take the widths for coordinates, and not for data.
-        description["attributes"] = json!({ "coordinates": name });
-    }
-    (description, values.iter().flat_map(|value| value.to_le_bytes()).collect())
-}
-
-/// The description of an array of doubles.
-fn array(dimensions: &[&str], shape: &[u32], chunk: &[u32]) -> Value {
-    json!({
-        "zarr_format": 3, "node_type": "array", "data_type": "float64", "fill_value": "NaN",
-        "shape": shape, "dimension_names": dimensions, "attributes": {},
-        "chunk_grid": { "name": "regular", "configuration": { "chunk_shape": chunk } },
-        "chunk_key_encoding": { "name": "default", "configuration": { "separator": "/" } },
-        "codecs": [{ "name": "bytes", "configuration": { "endian": "little" } }],
-    })
 }
