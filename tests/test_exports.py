@@ -114,8 +114,9 @@ def test_each_site_reads_and_writes_at_its_own_object_store_while_a_worker_dies(
         assert all("is sealed" in seal(server, "s3://models/night.zarr") for server in servers)
         job = client("submit", "plain", "--stresses", "s3://models/night.zarr", "--wait")["id"]
 
+        # With chunks small enough that every site has some to write.
         with pytest.raises(CommandFailed, match="is not the store that another worker has begun"):
-            client("fetch", job, "--out", "s3://results/shared.zarr")
+            client("fetch", job, "--out", "s3://results/shared.zarr", "--chunk", 10)
         parts = [folder / "results/heads.zarr" for folder in folders]
         with client.spawn("fetch", job, "--out", "s3://results/heads.zarr", "--by-site", "--chunk", 3) as fetch:
             wait_until(lambda: (parts[2] / "head").exists(), "the first chunk", pause=0.005)
