@@ -19,9 +19,9 @@ use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
 /// Where nearly every square holds several lenses, each in another layer, or the layers have a strong grain, whole columns
 /// are a wasteful coarse level. A frame may have this many times the coarse points of even ground.
-const MOST_EXCESS: usize = 3;
+const MOST_EXCESS: usize = 300;
 
-pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
+pub fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
 }
 

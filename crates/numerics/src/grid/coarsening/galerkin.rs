@@ -172,6 +172,12 @@ impl<'a, const N: usize> Sums<'a, N> {
                 self.below[b] += from_b - from_a;
                 in_upper -= from_a + from_b;
                 in_lower += from_a + from_b;
+                let skew = upper_a * lower_b - upper_b * lower_a;
+                let skew = skew.max(Column::ZERO - skew) * half * crate::knob!("SKEW", 0.0);
+                self.below[a] += skew;
+                self.below[b] += skew;
+                in_upper += skew;
+                in_lower += skew;
                 let edge = self.edge(a, b);
                 self.of_pairs.push(edge);
                 self.edges[edge] += in_upper + in_lower.lowered(1) - ground * upper_a * upper_b;

@@ -127,7 +127,7 @@ impl<const N: usize> Weights<N> {
     /// mostly cells that they lack.
     #[inline(always)]
     pub fn is_adrift(&self, own: Column<N>) -> bool {
-        let least = own * LEAST_HOLD;
+        let least = own * crate::knob!("HOLD", LEAST_HOLD);
         // Most cells are held well enough within their own layers, which is quick to see.
         let is_doubtful = self.tied.falls_below(self.all.nonzero() * least);
         is_doubtful && Ladder::new(self.all, self.below).heads(self.tied).falls_below(least)
@@ -140,7 +140,9 @@ impl<const N: usize> Weights<N> {
     pub fn drags(&self, below: &[Column<N>]) -> bool {
         let mut drags = false;
         for &Parent { column, pull, weight } in &self.parents {
-            let needed = weight * weight * self.all * MOST_DRAG.recip();
+            let upright = weight * weight.raised(1) * self.below * crate::knob!("UP", 0.0);
+            drags |= (below[column] + pull.in_series(pull.raised(1))).falls_below(upright);
+            let needed = weight * weight * self.all * crate::knob!("DRAG", MOST_DRAG).recip();
             if pull.falls_below(needed) {
                 let from_below = below[column].in_series(pull.raised(1));
                 let from_above = below[column].in_series(pull).lowered(1);

@@ -17,12 +17,17 @@ pub(crate) struct Bottom<const N: usize> {
     pub level: Level<N>,
     private: Vec<usize>,
     solver: algebraic::Multigrid,
+    free: Vec<usize>,
+    of_free: algebraic::Multigrid,
 }
 
 impl<const N: usize> Bottom<N> {
     /// The `private` columns come in order.
     pub fn new(level: Level<N>, private: Vec<usize>) -> Self {
-        Self { solver: Self::solver(level.a(), &private), level, private }
+        let (mode, plan) = (crate::knob!("FREE", 0.0), &level.a().plan);
+        let free = Vec::from_iter(plan.bands.iter().flat_map(|band| band.free()).filter(|&i| mode == 2.0 || plan.places[i].iter().any(|at| at % plan.spacing != 0)));
+        let free = if mode == 0.0 { private.clone() } else { free };
+        Self { of_free: Self::solver(level.a(), &free), free, solver: Self::solver(level.a(), &private), level, private }
     }
 
     pub fn set_ground(&mut self, ground: Vec<Column<N>>) {
@@ -60,21 +65,22 @@ impl<const N: usize> Bottom<N> {
     pub fn load(&mut self, x: &[Column<N>]) {
         self.level.x.copy_from_slice(x);
         self.level.b.fill(Column::ZERO);
-        (0..CYCLES_TO_FOLLOW).for_each(|_| self.correct_private());
+        (0..CYCLES_TO_FOLLOW).for_each(|_| self.correct_private(false));
     }
 
     pub fn smooth(&mut self) {
         (0..SWEEPS).for_each(|_| self.level.smooth());
-        self.correct_private();
+        self.correct_private(true);
     }
 
-    fn correct_private(&mut self) {
+    fn correct_private(&mut self, all: bool) {
+        let (private, solver) = if all { (&self.free, &mut self.of_free) } else { (&self.private, &mut self.solver) };
         let Level { smoother, x, b } = &mut self.level;
         let residual = |&i: &usize| (b[i] - smoother.a.outflow(i, |j| x[j])).0.map(f64::from);
-        let residual = Vec::from_iter(self.private.iter().flat_map(residual));
+        let residual = Vec::from_iter(private.iter().flat_map(residual));
         let mut correction = vec![0.0; residual.len()];
-        self.solver.correct(&residual, &mut correction);
-        for (&i, correction) in self.private.iter().zip(correction.as_chunks::<N>().0) {
+        solver.correct(&residual, &mut correction);
+        for (&i, correction) in private.iter().zip(correction.as_chunks::<N>().0) {
             x[i] += Column(correction.map(|z| z as f32));
         }
     }

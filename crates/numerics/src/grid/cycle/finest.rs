@@ -77,11 +77,14 @@ vectorised! {
                 z[i & mask] = finest.p.prolong(i, coarse);
             }
             smoother.follow(front, r, z, mask);
-            let Some(band) = bands.get(front.wrapping_sub(LAG)) else { continue };
-            for i in band.all() {
-                let old = streamed(&x[i]);
+            for i in bands.get(front.wrapping_sub(LAG - 1)).map_or(0..0, |band| band.all()) {
+                let old = *streamed(&x[i]);
                 x[i] = array::from_fn(|layer| old[layer] + f64::from(z[i & mask].0[layer]));
+                // The residual follows what `x` has really gained. The flows through the border are taken from `x`, so any
+                // rounding that the residual missed would be water from nowhere.
+                z[i & mask] = Column::by_layer(|layer| (x[i][layer] - old[layer]) as f32);
             }
+            let Some(band) = bands.get(front.wrapping_sub(LAG)) else { continue };
             for i in band.free() {
                 r[i] -= smoother.a.outflow(i, |j| z[j & mask]);
                 finest.restrict_one(i, r[i], &mut restricted, &mut squares);

@@ -21,7 +21,7 @@ pub struct CoarseMatrix {
 impl CoarseMatrix {
     /// What lies on the tile's border comes from the products on its rim, and the rest from the `whole` coarsest level.
     pub(super) fn new<const N: usize>(whole: &Network<N>, on_rim: &Network<N>, shape: &Shape, points: &Points) -> Self {
-        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
+        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * crate::knob!("SOFT", SOFTNESS_A_LEVEL));
         let (places, mut matrix) = (&whole.plan.places, Self::default());
         for i in (0..whole.len()).filter(|&i| shape.touches(places[i])) {
             let is_on_border = |j: usize| shape.is_on_border(places[j]) && shape.is_on_border(places[i]);

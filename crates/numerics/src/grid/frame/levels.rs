@@ -78,7 +78,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn cycle(&mut self, news: &[f32], x: &mut [f64], r: &mut [f32]) -> f64 {
         let b = &mut self.coarser.first().b;
-        b.iter_mut().zip(&self.own_residual).for_each(|(b, &own)| *b = (*b + own) * OVERCORRECTION);
+        b.iter_mut().zip(&self.own_residual).for_each(|(b, &own)| *b = (*b + own) * crate::knob!("OVER", OVERCORRECTION));
         self.coarser.bottom.load(cast_slice(news));
         self.coarser.solve();
         let Level { x: correction, b, .. } = self.coarser.first();
