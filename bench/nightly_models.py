@@ -33,6 +33,25 @@ class BasinJob:
         return basin.relative_residual(heads), RTOL
 
 
+class GalleryJob(BasinJob):
+    """Harder ground of the basin's size. Its check multiplies by the matrix in SciPy, as `freewheel gallery` writes it."""
+
+    def __init__(self, options, folder):
+        self.name, self._folder, self.settings = options.model, folder / "system", {"model": options.model}
+        self.source = f"{options.model}:side={options.side},seed={options.seed}"
+        side = -(-options.side // 16) * 16 if options.model == "mesh" else options.side
+        self.cells = self.active_cells = side**2 * LAYERS
+
+    def check(self, night, heads, _job):
+        import numpy
+        from scipy import sparse
+
+        command = [program("freewheel"), "gallery", f"{self.source},night={night}", "--out", self._folder]
+        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        a, b = sparse.load_npz(self._folder / "A.npz"), numpy.load(self._folder / "b.npy")
+        return numpy.linalg.norm(b - a @ heads) / numpy.linalg.norm(b), RTOL
+
+
 class ProvinceJob:
     """It is written to Zarr off the clock, unsealed, and the workers read it as they would any user's model.
 
@@ -102,4 +121,4 @@ class ProvinceJob:
         return store
 
 
-MODELS = {"basin": BasinJob, "province": ProvinceJob}
+MODELS = {"basin": BasinJob, "province": ProvinceJob} | dict.fromkeys(["contrast", "channels", "mesh"], GalleryJob)

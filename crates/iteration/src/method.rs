@@ -161,9 +161,15 @@ impl Method {
                 let preconditioner = Method::best_tiers(&layout).tiered_block(&layout, Arc::clone(&patch), parent());
                 Box::new(LockstepBlock::new(patch, preconditioner, parent()))
             }
-            (Method::Lockstep, None) => Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id, false), &tree())),
+            (Method::Lockstep, None) => {
+                Box::new(LockstepUpper::new(id, UpperUnit::new(&layout, id, false, false), &tree()))
+            }
             (_, Some(patch)) => Box::new(self.tiered_block(&layout, patch, parent())),
-            (_, None) => Box::new(UpperUnit::new(&layout, id, layout.nonlinear.is_some() && !self.linearises(&layout))),
+            (_, None) => {
+                let is_nonlinear = layout.nonlinear.is_some() && !self.linearises(&layout);
+                let has_frames = matches!(self, Method::NonlinearTiers | Method::GridTiers);
+                Box::new(UpperUnit::new(&layout, id, is_nonlinear, has_frames))
+            }
         }
     }
 

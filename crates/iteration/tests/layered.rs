@@ -21,7 +21,7 @@ fn sites() -> Vec<SiteShare> {
 }
 
 /// Three layers with a bay of inactive cells, written as MODFLOW writes them: negative diagonals, but 1 where inactive.
-fn bay(side: u32, eastward: f64) -> Parts {
+fn bay(side: u32, blocks: u32, eastward: impl Fn(u32, u32) -> f64) -> Parts {
     let is_active = |row: u32, column: u32| row < side && column < side && (row > side / 3 || column < row + side / 2);
     let (mut entries, mut rhs) = (Vec::new(), Vec::new());
     for cell in 0..side * side * 3 {
@@ -35,7 +35,7 @@ fn bay(side: u32, eastward: f64) -> Parts {
         rhs.push(f64::from(cell).sin());
         let faces = [
             (layer < 2, 1, 20.0),
-            (is_active(row, column + 1), 3, eastward),
+            (is_active(row, column + 1), 3, eastward(row, column)),
             (is_active(row + 1, column), 3 * side, 1.0),
         ];
         for (_, step, conductance) in faces.into_iter().filter(|face| face.0) {
@@ -44,19 +44,19 @@ fn bay(side: u32, eastward: f64) -> Parts {
             }
         }
     }
-    let cutting = Cutting { sites: sites(), blocks: Some(4), ..Cutting::default() };
+    let cutting = Cutting { sites: sites(), blocks: Some(blocks), ..Cutting::default() };
     System::from_triplets(&entries, rhs).unwrap().cut(&cutting).unwrap().parts().unwrap()
 }
 
 fn is_turned_down(parts: &Parts) -> bool {
     let mut rehearsal = Rehearsal::new(parts, Method::GridTiers, FLEET);
-    rehearsal.run_for(0.5);
+    rehearsal.run_for(1.0);
     rehearsal.members.values().any(|member| member.is_unsuited)
 }
 
 #[test]
 fn negative_diagonals_and_inactive_cells_are_solved() {
-    let parts = bay(70, 2.0);
+    let parts = bay(70, 4, |_, _| 2.0);
     assert_eq!(Method::ladder(&parts.layout)[0], Method::GridTiers);
     let outcome = Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-10, 3.0);
     assert!(outcome.residual <= 1e-10, "{outcome:?}");
@@ -87,9 +87,26 @@ fn ground_that_is_all_lenses_is_turned_down_in_set_up() {
     assert!(is_turned_down(&gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap())));
 }
 
+/// It once stalled at 4e-4, where a channel passes under the river, and then at its rounding.
+#[test]
+fn thin_channels_in_clay_are_solved_to_the_last_digits() {
+    let gallery: Gallery = "channels:side=256,seed=5".parse().unwrap();
+    let parts = gallery.parts(&gallery.layout(&sites(), Some(4)).unwrap());
+    assert_eq!(Method::ladder(&parts.layout)[0], Method::GridTiers);
+    let outcome = Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-11, 20.0);
+    assert!(outcome.residual <= 1e-11, "{outcome:?}");
+}
+
+#[test]
+fn one_awkward_tile_does_not_turn_the_others_down() {
+    let parts = bay(256, 16, |row, column| if (192..).contains(&row) && column < 64 { 1e3 } else { 2.0 });
+    let outcome = Rehearsal::new(&parts, Method::GridTiers, FLEET).solve(1e-8, 10.0);
+    assert!(outcome.residual <= 1e-8, "{outcome:?}");
+}
+
 #[test]
 fn a_strong_grain_within_the_layers_is_turned_down_in_set_up() {
-    assert!(is_turned_down(&bay(70, 1e3)));
+    assert!(is_turned_down(&bay(256, 4, |_, _| 1e3)));
 }
 
 #[test]

@@ -72,7 +72,7 @@ pub struct Summary {
     pub nonlinear: bool,
     /// Whether it has the variable `active`, and so is cut by a census.
     pub has_mask: bool,
-    /// Whether a sample of its conductivities is full of lenses or channels.
+    /// Whether a sample of its conductivities is full of lenses.
     pub has_lenses: bool,
     /// What a model that is made from the store remembers of it.
     pub origin: Origin,

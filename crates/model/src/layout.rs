@@ -45,7 +45,7 @@ pub struct Layout {
     /// Whether many rows are unlike a balance of flows through conductances: their couplings have the sign of the
     /// diagonal, or outweigh it.
     pub non_diffusive: bool,
-    /// Whether it is a grid whose ground is [full of lenses or channels](crate::has_lenses).
+    /// Whether it is a grid whose ground is [full of lenses](crate::has_lenses).
     pub has_lenses: bool,
     /// Whether some row involves a quarter of all the unknowns.
     pub has_dense_rows: bool,

@@ -1,4 +1,4 @@
-//! Telling from a few windows of a grid whether its ground is full of lenses or channels.
+//! Telling from a few windows of a grid whether its ground is full of lenses.
 //!
 //! Multigrid on a grid keeps a whole column of cells for each body that its coarse lines miss. Where such bodies are
 //! everywhere it would find that out in its set-up and give up, so those models go straight to the algebraic hierarchy.
@@ -11,8 +11,9 @@ const WINDOWS: u32 = 3;
 const SIDE: u32 = 40;
 /// A face between two cells of one layer is *sharp* if one conducts this many times better than the other.
 const SHARP: f64 = 1e3;
-/// Lenses and channels make several faces in a hundred sharp. Faults would have to cross most of the windows to come near.
-const MOST_SHARP_FACES: f64 = 0.015;
+/// Frames keep whole columns, so what counts is the part of the faces between places that are sharp in any layer. It is a
+/// fifth among thin channels, where frames are still the quicker, and a third among lenses, where they are not.
+const MOST_SHARP_FACES: f64 = 0.28;
 
 /// `read` gives the conductivity of each cell of a window, or anything in proportion, in order of row number. An inactive
 /// cell may have 0 or NaN. A grid that is smaller than the windows together is too small to judge, or to matter.
@@ -24,14 +25,15 @@ pub fn has_lenses(grid: Grid, mut read: impl FnMut(&Tile) -> Result<Vec<f64>>) -
         let first = (length - SIDE) / (WINDOWS + 1) * (k + 1);
         first..first + SIDE
     };
-    let (east, south) = (grid.layers as usize, (SIDE * grid.layers) as usize);
     let (mut faces, mut sharp) = (0.0, 0.0);
     for k in 0..WINDOWS * WINDOWS {
         let cells = read(&Tile { rows: stretch(grid.rows, k / WINDOWS), columns: stretch(grid.columns, k % WINDOWS) })?;
-        let along_rows = cells.chunks_exact(south).flat_map(|row| row.iter().zip(&row[east..]));
-        for (&a, &b) in along_rows.chain(cells.iter().zip(&cells[south..])).filter(|&(&a, &b)| a > 0.0 && b > 0.0) {
-            faces += 1.0;
-            sharp += f64::from(a.max(b) > SHARP * a.min(b));
+        let columns = Vec::from_iter(cells.chunks_exact(grid.layers as usize));
+        let along_rows = columns.chunks_exact(SIDE as usize).flat_map(|row| row.iter().zip(&row[1..]));
+        for (here, there) in along_rows.chain(columns.iter().zip(&columns[SIDE as usize..])) {
+            let mut pairs = here.iter().zip(*there).filter(|&(&a, &b)| a > 0.0 && b > 0.0).peekable();
+            faces += f64::from(pairs.peek().is_some());
+            sharp += f64::from(pairs.any(|(&a, &b)| a.max(b) > SHARP * a.min(b)));
         }
     }
     Ok(sharp > MOST_SHARP_FACES * faces)

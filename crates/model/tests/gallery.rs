@@ -153,8 +153,8 @@ fn a_misspelt_model_is_refused_by_name() {
 }
 
 #[test]
-fn lenses_and_channels_are_told_from_faults_as_a_model_and_as_a_matrix() {
-    for (name, has_lenses) in [("basin", false), ("ragged", false), ("contrast", true), ("channels", true)] {
+fn lenses_are_told_from_faults_and_channels_as_a_model_and_as_a_matrix() {
+    for (name, has_lenses) in [("basin", false), ("ragged", false), ("contrast", true), ("channels", false)] {
         for seed in 1..4 {
             let model: Gallery = format!("{name}:side=130,seed={seed}").parse().unwrap();
             let as_a_matrix = model.system(1).unwrap().cut(&Cutting::default()).unwrap();

@@ -111,7 +111,7 @@ impl Rehearsal {
         (member.owed_since, member.turn) = (Some(now), worker.steps);
         let seconds = if let Some(row_s) = self.fleet.row_s.filter(|_| id.tier == 0 || !self.fleet.times_upper) {
             self.owing.push(id);
-            row_s * member.role.weight * if id.tier > 0 { 0.1 } else { 1.0 } // KNOB
+            row_s * member.role.weight
         } else {
             let started = processor_s();
             member.make_step();

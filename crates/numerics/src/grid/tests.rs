@@ -1,10 +1,7 @@
 //! The kernels against plain sparse matrices, and the whole method in lockstep.
 
 use super::{
-    coarsening::{
-        Coarsening, Keep, coarsen,
-        galerkin::{self, Part},
-    },
+    coarsening::{Coarsening, Keep, coarsen, galerkin},
     cycle::Level,
     network::{Column, Network},
     *,
@@ -95,7 +92,9 @@ impl Aquifer {
             let others = Vec::from_iter(neighbours.iter().map(|&other| shapes[other].clone()));
             let frame = Frame::new(shape.clone(), plan, self.layers, &others, &mut |i, cells| {
                 cells[..self.layers].copy_from_slice(&self.cells[columns[i].clone()]);
-            });
+                true
+            })
+            .unwrap();
             Block { frame, shape: shape.clone(), cells: columns.iter().flat_map(slots).collect(), neighbours }
         };
         shapes.iter().enumerate().map(block).collect()
@@ -161,34 +160,34 @@ impl Aquifer {
     }
 }
 
-fn sparse(a: &Network<4>) -> Csr {
+fn sparse<const N: usize>(a: &Network<N>) -> Csr {
     let mut entries = Vec::new();
-    for (i, layer) in (0..a.len()).flat_map(|i| (0..4).map(move |layer| (i, layer))) {
-        let row = (4 * i + layer) as u32;
+    for (i, layer) in (0..a.len()).flat_map(|i| (0..N).map(move |layer| (i, layer))) {
+        let row = (N * i + layer) as u32;
         entries.push((row, row, f64::from(a.ground[i].0[layer])));
-        let level = a.links(i).map(|(j, c)| (4 * j + layer, c.0[layer]));
+        let level = a.links(i).map(|(j, c)| (N * j + layer, c.0[layer]));
         let upright =
-            [(1, a.below[i]), (3, a.below[i].lowered(1))].map(|(by, c)| (4 * i + (layer + by) % 4, c.0[layer]));
+            [(1, a.below[i]), (N - 1, a.below[i].lowered(1))].map(|(by, c)| (N * i + (layer + by) % N, c.0[layer]));
         for (other, c) in level.chain(upright) {
             entries.extend([(row, row, f64::from(c)), (row, other as u32, -f64::from(c))]);
         }
     }
-    Csr::from_triplets(4 * a.len(), 4 * a.len(), entries)
+    Csr::from_triplets(N * a.len(), N * a.len(), entries)
 }
 
-fn sparse_interpolation(Coarsening { p, deficits, kept, .. }: &Coarsening<4>) -> Csr {
+fn sparse_interpolation<const N: usize>(Coarsening { p, deficits, kept, .. }: &Coarsening<N>) -> Csr {
     let columns = (0..deficits.len()).flat_map(|i| p.row(i).map(move |(parent, weights)| (i, parent, weights)));
     let entries = columns.flat_map(|(i, parent, weights)| {
-        (0..4).map(move |layer| ((4 * i + layer) as u32, (4 * parent + layer) as u32, f64::from(weights.0[layer])))
+        (0..N).map(move |layer| ((N * i + layer) as u32, (N * parent + layer) as u32, f64::from(weights.0[layer])))
     });
-    Csr::from_triplets(4 * deficits.len(), 4 * kept.len(), entries)
+    Csr::from_triplets(N * deficits.len(), N * kept.len(), entries)
 }
 
-fn columns(numbers: &[f64]) -> Vec<Column<4>> {
+fn columns<const N: usize>(numbers: &[f64]) -> Vec<Column<N>> {
     numbers.as_chunks().0.iter().map(|column| Column(column.map(|number| number as f32))).collect()
 }
 
-fn flat(columns: &[Column<4>]) -> Vec<f64> {
+fn flat<const N: usize>(columns: &[Column<N>]) -> Vec<f64> {
     columns.iter().flat_map(|column| column.0.map(f64::from)).collect()
 }
 
@@ -202,27 +201,29 @@ fn distance(a: &[f64], b: &[f64]) -> f64 {
     (a.iter().zip(b).map(|(a, b)| (a - b).powi(2)).sum::<f64>() / b.iter().map(|b| b * b).sum::<f64>()).sqrt()
 }
 
-/// Three levels each of grids of four layers, with even and odd sides.
-fn for_each_level(mut check: impl FnMut(&Network<4>, &Coarsening<4>, &Network<4>)) {
+/// Three levels each of grids of `N` layers, with even and odd sides.
+fn for_each_level<const N: usize>(mut check: impl FnMut(&Network<N>, &Coarsening<N>, &Network<N>)) {
     for (rows, columns) in [(9, 13), (12, 14), (1, 30), (7, 1), (10, 41)] {
-        let (aquifer, shape) = (Aquifer::layered(rows, columns, 4), Shape::new(0..rows, 0..columns, 8));
+        let (aquifer, shape) = (Aquifer::layered(rows, columns, N), Shape::new(0..rows, 0..columns, 8));
         let plan = Plan::new(&shape, |place| !aquifer.column(place).is_empty());
         let (places, find) = (plan.places.clone(), plan.finder(&shape));
-        let mut read = |i: usize, cells: &mut [Cell]| cells.copy_from_slice(&aquifer.cells[aquifer.column(places[i])]);
-        let mut a = Network::read(plan, &find, &mut read).a;
+        let mut read = |i: usize, cells: &mut [Cell]| {
+            cells.copy_from_slice(&aquifer.cells[aquifer.column(places[i])]);
+            true
+        };
+        let mut a = Network::read(plan, &find, &mut read).unwrap().a;
         for _ in 0..3 {
             let coarsening = coarsen(&a, &vec![Column::ONE; a.len()], &shape, Keep::AtLeast(&vec![false; a.len()]));
-            let coarse = galerkin::coarser(&a, &coarsening, &vec![Column::ONE; coarsening.kept.len()], Part::Whole);
+            let coarse = galerkin::coarser(&a, &coarsening, &vec![Column::ONE; coarsening.kept.len()]);
             check(&a, &coarsening, &coarse);
             a = coarse;
         }
     }
 }
 
-#[test]
-fn networks_and_transfers_act_as_their_sparse_matrices() {
-    for_each_level(|a, coarsening, coarse| {
-        let (x, u, p) = (randoms(4 * a.len()), randoms(4 * coarse.len()), sparse_interpolation(coarsening));
+fn networks_and_transfers_act_as_their_sparse_matrices<const N: usize>() {
+    for_each_level::<N>(|a, coarsening, coarse| {
+        let (x, u, p) = (randoms(N * a.len()), randoms(N * coarse.len()), sparse_interpolation(coarsening));
         let (mut fine, mut restricted) = (columns(&x), columns(&u));
         let image = Vec::from_iter((0..a.len()).map(|i| a.outflow(i, |j| fine[j])));
         assert!(distance(&flat(&image), &product(&sparse(a), &x)) < 1e-6);
@@ -233,18 +234,26 @@ fn networks_and_transfers_act_as_their_sparse_matrices() {
     });
 }
 
-#[test]
-fn the_coarse_network_is_the_galerkin_product_trimmed() {
-    for_each_level(|a, coarsening, coarse| {
-        let (p, cells) = (sparse_interpolation(coarsening), 4 * coarse.len());
+fn the_coarse_network_is_the_galerkin_product_trimmed<const N: usize>() {
+    for_each_level::<N>(|a, coarsening, coarse| {
+        let (p, cells) = (sparse_interpolation(coarsening), N * coarse.len());
         let exact = p.view().transpose().view().product(sparse(a).view().product(p.view()).view());
         let mut links = Vec::new();
         for (i, (j, value)) in (0..cells).flat_map(|i| exact.entries(i).map(move |entry| (i, entry))) {
             links.push((i, i, value));
             // The corner of the square that has i's place and j's layer. It is i or j unless the link slants.
-            let corner = i - i % 4 + j % 4;
+            let corner = i - i % N + j % N;
             let sides = [(i, corner), (corner, i), (corner, j), (j, corner)];
             links.extend(sides.into_iter().filter(|(i, j)| i != j).map(|(i, j)| (i, j, -value / 2.0)));
+        }
+        for i in (0..a.len() * N).filter(|i| (i + 1) % N > 0) {
+            let (upper, lower) = (Vec::from_iter(p.entries(i)), Vec::from_iter(p.entries(i + 1)));
+            for (k, l) in (0..upper.len()).flat_map(|k| (0..k).map(move |l| (k, l))) {
+                let skew = (upper[k].1 * lower[l].1 - upper[l].1 * lower[k].1).abs();
+                let stiffening = f64::from(a.below[i / N].0[i % N]) * skew / 8.0;
+                let round = [upper[k].0, upper[l].0, lower[l].0, lower[k].0, upper[k].0];
+                links.extend(round.array_windows().flat_map(|&[i, j]| [(i, j, stiffening), (j, i, stiffening)]));
+            }
         }
         let links =
             Csr::from_triplets(cells, cells, links.into_iter().map(|(i, j, value)| (i as u32, j as u32, value)));
@@ -256,21 +265,21 @@ fn the_coarse_network_is_the_galerkin_product_trimmed() {
     });
 }
 
-#[test]
-fn a_pass_is_over_relaxation_of_columns_one_colour_after_another() {
-    for_each_level(|a, coarsening, coarse| {
-        let (matrix, b) = (sparse(coarse), randoms(4 * coarse.len()));
+fn a_pass_is_over_relaxation_of_columns_one_colour_after_another<const N: usize>() {
+    for_each_level::<N>(|a, coarsening, coarse| {
+        let (matrix, b) = (sparse(coarse), randoms(N * coarse.len()));
         let mut x = vec![0.0; b.len()];
         for column in [0, 1].iter().flat_map(|&k| coarse.plan.bands.iter().flat_map(move |band| band.colour(k))) {
-            let cells = 4 * column..4 * column + 4;
+            let cells = N * column..N * column + N;
             let own = cells.clone().flat_map(|i| matrix.entries(i).map(move |(j, value)| (i, j, value)));
-            let own =
-                own.filter(|(_, j, _)| cells.contains(j)).map(|(i, j, value)| (i as u32 % 4, j as u32 % 4, value));
+            let own = own
+                .filter(|(_, j, _)| cells.contains(j))
+                .map(|(i, j, value)| (i as u32 % N as u32, j as u32 % N as u32, value));
             let residual = Vec::from_iter(cells.clone().map(|i| 1.15 * (b[i] - matrix.view().dot(i, &x))));
             // On so few rows this is Gaussian elimination.
-            algebraic::Multigrid::new(Csr::from_triplets(4, 4, own).view()).correct(&residual, &mut x[cells]);
+            algebraic::Multigrid::new(Csr::from_triplets(N, N, own).view()).correct(&residual, &mut x[cells]);
         }
-        let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()], Part::Whole);
+        let copy = galerkin::coarser(a, coarsening, &vec![Column::ONE; coarse.len()]);
         let mut level = Level::new(copy);
         level.b = columns(&b);
         level.smooth();
@@ -278,15 +287,32 @@ fn a_pass_is_over_relaxation_of_columns_one_colour_after_another() {
     });
 }
 
-#[test]
-fn the_deficit_is_exactly_zero_away_from_any_leak_and_makes_the_weights_up_to_one() {
-    for_each_level(|a, coarsening, _| {
+fn the_deficit_is_exactly_zero_away_from_any_leak_and_makes_the_weights_up_to_one<const N: usize>() {
+    for_each_level::<N>(|a, coarsening, _| {
         let p = sparse_interpolation(coarsening);
         let (sums, deficits) = (product(&p, &vec![1.0; p.width]), flat(&coarsening.deficits));
         assert!(sums.iter().zip(&deficits).all(|(sum, deficit)| (sum + deficit - 1.0).abs() < 1e-6));
         assert!((0..a.len()).all(|i| a.plan.places[i][1] < 8 || coarsening.deficits[i] == Column::ZERO));
     });
 }
+
+/// Makes a test of each claim, for columns that fill part of a vector, one, and several.
+macro_rules! at_several_widths {
+    ($($claim:ident),*) => {
+        mod at_several_widths {$(
+            #[test]
+            fn $claim() {
+                [super::$claim::<1>, super::$claim::<2>, super::$claim::<4>, super::$claim::<8>, super::$claim::<12>].iter().for_each(|test| test());
+            }
+        )*}
+    };
+}
+at_several_widths!(
+    networks_and_transfers_act_as_their_sparse_matrices,
+    the_coarse_network_is_the_galerkin_product_trimmed,
+    a_pass_is_over_relaxation_of_columns_one_colour_after_another,
+    the_deficit_is_exactly_zero_away_from_any_leak_and_makes_the_weights_up_to_one
+);
 
 #[test]
 fn tiles_of_any_shape_reach_the_limit_of_double_precision() {
@@ -364,4 +390,18 @@ fn ground_that_is_carried_down_bit_by_bit_ends_as_if_carried_at_once() {
         assert!(agree(&ground, &direct) && agree(&kept, &fresh), "{ground:?} {direct:?}");
     }
     assert!(!agree(&after(&[0.02]).0, &after(&[0.0]).0));
+}
+
+#[test]
+fn a_lens_on_a_channel_does_not_tie_the_channel_to_a_river() {
+    // The river's bed is far more conductive than the clay that it lies in, and the channel passes under it.
+    let is_gravel = |row: u32, column: u32, layer: usize| match layer {
+        0 => row == 20 && column == 4,
+        _ => row == 20 && column < 40,
+    };
+    let mut aquifer =
+        Aquifer::new([48, 48], 2, |row, column, layer| if is_gravel(row, column, layer) { 1e6 } else { 1.0 });
+    aquifer.cells.iter_mut().for_each(|cell| cell.ground *= 1e6);
+    let sweeps = aquifer.sweeps(48, 16, 1e-12);
+    assert!(sweeps <= 30, "{sweeps} sweeps");
 }

@@ -35,8 +35,6 @@ pub(super) struct Reader<'a> {
     /// The patch's columns of stencils, and which of them each of the frame's columns is.
     stencils: Option<(StencilColumns<'a>, Vec<u32>)>,
     width: usize,
-    /// Whether all that was read had positive conductances.
-    pub is_network: bool,
 }
 
 impl Cells {
@@ -90,7 +88,7 @@ impl Cells {
             }
             (columns, numbers)
         });
-        Reader { cells: self, cursor: self.patch.cursor(), rows, stencils, width, is_network: true }
+        Reader { cells: self, cursor: self.patch.cursor(), rows, stencils, width }
     }
 
     /// The rows that are in the frame, and their slots.
@@ -186,8 +184,8 @@ impl Reader<'_> {
         self.rows[slot as usize] as usize
     }
 
-    /// Sets the cells of one of the plan's columns.
-    pub fn read(&mut self, column: usize, cells: &mut [Cell]) {
+    /// Sets the cells of one of the plan's columns, and returns whether its conductances are all positive.
+    pub fn read(&mut self, column: usize, cells: &mut [Cell]) -> bool {
         let Some((columns, numbers)) = &self.stencils else { return self.read_rows(column, cells) };
         let (of_patch, mut is_network) = (self.cells, true);
         columns.get(numbers[column] as usize).for_each_cell(|point, [_, layer, below], stencil| {
@@ -197,12 +195,12 @@ impl Reader<'_> {
                 is_network &= of_patch.convert(point, stencil, &mut cells[layer..end]);
             }
         });
-        self.is_network &= is_network;
+        is_network
     }
 
-    fn read_rows(&mut self, column: usize, cells: &mut [Cell]) {
+    fn read_rows(&mut self, column: usize, cells: &mut [Cell]) -> bool {
         let (ids, layers) = (&**self.cells.patch.cells(), i64::from(self.cells.grid.layers));
-        let rows = self.rows[column * self.width..][..self.width].iter().enumerate();
+        let (rows, mut is_network) = (self.rows[column * self.width..][..self.width].iter().enumerate(), true);
         for (layer, &point) in rows.filter(|&(_, &point)| point != NONE) {
             let ((columns, entries), mut stencil, mut drop) = (self.cursor.row(point as usize), [0.0; 7], 1);
             for (&j, &entry) in columns.iter().zip(entries) {
@@ -210,8 +208,9 @@ impl Reader<'_> {
                 stencil[face_of(step, layers)] += entry;
                 drop = if (1..layers).contains(&step) { step as usize } else { drop };
             }
-            self.is_network &= self.cells.convert(point as usize, stencil, &mut cells[layer..layer + drop]);
+            is_network &= self.cells.convert(point as usize, stencil, &mut cells[layer..layer + drop]);
         }
+        is_network
     }
 }
 

@@ -4,6 +4,7 @@
 mod cells;
 mod geometry;
 mod nonlinear;
+mod territory;
 
 use std::sync::Arc;
 
@@ -14,14 +15,11 @@ use freewheel_numerics::grid::Frame;
 use geometry::Geometry;
 pub(crate) use geometry::suits;
 use nonlinear::{Nonlinear, Sites};
+pub(crate) use territory::Territory;
 
 use super::{CoarsePart, CoarsePoint, Hierarchy, Progress, SetUp};
 
-/// Where nearly every square holds several lenses, each in another layer, or the layers have a strong grain, whole columns
-/// are a wasteful coarse level. A frame may have this many times the coarse points of even ground.
-const MOST_EXCESS: usize = 300;
-
-pub fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
+pub(crate) fn set_up(layout: Arc<Layout>, patch: Arc<Patch>) -> Box<dyn SetUp> {
     Box::new(LayeredSetUp { layout, patch, built: None })
 }
 
@@ -50,16 +48,15 @@ struct Layered {
 }
 
 impl Layered {
-    /// `None` if the matrix is no network of conductances, or its coarse level would be too large.
+    /// `None` if the matrix is no network of conductances.
     fn build(geometry: &Geometry, patch: &Arc<Patch>) -> Option<(Box<dyn Hierarchy>, CoarsePart)> {
         let shape = geometry.shape(patch.block);
         let neighbours = Vec::from_iter(patch.neighbours.iter().map(|neighbour| geometry.shape(neighbour.block)));
         let (cells, plan, layers) = Cells::new(Arc::clone(patch), geometry.grid, &shape);
         let mut reader = cells.reader(&plan, layers);
-        let most_points = MOST_EXCESS * layers * shape.corners();
-        let sites = Sites::new(&cells, &shape, plan.places.len(), Frame::width(layers));
-        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells));
-        (reader.is_network && frame.coarse_points().len() <= most_points).then_some(())?;
+        let (columns, tile) = (plan.places.len(), shape.clone());
+        let frame = Frame::new(shape, plan, layers, &neighbours, &mut |column, cells| reader.read(column, cells))?;
+        let sites = Sites::new(&cells, &tile, columns, Frame::width(layers));
 
         let point = |&slot: &u32| {
             let (id, cell) = (patch.ids[reader.row_of(slot)], patch.cells()[reader.row_of(slot)]);

@@ -2,7 +2,8 @@
 //!
 //! A unit may coarsen only the points that nobody else uses. So *claims* on others' points first go up the tree, across
 //! between the tops, and down to the owners. Then each unit condenses its children's parts and passes a sketch on. That
-//! makes two crossings of the slow link, however tall the tree.
+//! makes two crossings of the slow link, however tall the tree. On a grid the claims follow from the layout, which saves the
+//! first crossing, and lets each middle block start as soon as its own blocks are ready.
 
 use std::collections::BTreeSet;
 
@@ -13,7 +14,7 @@ use freewheel_numerics::algebraic::thinned;
 use super::{condensation::Condensation, parts::Parts, solver::Solver, summit::Summit, union::Union};
 use crate::{
     Channel, Payload, UnitId, Update,
-    hierarchy::{CoarsePart, CoarsePoint, network},
+    hierarchy::{CoarsePart, CoarsePoint, layered::Territory, network},
     tiers::{
         CLAIMS, PART, Tree,
         sketch::{Sketch, SketchedMatrix},
@@ -23,6 +24,8 @@ use crate::{
 pub(super) struct Assembly {
     id: UnitId,
     tree: Tree,
+    /// Present if the blocks are frames.
+    territory: Option<Territory>,
     is_symmetric: bool,
     is_nonlinear: bool,
     /// Whether the blocks' shares need a [dead band](super::dead_band).
@@ -49,6 +52,8 @@ enum Stage {
     /// Holds the unit's own sketch.
     Summing(CoarsePart),
     Done,
+    /// The blocks have too many coarse points.
+    Unsuited,
 }
 
 pub(super) enum Built {
@@ -65,7 +70,11 @@ impl Assembly {
         contacts: impl Iterator<Item = UnitId>,
         layout: &Layout,
         is_nonlinear: bool,
+        has_frames: bool,
     ) -> Self {
+        let is_within = |block| tree.ancestor(block, id.tier) == Some(id);
+        let territory = has_frames.then(|| Territory::new(layout, is_within)).flatten();
+        let needs_claims = !territory.as_ref().is_some_and(Territory::foresees_claims);
         let contacts = contacts.map(|unit| Source { unit, claims: None, part: None }).collect();
         let children = tree.children(id).len();
         let (is_symmetric, is_noisy) =
@@ -73,13 +82,14 @@ impl Assembly {
         Self {
             id,
             tree,
+            territory,
             is_symmetric,
             is_nonlinear,
             is_noisy,
             contacts,
             children,
             post: Vec::new(),
-            stage: Stage::Claiming,
+            stage: if needs_claims { Stage::Claiming } else { Stage::Condensing(BTreeSet::new()) },
         }
     }
 
@@ -90,6 +100,10 @@ impl Assembly {
 
     pub fn is_done(&self) -> bool {
         matches!(self.stage, Stage::Done)
+    }
+
+    pub fn is_unsuited(&self) -> bool {
+        matches!(self.stage, Stage::Unsuited)
     }
 
     pub fn can_advance(&self) -> bool {
@@ -103,7 +117,7 @@ impl Assembly {
             Stage::Answering => others.iter().all(|other| other.claims.is_some()),
             Stage::Condensing(_) => children.iter().all(|child| child.part.is_some()),
             Stage::Summing(_) => others.iter().all(|other| other.part.is_some()),
-            Stage::Done => false,
+            Stage::Done | Stage::Unsuited => false,
         }
     }
 
@@ -122,7 +136,7 @@ impl Assembly {
                 let others = self.contacts[self.children..].iter_mut().filter_map(|other| other.part.take());
                 return Built::Summit(Summit::new(self.id.index as usize, own, others, self.is_nonlinear).into());
             }
-            Stage::Done => {}
+            Stage::Done | Stage::Unsuited => {}
         }
         Built::Nothing
     }
@@ -176,8 +190,15 @@ impl Assembly {
 
     fn condense(&mut self, claimed: &BTreeSet<u64>, publish: &mut Vec<Update>) -> Built {
         let parts: Vec<_> = self.contacts[..self.children].iter_mut().filter_map(|child| child.part.take()).collect();
+        let (territory, points) = (self.territory.as_ref(), parts.iter().map(|part| part.points.len()).sum::<usize>());
+        if territory.is_some_and(|territory| points > territory.most_points) {
+            self.stage = Stage::Unsuited;
+            return Built::Nothing;
+        }
         let children = Union::of(&parts);
-        let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || claimed.contains(&point.id);
+        let is_claimed =
+            |point: &CoarsePoint| claimed.contains(&point.id) || territory.is_some_and(|it| it.is_visited(point));
+        let is_pinned = |point: &CoarsePoint| !self.is_under(point, self.id) || is_claimed(point);
         let is_pinned: Vec<bool> = children.points.iter().map(is_pinned).collect();
         // A part of a symmetric matrix need not be symmetric where it is incomplete, but can be made so.
         let a = children.matrix(parts.iter().map(|part| &part.entries), |i| self.is_symmetric && is_pinned[i as usize]);

@@ -50,6 +50,7 @@ pub(crate) struct UpperUnit {
 #[derive(Default)]
 struct Run {
     has_begun: bool,
+    has_refused: bool,
     /// The children's guesses at the kept points, once they have been passed on. Empty if none has any.
     guess: Option<Slab<f64>>,
     has_answered_guesses: bool,
@@ -63,6 +64,7 @@ struct Run {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Task {
     SetUp,
+    Refuse,
     PassGuesses,
     AnswerGuesses,
     Accord,
@@ -73,14 +75,21 @@ enum Task {
 }
 
 impl UpperUnit {
-    pub(crate) fn new(layout: &Layout, id: UnitId, is_nonlinear: bool) -> Self {
+    pub(crate) fn new(layout: &Layout, id: UnitId, is_nonlinear: bool, has_frames: bool) -> Self {
         let tree = Tree::new(layout);
         let (children, parent) = (tree.children(id).len(), tree.parent(id));
         let mut contacts: Vec<_> =
             tree.children(id).iter().map(|&child| Contact::new(child, Channel::Share, Channel::Coarse)).collect();
         let inbound = if parent.is_some() { Channel::Coarse } else { Channel::Share };
         contacts.extend(tree.above(id).into_iter().map(|other| Contact::new(other, inbound, Channel::Share)));
-        let assembly = Some(Assembly::new(id, tree, contacts.iter().map(|contact| contact.unit), layout, is_nonlinear));
+        let assembly = Some(Assembly::new(
+            id,
+            tree,
+            contacts.iter().map(|contact| contact.unit),
+            layout,
+            is_nonlinear,
+            has_frames,
+        ));
         let (is_top, circle) = (parent.is_none(), Circle::new(contacts, layout.symmetric, is_nonlinear));
         Self {
             assembly,
@@ -100,6 +109,8 @@ impl UpperUnit {
         let run = &self.run;
         if self.assembly.as_ref().is_some_and(Assembly::can_advance) {
             Task::SetUp
+        } else if !run.has_refused && self.assembly.as_ref().is_some_and(Assembly::is_unsuited) {
+            Task::Refuse
         } else if self.solver.is_some() && run.guess.is_none() && have_guessed(children) {
             Task::PassGuesses
         } else if self.assembly.is_none() && run.guess.is_some() && !run.has_answered_guesses && have_guessed(others) {
@@ -283,15 +294,14 @@ impl Unit for UpperUnit {
             _ if !self.run.has_begun => Readiness::Blocked,
             Task::Wait => Readiness::Blocked,
             Task::Cycle => self.cycle_readiness(),
-            Task::SetUp | Task::PassGuesses | Task::AnswerGuesses | Task::Accord | Task::Flush | Task::Revise => {
-                Readiness::Urgent
-            }
+            _ => Readiness::Urgent,
         }
     }
 
     fn step(&mut self, publish: &mut Vec<Update>) -> Step {
         let mut step = Step::Preparing;
         match self.task() {
+            Task::Refuse => (self.run.has_refused, step) = (true, Step::Unsuited),
             Task::SetUp => self.set_up(publish),
             Task::PassGuesses => self.pass_guesses(publish),
             Task::AnswerGuesses => self.answer_guesses(publish),

@@ -1,15 +1,12 @@
 //! The next coarser network: `PᵀA P`, trimmed to positive conductances that are either level or upright.
 //!
-//! A link of conductance `c` has the energy `c (Σ dₐ uₐ)²`, where `d` is the difference of its two ends' weights. With
-//! the ground as one more parent the `dₐ` sum to zero, and that energy is `−Σ c dₐ d_b (uₐ − u_b)²` over pairs of
-//! parents. So each pair gains a conductance of `−c dₐ d_b`.
-//!
-//! An upright link also makes links that slant, both sideways and down: they are a mass matrix on the vertical flow.
-//! Each is the diagonal of a square of four cells, and half of it goes to each side of that square, which changes
-//! nothing for heads that are level in either direction (compare Falgout and Schroder, 2014). Conductances that are
-//! still negative are dropped, which only stiffens the network.
+//! Each fine column adds an [`Element`] among its parents. Conductances that are still negative in the end are dropped, which only
+//! stiffens the network.
 
-use super::Coarsening;
+use super::{
+    Coarsening,
+    element::{Element, room_for},
+};
 use crate::grid::{
     Shape,
     network::{Column, Network, streamed},
@@ -18,26 +15,9 @@ use crate::grid::{
 
 const NONE: u32 = u32::MAX;
 
-/// A fine column's weight on a coarse one, and that less the weight at the other end of a link.
-#[derive(Clone, Copy)]
-struct Parent<const N: usize> {
-    column: usize,
-    weight: Column<N>,
-    difference: Column<N>,
-}
-
-/// How much of a level goes into a product.
-#[derive(Clone, Copy)]
-pub(crate) enum Part<'a> {
-    Whole,
-    /// The columns in a tile's [rim](Shape::is_in_rim).
-    Rim(&'a Shape),
-    /// The same on the finest level, where the tile's own cells and the faces after them are all that count.
-    OwnRim(&'a Shape),
-}
-
 /// The coarse conductances, as they are summed.
 struct Sums<'a, const N: usize> {
+    coarsening: &'a Coarsening<N>,
     present: &'a [Column<N>],
     below: Vec<Column<N>>,
     ground: Vec<Column<N>>,
@@ -46,8 +26,8 @@ struct Sums<'a, const N: usize> {
     /// The edges from each column to later ones form a list: its latest, and the one before each.
     latest: Vec<u32>,
     earlier: Vec<u32>,
-    /// The edge between each pair of the present fine column's parents, since its links will need them again.
-    of_pairs: Vec<usize>,
+    /// Room for an element of any size.
+    room: Vec<Column<N>>,
 }
 
 vectorised! {
@@ -56,41 +36,155 @@ vectorised! {
         a: &Network<N>,
         coarsening: &Coarsening<N>,
         present: &[Column<N>],
-        part: Part,
     ) -> Network<N> {
-        let (Coarsening { p, deficits, plan, .. }, places) = (coarsening, &a.plan.places);
-        let counts = |place| if let Part::OwnRim(shape) = part { shape.owns(place) } else { true };
-        let (mut sums, mut parents) = (Sums::new(present), Vec::new());
+        let mut sums = Sums::new(coarsening, present, 9 * present.len() / 2);
         for i in 0..a.len() {
-            if matches!(part, Part::Rim(shape) | Part::OwnRim(shape) if !shape.is_in_rim(places[i])) {
-                continue;
-            }
-            parents.clear();
-            for (column, weight) in p.row(i) {
-                parents.push(Parent { column, weight, difference: weight });
-            }
-            let (own, scale) = (parents.len(), f32::from(counts(places[i])));
-            let [&deficit, &ground, &below] = [&deficits[i], &a.ground[i], &a.below[i]].map(streamed);
-            sums.add_column(&parents, deficit, ground * scale, below * scale);
-            for (j, conductance) in a.links(i) {
-                // A link is taken from the end with more parents, which usually include the other end's.
-                if (p.parents_of(j), j) > (own, i) || !counts(places[i].min(places[j])) {
-                    continue;
-                }
-                for (column, weight) in p.row(j) {
-                    match parents[..own].iter_mut().find(|parent| parent.column == column) {
-                        Some(parent) => parent.difference = parent.weight - weight,
-                        None => parents.push(Parent { column, weight, difference: Column::ZERO - weight }),
-                    }
-                }
-                sums.add_link(&parents, deficit - deficits[j], conductance);
-                parents.truncate(own);
-                for parent in &mut parents {
-                    parent.difference = parent.weight;
-                }
+            let upright = [&a.ground[i], &a.below[i]].map(|conductance| *streamed(conductance));
+            // Nearly every column has one, two or four parents. With that number known, its element stays in registers.
+            match coarsening.p.parents_of(i) {
+                1 if N <= 16 => sums.add_column(i, 1, upright, a.links(i), &mut [Column::ZERO; room_for(1)]),
+                2 if N <= 16 => sums.add_column(i, 2, upright, a.links(i), &mut [Column::ZERO; room_for(2)]),
+                4 if N <= 16 => sums.add_column(i, 4, upright, a.links(i), &mut [Column::ZERO; room_for(4)]),
+                _ => sums.add_any_column(i, upright, a.links(i)),
             }
         }
-        let Sums { mut below, mut ground, mut edges, ends, .. } = sums;
+        sums.finish()
+    }
+
+    /// The part of the next level's conductances on a tile's border that comes from the tile. The rest of the result means
+    /// nothing. `on_border` is the same for this level, unless it is the finest, where the tile's part is its own cells and
+    /// the faces after them.
+    pub(crate) fn on_border<const N: usize>(
+        a: &Network<N>,
+        on_border: Option<&Network<N>>,
+        coarsening: &Coarsening<N>,
+        present: &[Column<N>],
+        shape: &Shape,
+    ) -> Network<N> {
+        let (mut sums, places, mut links) = (Sums::new(coarsening, present, 0), &a.plan.places, Vec::new());
+        for i in (0..a.len()).filter(|&i| shape.is_near_border(places[i], coarsening.plan.spacing)) {
+            links.clear();
+            let upright = match on_border {
+                Some(on_border) => {
+                    links.extend(a.links_in_tile(on_border, shape, i));
+                    let a = if shape.is_on_border(places[i]) { on_border } else { a };
+                    [a.ground[i], a.below[i]]
+                }
+                None => {
+                    links.extend(a.links(i).filter(|&(j, _)| shape.owns(places[i].min(places[j]))));
+                    [a.ground[i], a.below[i]].map(|conductance| conductance * f32::from(shape.owns(places[i])))
+                }
+            };
+            sums.add_any_column(i, upright, links.iter().copied());
+        }
+        sums.finish()
+    }
+}
+
+impl<'a, const N: usize> Sums<'a, N> {
+    fn new(coarsening: &'a Coarsening<N>, present: &'a [Column<N>], edges: usize) -> Self {
+        Self {
+            coarsening,
+            present,
+            below: vec![Column::ZERO; present.len()],
+            ground: vec![Column::ZERO; present.len()],
+            edges: Vec::with_capacity(edges),
+            ends: Vec::with_capacity(edges),
+            latest: vec![NONE; present.len()],
+            earlier: Vec::with_capacity(edges),
+            room: Vec::new(),
+        }
+    }
+
+    #[inline(always)]
+    fn add_any_column(&mut self, i: usize, upright: [Column<N>; 2], links: impl Iterator<Item = (usize, Column<N>)>) {
+        let (count, mut room) = (self.coarsening.p.parents_of(i), std::mem::take(&mut self.room));
+        room.clear();
+        room.resize(room_for(count), Column::ZERO);
+        self.add_column(i, count, upright, links, &mut room);
+        self.room = room;
+    }
+
+    /// Adds a fine column that has `count` parents: its conductances to ground and below, and those of its `links` that are
+    /// its to add. A link is taken from the end with more parents, which usually include the other end's.
+    #[inline(always)]
+    fn add_column(
+        &mut self,
+        i: usize,
+        count: usize,
+        [ground, below]: [Column<N>; 2],
+        links: impl Iterator<Item = (usize, Column<N>)>,
+        room: &mut [Column<N>],
+    ) {
+        let Coarsening { p, deficits, .. } = self.coarsening;
+        let ((parents, weights), deficit) = (p.entries(i), *streamed(&deficits[i]));
+        let (parents, weights) = (&parents[..count], &weights[..count]);
+        let mut element = Element::new(count, room);
+        element.add_upright(weights, |k| self.present[parents[k] as usize], deficit, ground, below);
+        for (j, conductance) in links {
+            if (p.parents_of(j), j) > (count, i) {
+                continue;
+            }
+            let (their_parents, their_weights) = p.entries(j);
+            let (mut common, of_deficits) = (0, deficit - deficits[j]);
+            for k in 0..count {
+                let theirs = their_parents.iter().position(|&parent| parent == parents[k]);
+                element.differences[k] = theirs.map_or(weights[k], |at| weights[k] - their_weights[at]);
+                common += usize::from(theirs.is_some());
+            }
+            if common == their_parents.len() {
+                element.add_link(of_deficits, conductance);
+            } else {
+                self.add_link_with_strangers(i, j, conductance);
+            }
+        }
+        self.add(parents, &element);
+    }
+
+    /// Adds a link whose second end has parents that the first has not.
+    #[inline(never)]
+    fn add_link_with_strangers(&mut self, i: usize, j: usize, conductance: Column<N>) {
+        let Coarsening { p, deficits, .. } = self.coarsening;
+        let (own, theirs) = (p.entries(i).0, p.entries(j).0);
+        let parents = Vec::from_iter(own.iter().chain(theirs.iter().filter(|it| !own.contains(it))).copied());
+        let mut room = vec![Column::ZERO; room_for(parents.len())];
+        let mut element = Element::new(parents.len(), &mut room);
+        for (difference, &parent) in element.differences.iter_mut().zip(&parents) {
+            let weight = |end| p.row(end).find(|&(it, _)| it == parent as usize).map_or(Column::ZERO, |it| it.1);
+            *difference = weight(i) - weight(j);
+        }
+        element.add_link(deficits[i] - deficits[j], conductance);
+        self.add(&parents, &element);
+    }
+
+    #[inline(always)]
+    fn add(&mut self, parents: &[u32], element: &Element<N>) {
+        for (k, &a) in parents.iter().enumerate() {
+            self.below[a as usize] += element.below[k];
+            self.ground[a as usize] += element.ground[k];
+            for (l, &b) in parents[..k].iter().enumerate() {
+                self.add_to_edge(a.min(b), a.max(b), element.pair(k, l));
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn add_to_edge(&mut self, first: u32, second: u32, conductance: Column<N>) {
+        let mut edge = self.latest[first as usize];
+        while edge != NONE {
+            if self.ends[edge as usize][1] == second {
+                return self.edges[edge as usize] += conductance;
+            }
+            edge = self.earlier[edge as usize];
+        }
+        self.earlier.push(std::mem::replace(&mut self.latest[first as usize], self.edges.len() as u32));
+        self.ends.push([first, second]);
+        self.edges.push(conductance);
+    }
+
+    #[inline(always)]
+    fn finish(self) -> Network<N> {
+        let Self { coarsening, present, mut below, mut ground, mut edges, ends, .. } = self;
         for (i, &present) in present.iter().enumerate() {
             below[i] = below[i].max(Column::ZERO) * present * present.raised(1);
             ground[i] = ground[i].max(Column::ZERO) * present;
@@ -99,89 +193,6 @@ vectorised! {
             *edge = edge.max(Column::ZERO) * present[a as usize] * present[b as usize];
         }
         edges.shrink_to_fit();
-        Network::new(plan.clone(), &ends, edges, below, ground)
-    }
-}
-
-impl<'a, const N: usize> Sums<'a, N> {
-    fn new(present: &'a [Column<N>]) -> Self {
-        let (columns, edges) = (present.len(), 9 * present.len() / 2);
-        Self {
-            present,
-            below: vec![Column::ZERO; columns],
-            ground: vec![Column::ZERO; columns],
-            edges: Vec::with_capacity(edges),
-            ends: Vec::with_capacity(edges),
-            latest: vec![NONE; columns],
-            earlier: Vec::with_capacity(edges),
-            of_pairs: Vec::new(),
-        }
-    }
-
-    #[inline(always)]
-    fn edge(&mut self, a: usize, b: usize) -> usize {
-        let (first, second) = (a.min(b), a.max(b) as u32);
-        let mut edge = self.latest[first];
-        while edge != NONE && self.ends[edge as usize][1] != second {
-            edge = self.earlier[edge as usize];
-        }
-        if edge == NONE {
-            edge = self.edges.len() as u32;
-            self.earlier.push(std::mem::replace(&mut self.latest[first], edge));
-            self.ends.push([first as u32, second]);
-            self.edges.push(Column::ZERO);
-        }
-        edge as usize
-    }
-
-    /// A level link from the column that was added last, given its parents and then any others of the other end.
-    #[inline(always)]
-    fn add_link(&mut self, parents: &[Parent<N>], of_deficits: Column<N>, conductance: Column<N>) {
-        let mut pair = 0;
-        for (k, a) in parents.iter().enumerate() {
-            let flow = conductance * a.difference;
-            self.ground[a.column] -= flow * of_deficits;
-            for b in &parents[..k] {
-                let edge = if pair < self.of_pairs.len() { self.of_pairs[pair] } else { self.edge(a.column, b.column) };
-                self.edges[edge] -= flow * b.difference;
-                pair += 1;
-            }
-        }
-    }
-
-    /// A column's links to ground and between its own cells.
-    #[inline(always)]
-    fn add_column(&mut self, parents: &[Parent<N>], deficit: Column<N>, ground: Column<N>, below: Column<N>) {
-        let (sum, half) = (Column::ONE - deficit, below * 0.5);
-        let drained = below * (deficit.raised(1) - deficit);
-        self.of_pairs.clear();
-        for (k, &Parent { column: a, weight: upper_a, .. }) in parents.iter().enumerate() {
-            let lower_a = upper_a.raised(1);
-            self.ground[a] += upper_a * (ground * sum + (drained - drained.lowered(1)));
-            self.below[a] += half * (upper_a * sum.raised(1) + lower_a * sum);
-            for &Parent { column: b, weight: upper_b, .. } in &parents[..k] {
-                let lower_b = upper_b.raised(1);
-                let (step_a, step_b) = (upper_a - lower_a, upper_b - lower_b);
-                let mut in_upper = Column::ZERO - half * (upper_a * step_b + upper_b * step_a);
-                let mut in_lower = half * (lower_a * step_b + lower_b * step_a);
-                // Where one corner of the square is absent, its half of the slanting link goes round the other.
-                let (present_a, present_b) = (self.present[a], self.present[b]);
-                let from_a = half * upper_a * lower_b * (present_a.raised(1) - present_b);
-                let from_b = half * upper_b * lower_a * (present_b.raised(1) - present_a);
-                self.below[a] += from_a - from_b;
-                self.below[b] += from_b - from_a;
-                in_upper -= from_a + from_b;
-                in_lower += from_a + from_b;
-                let skew = upper_a * lower_b - upper_b * lower_a;
-                let skew = skew.max(Column::ZERO - skew) * half * crate::knob!("SKEW", 0.0);
-                self.below[a] += skew;
-                self.below[b] += skew;
-                in_upper += skew;
-                in_lower += skew;
-                let edge = self.edge(a, b);
-                self.of_pairs.push(edge);
-                self.edges[edge] += in_upper + in_lower.lowered(1) - ground * upper_a * upper_b;
-            }
-        }
+        Network::new(coarsening.plan.clone(), &ends, edges, below, ground)
     }
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crate::grid::{
     network::{Column, streamed},
-    vectorised,
+    unrolled, vectorised,
 };
 
 pub(crate) struct Interpolation<const N: usize> {
@@ -40,9 +40,22 @@ impl<const N: usize> Interpolation<N> {
     /// The coarse columns that a fine one interpolates from, and their weights.
     #[inline(always)]
     pub fn row(&self, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
+        let (parents, weights) = self.entries(i);
+        parents.iter().zip(weights).map(|(&parent, weight)| (parent as usize, *streamed(weight)))
+    }
+
+    /// The same as two slices.
+    #[inline(always)]
+    pub fn entries(&self, i: usize) -> (&[u32], &[Column<N>]) {
         let span = self.spans[i].start as usize..self.spans[i].end as usize;
-        let entries = self.parents[span.clone()].iter().zip(&self.weights[span]);
-        entries.map(|(&parent, weight)| (parent as usize, *streamed(weight)))
+        (&self.parents[span.clone()], &self.weights[span])
+    }
+
+    /// Visits a [row](Self::row), with no loop if it has one of the usual lengths.
+    #[inline(always)]
+    pub fn visit_row(&self, i: usize, mut visit: impl FnMut(usize, Column<N>)) {
+        let (parents, weights) = self.entries(i);
+        unrolled!(parents.len(), [1, 2, 4], |k| visit(parents[k] as usize, *streamed(&weights[k])));
     }
 
     #[inline(always)]
@@ -62,18 +75,22 @@ impl<const N: usize> Interpolation<N> {
     #[inline(always)]
     pub fn prolong(&self, i: usize, coarse: &[Column<N>]) -> Column<N> {
         let mut sum = Column::ZERO;
-        for (parent, weight) in self.row(i) {
-            sum += weight * coarse[parent];
-        }
+        self.visit_row(
+            i,
+            #[inline(always)]
+            |parent, weight| sum += weight * coarse[parent],
+        );
         sum
     }
 
     /// Adds one column's part of `Pᵀ fine`.
     #[inline(always)]
     pub fn restrict(&self, i: usize, fine: Column<N>, coarse: &mut [Column<N>]) {
-        for (parent, weight) in self.row(i) {
-            coarse[parent] += weight * fine;
-        }
+        self.visit_row(
+            i,
+            #[inline(always)]
+            |parent, weight| coarse[parent] += weight * fine,
+        );
     }
 
     /// `fine = P coarse`.

@@ -144,7 +144,7 @@ fn most_conductive_that_sags<const N: usize>(
         let (up, down) = (behind.to_one + ahead.to_one + stop.support, behind.to_zero + ahead.to_zero + stop.leak);
         // However well it is held, a cell can follow only coarse cells of its own layer.
         let is_cut_off = stop.present * (Column::ONE - behind.is_joined.max(ahead.is_joined));
-        let sags = up.less_than((up + down) * crate::knob!("SAG", SAGGING)).max(is_cut_off * Column::ZERO.less_than(stop.leak));
+        let sags = up.less_than((up + down) * SAGGING).max(is_cut_off * Column::ZERO.less_than(stop.leak));
         if !stop.is_coarse && Column::ZERO.falls_below(sags) {
             let leak = (sags * stop.leak).0.into_iter().fold(0.0, f32::max);
             worst = worst.filter(|&(_, most)| most >= leak).or(Some((k, leak)));

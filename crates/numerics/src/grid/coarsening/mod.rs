@@ -9,6 +9,7 @@
 //! the coarse levels see islands, lenses and channels. Along the coarsest [`lines`] some are chosen beforehand.
 
 mod choice;
+mod element;
 pub(crate) mod galerkin;
 mod interpolation;
 pub(crate) mod lines;

@@ -8,9 +8,11 @@
 use crate::grid::network::{Column, Ladder};
 
 /// A cell is adrift if less than this part of its conductance leads to its parents.
-const LEAST_HOLD: f32 = 0.15;
+const LEAST_HOLD: f32 = 0.25;
 /// A cell drags a parent if following it ties the two by this many times what really joins them.
 const MOST_DRAG: f32 = 5.0;
+/// The same for the two cells of one parent, when two cells that are tied to each other follow them.
+const MOST_UPRIGHT_DRAG: f32 = 30.0;
 /// This part of their sum is taken off every weight.
 const TRIM: f32 = 0.01;
 /// A smaller sum of weights is rounding.
@@ -84,7 +86,8 @@ impl<const N: usize> Weights<N> {
             sum += parent.weight;
             is_complete &= !present[parent.column].falls_below(own);
         }
-        (self.deficit, self.sum, self.unconfined_sum) = (ladder.heads(self.grounded), sum, sum);
+        let deficit = if Column::ZERO.falls_below(self.grounded) { ladder.heads(self.grounded) } else { Column::ZERO };
+        (self.deficit, self.sum, self.unconfined_sum) = (deficit, sum, sum);
         if !is_complete {
             self.confine(present);
         }
@@ -127,7 +130,7 @@ impl<const N: usize> Weights<N> {
     /// mostly cells that they lack.
     #[inline(always)]
     pub fn is_adrift(&self, own: Column<N>) -> bool {
-        let least = own * crate::knob!("HOLD", LEAST_HOLD);
+        let least = own * LEAST_HOLD;
         // Most cells are held well enough within their own layers, which is quick to see.
         let is_doubtful = self.tied.falls_below(self.all.nonzero() * least);
         is_doubtful && Ladder::new(self.all, self.below).heads(self.tied).falls_below(least)
@@ -136,13 +139,18 @@ impl<const N: usize> Weights<N> {
 
     /// Whether some cell follows a parent only because the layer above or below it does, while in its own layer the two
     /// lie in different bodies. `below` gives each of the level's columns' upright conductances.
+    ///
+    /// A lens that has shrunk to this one column has no strong link within its layer, and shows only by its tie to the gravel
+    /// above or below. Following would put that tie on a parent's clay, and so short the gravel to any river there.
     #[inline(always)]
     pub fn drags(&self, below: &[Column<N>]) -> bool {
         let mut drags = false;
         for &Parent { column, pull, weight } in &self.parents {
-            let upright = weight * weight.raised(1) * self.below * crate::knob!("UP", 0.0);
-            drags |= (below[column] + pull.in_series(pull.raised(1))).falls_below(upright);
-            let needed = weight * weight * self.all * crate::knob!("DRAG", MOST_DRAG).recip();
+            let upright = weight * weight.raised(1) * self.below * MOST_UPRIGHT_DRAG.recip();
+            if below[column].falls_below(upright) {
+                drags |= (below[column] + pull.in_series(pull.raised(1))).falls_below(upright);
+            }
+            let needed = weight * weight * self.all * MOST_DRAG.recip();
             if pull.falls_below(needed) {
                 let from_below = below[column].in_series(pull.raised(1));
                 let from_above = below[column].in_series(pull).lowered(1);

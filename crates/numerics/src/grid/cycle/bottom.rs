@@ -1,7 +1,11 @@
-//! A frame's coarsest level. Solving it is the business of the tier above, so a cycle only smooths it.
+//! A frame's coarsest level. Solving it is the business of the tier above, so a cycle mostly just smooths it.
 //!
-//! But the tier above does not know the *private* columns: those that the frame has kept in its overlap, where their
-//! owner may have kept others. A lens with two of them would defeat a smoother, so they are solved for together.
+//! But a lens with two coarse columns defeats every smoother, and would converge only as well as the coarsest level guesses
+//! its ties to the clay. So the *extra* columns, which are those off the corners of the squares, are solved for together
+//! with their neighbours at each visit. The W-cycle then corrects that guess several times in a sweep.
+//!
+//! Some extra columns are *private*: the frame has kept them in its overlap, where their owner may have kept others, so the tier
+//! above does not know them.
 
 use super::Level;
 use crate::{
@@ -15,29 +19,59 @@ const CYCLES_TO_FOLLOW: usize = 3;
 
 pub(crate) struct Bottom<const N: usize> {
     pub level: Level<N>,
-    private: Vec<usize>,
+    /// The extra columns and their neighbours.
+    extra: Group,
+    private: Group,
+}
+
+/// Some columns, in order, and a cycle on their equations while all the others are held.
+struct Group {
+    columns: Vec<usize>,
+    /// The ground of each of their cells when the cycle was built.
+    built: Vec<f32>,
     solver: algebraic::Multigrid,
-    free: Vec<usize>,
-    of_free: algebraic::Multigrid,
 }
 
 impl<const N: usize> Bottom<N> {
     /// The `private` columns come in order.
     pub fn new(level: Level<N>, private: Vec<usize>) -> Self {
-        let (mode, plan) = (crate::knob!("FREE", 0.0), &level.a().plan);
-        let free = Vec::from_iter(plan.bands.iter().flat_map(|band| band.free()).filter(|&i| mode == 2.0 || plan.places[i].iter().any(|at| at % plan.spacing != 0)));
-        let free = if mode == 0.0 { private.clone() } else { free };
-        Self { of_free: Self::solver(level.a(), &free), free, solver: Self::solver(level.a(), &private), level, private }
+        let (a, plan) = (level.a(), &level.a().plan);
+        let is_extra = |&i: &usize| !plan.places[i].iter().all(|at| at.is_multiple_of(plan.spacing));
+        let is_near_one = |i: &usize| is_extra(i) || a.edges_of(*i).any(|(j, _)| is_extra(&j));
+        let extra = plan.bands.iter().flat_map(|band| band.free()).filter(is_near_one).collect();
+        Self { extra: Group::new(a, extra), private: Group::new(a, private), level }
     }
 
+    /// It must be no less than the ground that the level was built with.
     pub fn set_ground(&mut self, ground: Vec<Column<N>>) {
+        for Group { columns, built, solver } in [&mut self.extra, &mut self.private] {
+            let now = columns.iter().flat_map(|&i| ground[i].0);
+            solver.set_ground(now.zip(&*built).map(|(now, built)| f64::from(now - built).max(0.0)).collect());
+        }
         self.level.smoother.set_ground(ground);
-        self.solver = Self::solver(self.level.a(), &self.private);
     }
 
-    fn solver(a: &Network<N>, private: &[usize]) -> algebraic::Multigrid {
+    pub fn private(&self) -> &[usize] {
+        &self.private.columns
+    }
+
+    /// Takes these values as `x`, but for the private columns, which follow the others.
+    pub fn load(&mut self, x: &[Column<N>]) {
+        self.level.x.copy_from_slice(x);
+        self.level.b.fill(Column::ZERO);
+        (0..CYCLES_TO_FOLLOW).for_each(|_| self.private.correct(&mut self.level));
+    }
+
+    pub fn smooth(&mut self) {
+        (0..SWEEPS).for_each(|_| self.level.smooth());
+        self.extra.correct(&mut self.level);
+    }
+}
+
+impl Group {
+    fn new<const N: usize>(a: &Network<N>, columns: Vec<usize>) -> Self {
         let mut entries = Vec::new();
-        for (k, &i) in private.iter().enumerate() {
+        for (k, &i) in columns.iter().enumerate() {
             for layer in 0..N {
                 let row = (k * N + layer) as u32;
                 let mut link = |other: Option<usize>, conductance: f32| {
@@ -49,38 +83,22 @@ impl<const N: usize> Bottom<N> {
                 link(Some(k * N + layer + 1), a.below[i].0[layer]);
                 link((k * N + layer).checked_sub(1), a.below[i].lowered(1).0[layer]);
                 for (j, conductances) in a.links(i) {
-                    link(private.binary_search(&j).ok().map(|k| k * N + layer), conductances.0[layer]);
+                    link(columns.binary_search(&j).ok().map(|k| k * N + layer), conductances.0[layer]);
                 }
             }
         }
-        let matrix = Csr::from_triplets(N * private.len(), N * private.len(), entries);
-        algebraic::Multigrid::knowing(matrix.view(), true)
+        let matrix = Csr::from_triplets(N * columns.len(), N * columns.len(), entries);
+        let built = columns.iter().flat_map(|&i| a.ground[i].0).collect();
+        Self { solver: algebraic::Multigrid::knowing(matrix.view(), true), columns, built }
     }
 
-    pub fn private(&self) -> &[usize] {
-        &self.private
-    }
-
-    /// Takes these values as `x`, but for the private columns, which follow the others.
-    pub fn load(&mut self, x: &[Column<N>]) {
-        self.level.x.copy_from_slice(x);
-        self.level.b.fill(Column::ZERO);
-        (0..CYCLES_TO_FOLLOW).for_each(|_| self.correct_private(false));
-    }
-
-    pub fn smooth(&mut self) {
-        (0..SWEEPS).for_each(|_| self.level.smooth());
-        self.correct_private(true);
-    }
-
-    fn correct_private(&mut self, all: bool) {
-        let (private, solver) = if all { (&self.free, &mut self.of_free) } else { (&self.private, &mut self.solver) };
-        let Level { smoother, x, b } = &mut self.level;
+    fn correct<const N: usize>(&mut self, level: &mut Level<N>) {
+        let Level { smoother, x, b } = level;
         let residual = |&i: &usize| (b[i] - smoother.a.outflow(i, |j| x[j])).0.map(f64::from);
-        let residual = Vec::from_iter(private.iter().flat_map(residual));
+        let residual = Vec::from_iter(self.columns.iter().flat_map(residual));
         let mut correction = vec![0.0; residual.len()];
-        solver.correct(&residual, &mut correction);
-        for (&i, correction) in private.iter().zip(correction.as_chunks::<N>().0) {
+        self.solver.correct(&residual, &mut correction);
+        for (&i, correction) in self.columns.iter().zip(correction.as_chunks::<N>().0) {
             x[i] += Column(correction.map(|z| z as f32));
         }
     }

@@ -19,15 +19,18 @@ pub struct CoarseMatrix {
 }
 
 impl CoarseMatrix {
-    /// What lies on the tile's border comes from the products on its rim, and the rest from the `whole` coarsest level.
-    pub(super) fn new<const N: usize>(whole: &Network<N>, on_rim: &Network<N>, shape: &Shape, points: &Points) -> Self {
-        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * crate::knob!("SOFT", SOFTNESS_A_LEVEL));
+    /// What lies on the tile's border comes from the tile's own part of that, and the rest from the `whole` coarsest level.
+    pub(super) fn new<const N: usize>(
+        whole: &Network<N>,
+        on_border: &Network<N>,
+        shape: &Shape,
+        points: &Points,
+    ) -> Self {
+        let softness = (0..shape.depth()).fold(1.0, |softness, _| softness * SOFTNESS_A_LEVEL);
         let (places, mut matrix) = (&whole.plan.places, Self::default());
         for i in (0..whole.len()).filter(|&i| shape.touches(places[i])) {
-            let is_on_border = |j: usize| shape.is_on_border(places[j]) && shape.is_on_border(places[i]);
-            let within = whole.links(i).filter(|&(j, _)| shape.touches(places[j]) && !is_on_border(j));
-            let links = Vec::from_iter(within.chain(on_rim.links(i).filter(|&(j, _)| is_on_border(j))));
-            let a = if is_on_border(i) { on_rim } else { whole };
+            let links = Vec::from_iter(whole.links_in_tile(on_border, shape, i));
+            let a = if shape.is_on_border(places[i]) { on_border } else { whole };
             for (layer, point) in (0..N).filter_map(|layer| Some((layer, points.of(i * N + layer)?))) {
                 let link = |other: usize, conductance: f32| {
                     let other = points.of(other).filter(|&other| other != point && conductance > 0.0)?;

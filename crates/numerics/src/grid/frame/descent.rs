@@ -2,10 +2,7 @@
 
 use super::Shape;
 use crate::grid::{
-    coarsening::{
-        Interpolation, Keep, coarsen,
-        galerkin::{self, Part},
-    },
+    coarsening::{Interpolation, Keep, coarsen, galerkin},
     cycle::{Bottom, Level, Multigrid, Stage},
     network::{Column, Network},
 };
@@ -24,16 +21,16 @@ pub(super) struct Descent<const N: usize> {
     /// To the finest level.
     pub p: Interpolation<N>,
     pub coarser: Multigrid<N>,
-    /// The part of the coarsest level that comes from the tile's [rim](Shape::is_in_rim). What lies on the border must be
+    /// The tile's part of the coarsest level's conductances on its border. What lies there must be
     /// shared between two tiles just as the residual is, or one would move a lens there for what the other had already mended.
-    pub on_rim: Network<N>,
+    pub on_border: Network<N>,
     /// For each of the coarsest columns, its number on the finest level.
     pub origins: Vec<u32>,
 }
 
 impl<const N: usize> Choices<N> {
     pub fn descend(&mut self, finest: &Network<N>, shape: &Shape) -> Descent<N> {
-        let (mut networks, mut interpolations, mut on_rim) = (Vec::new(), Vec::new(), None);
+        let (mut networks, mut interpolations, mut on_border) = (Vec::new(), Vec::new(), None);
         let (mut origins, mut coarser_present) = (Vec::from_iter(0..finest.len() as u32), None::<Vec<_>>);
         for depth in 0..shape.depth() {
             let (a, present) = (networks.last().unwrap_or(finest), coarser_present.as_ref().unwrap_or(&self.present));
@@ -52,21 +49,18 @@ impl<const N: usize> Choices<N> {
             }
             origins = coarsening.kept.iter().map(|&i| origins[i as usize]).collect();
             let present = Vec::from_iter(coarsening.kept.iter().map(|&i| present[i as usize]));
-            on_rim = Some(match &on_rim {
-                Some(on_rim) => galerkin::coarser(on_rim, &coarsening, &present, Part::Rim(shape)),
-                None => galerkin::coarser(finest, &coarsening, &present, Part::OwnRim(shape)),
-            });
-            networks.push(galerkin::coarser(a, &coarsening, &present, Part::Whole));
+            on_border = Some(galerkin::on_border(a, on_border.as_ref(), &coarsening, &present, shape));
+            networks.push(galerkin::coarser(a, &coarsening, &present));
             interpolations.push(coarsening.p);
             coarser_present = Some(present);
         }
 
-        let (coarsest, on_rim) = networks.pop().zip(on_rim).expect("a frame has a coarser level");
+        let (coarsest, on_border) = networks.pop().zip(on_border).expect("a frame has a coarser level");
         let is_private = |&i: &usize| !self.on_lines[origins[i] as usize] && !shape.touches(coarsest.plan.places[i]);
         let private = (0..coarsest.len()).filter(is_private).collect();
         let bottom = Bottom::new(Level::new(coarsest), private);
         let p = interpolations.remove(0);
         let stages = networks.into_iter().zip(interpolations).map(|(a, p)| Stage { level: Level::new(a), p }).collect();
-        Descent { p, coarser: Multigrid { stages, bottom }, on_rim, origins }
+        Descent { p, coarser: Multigrid { stages, bottom }, on_border, origins }
     }
 }

@@ -24,8 +24,8 @@ pub(super) struct Grounding<const N: usize> {
     finest: Ledger<N>,
     /// From fine to coarse.
     coarser: Vec<Ledger<N>>,
-    /// The ground that was built into the part of the coarsest level that comes from the tile's rim.
-    on_rim: Vec<Column<N>>,
+    /// The ground that was built into the tile's part of the coarsest level, on its border.
+    on_border: Vec<Column<N>>,
 }
 
 /// A column's extra ground: all of it, and the part that comes from the tile's own cells.
@@ -45,10 +45,14 @@ struct Ledger<const N: usize> {
 }
 
 impl<const N: usize> Grounding<N> {
-    pub fn new(finest: &Network<N>, coarser: &Multigrid<N>, on_rim: &Network<N>) -> Self {
+    pub fn new(finest: &Network<N>, coarser: &Multigrid<N>, on_border: &Network<N>) -> Self {
         let levels = coarser.stages.iter().map(|stage| stage.level.a()).chain([coarser.bottom.level.a()]);
         let with_sums = |a: &Network<N>| Ledger { sums: vec![[[0.0; N]; 2]; a.len()], ..Ledger::new(a) };
-        Self { finest: Ledger::new(finest), coarser: levels.map(with_sums).collect(), on_rim: on_rim.ground.clone() }
+        Self {
+            finest: Ledger::new(finest),
+            coarser: levels.map(with_sums).collect(),
+            on_border: on_border.ground.clone(),
+        }
     }
 
     /// The ground that the finest level was built with.
@@ -68,7 +72,7 @@ impl<const N: usize> Grounding<N> {
         &mut self,
         (finest, r): (&mut Finest<N>, &[Column<N>]),
         (coarser, own_residual): (&mut Multigrid<N>, &mut [Column<N>]),
-        on_rim: &mut Network<N>,
+        on_border: &mut Network<N>,
         (stays, shape): (&[Vec<bool>], &Shape),
     ) {
         let restricted = [&mut coarser.first().b[..], own_residual];
@@ -82,7 +86,7 @@ impl<const N: usize> Grounding<N> {
             built.iter().enumerate().map(|(i, &built)| built + bottom.extra(i)[part]).collect()
         };
         coarser.bottom.set_ground(added(&bottom.built, 0));
-        on_rim.ground = added(&self.on_rim, 1);
+        on_border.ground = added(&self.on_border, 1);
         bottom.take_changed();
     }
 }

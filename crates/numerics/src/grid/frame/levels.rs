@@ -49,8 +49,8 @@ pub(super) struct Levels<const N: usize> {
     pub coarser: Multigrid<N>,
     /// That of the residual on the tile.
     pub own_residual: Vec<Column<N>>,
-    /// The part of the coarsest level that comes from the tile's rim.
-    pub on_rim: Network<N>,
+    /// The tile's part of the coarsest level's conductances on its border.
+    pub on_border: Network<N>,
     /// Absent until conductances are first replaced.
     pub grounding: Option<Grounding<N>>,
     pub choices: Choices<N>,
@@ -78,7 +78,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
 
     fn cycle(&mut self, news: &[f32], x: &mut [f64], r: &mut [f32]) -> f64 {
         let b = &mut self.coarser.first().b;
-        b.iter_mut().zip(&self.own_residual).for_each(|(b, &own)| *b = (*b + own) * crate::knob!("OVER", OVERCORRECTION));
+        b.iter_mut().zip(&self.own_residual).for_each(|(b, &own)| *b = (*b + own) * OVERCORRECTION);
         self.coarser.bottom.load(cast_slice(news));
         self.coarser.solve();
         let Level { x: correction, b, .. } = self.coarser.first();
@@ -104,7 +104,7 @@ impl<const N: usize> AnyLevels for Levels<N> {
     fn replace(&mut self, cells: &[(usize, Cell)]) {
         let finest = &mut self.finest;
         let grounding =
-            self.grounding.get_or_insert_with(|| Grounding::new(&finest.smoother.a, &self.coarser, &self.on_rim));
+            self.grounding.get_or_insert_with(|| Grounding::new(&finest.smoother.a, &self.coarser, &self.on_border));
         let mut touched = Touched::new(finest.smoother.a.len());
         for &(slot, cell) in cells {
             if finest.smoother.a.ground[slot / N].0[slot % N] != cell.ground {
@@ -136,22 +136,22 @@ impl<const N: usize> AnyLevels for Levels<N> {
             (self.grounding.take().expect("links have been replaced").into_built(), &mut self.finest.smoother.a);
         let present = std::mem::replace(&mut a.ground, built);
         let descent = self.choices.descend(a, &self.shape);
-        let grounding = self.grounding.insert(Grounding::new(a, &descent.coarser, &descent.on_rim));
+        let grounding = self.grounding.insert(Grounding::new(a, &descent.coarser, &descent.on_border));
         for i in (0..present.len()).filter(|&i| present[i] != self.finest.smoother.a.ground[i]) {
             grounding.note(&self.finest, i);
         }
         (self.finest.smoother.a.ground, self.finest.p) = (present, descent.p);
-        (self.coarser, self.on_rim) = (descent.coarser, descent.on_rim);
-        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
+        (self.coarser, self.on_border) = (descent.coarser, descent.on_border);
+        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_border, &self.shape, points)
     }
 
     fn follow_ground(&mut self, r: &[f32], points: &Points) -> CoarseMatrix {
         if let Some(grounding) = &mut self.grounding {
             let (finest, coarser) =
                 ((&mut self.finest, cast_slice(r)), (&mut self.coarser, &mut self.own_residual[..]));
-            grounding.follow(finest, coarser, &mut self.on_rim, (&self.choices.stays, &self.shape));
+            grounding.follow(finest, coarser, &mut self.on_border, (&self.choices.stays, &self.shape));
         }
-        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_rim, &self.shape, points)
+        CoarseMatrix::new(self.coarser.bottom.level.a(), &self.on_border, &self.shape, points)
     }
 }
 

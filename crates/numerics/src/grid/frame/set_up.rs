@@ -17,24 +17,29 @@ use crate::grid::{
 };
 
 impl Frame {
-    pub const MOST_LAYERS: usize = 128;
+    pub const MOST_LAYERS: usize = 64;
 
     /// How many slots a column has. There are few widths, since the cycle is compiled for each.
     pub fn width(layers: usize) -> usize {
-        layers.next_power_of_two()
+        let whole = layers.next_power_of_two();
+        if whole > 8 && layers <= whole / 4 * 3 { whole / 4 * 3 } else { whole }
     }
 
+    /// `None` as soon as a column cannot be read.
+    ///
     /// # Panics
     /// If there are too many layers.
-    pub fn new(shape: Shape, plan: Plan, layers: usize, neighbours: &[Shape], read: ReadColumn) -> Self {
+    pub fn new(shape: Shape, plan: Plan, layers: usize, neighbours: &[Shape], read: ReadColumn) -> Option<Self> {
         let build = match Self::width(layers) {
             1 => build::<1>,
             2 => build::<2>,
             4 => build::<4>,
             8 => build::<8>,
+            12 => build::<12>,
             16 => build::<16>,
+            24 => build::<24>,
             32 => build::<32>,
-            64 => build::<64>,
+            48 => build::<48>,
             Self::MOST_LAYERS => build::<{ Self::MOST_LAYERS }>,
             _ => panic!("a frame cannot have {layers} layers"),
         };
@@ -42,12 +47,12 @@ impl Frame {
     }
 }
 
-fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Frame {
+fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Option<Frame> {
     let find = plan.finder(&shape);
-    let mut survey = Network::<N>::read(plan, &find, read);
+    let mut survey = Network::<N>::read(plan, &find, read)?;
     let (on_lines, betweens) = lines::choose(&survey, &find, &shape);
     let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
-    let Descent { p, mut coarser, on_rim, origins } = choices.descend(&survey.a, &shape);
+    let Descent { p, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
     let points = Points::new(&survey, &origins, coarser.bottom.private());
     let ring = ring(&survey, betweens, &origins, &points, &shape, neighbours);
 
@@ -59,17 +64,17 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
     let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
     let (finest, own_residual) = (Finest { smoother: Smoother::new(a), p, is_own }, coarser.first().b.clone());
-    Frame {
+    Some(Frame {
         x: vec![0.0; slots],
         r: vec![0.0; slots],
         drift: Drift::default(),
         coarse: vec![0.0; points.cells.len()],
-        matrix: CoarseMatrix::new(coarser.bottom.level.a(), &on_rim, &shape, &points),
+        matrix: CoarseMatrix::new(coarser.bottom.level.a(), &on_border, &shape, &points),
         levels: Box::new(Levels {
             finest,
             coarser,
             own_residual,
-            on_rim,
+            on_border,
             grounding: None,
             choices,
             border,
@@ -79,7 +84,7 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
         points,
         ring,
         shape,
-    }
+    })
 }
 
 fn ring<const N: usize>(

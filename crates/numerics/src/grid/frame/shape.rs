@@ -35,6 +35,12 @@ impl Shape {
         self.own[0].contains(&row) && self.own[1].contains(&column)
     }
 
+    /// Whether the frame holds any place of another's tile.
+    #[inline]
+    pub fn reaches(&self, other: &Self) -> bool {
+        self.reach().iter().zip(&other.own).all(|(reach, own)| *reach.start() < own.end && own.start <= *reach.end())
+    }
+
     /// Whether a place is in the tile, or on the lines just after it.
     #[inline]
     pub(crate) fn touches(&self, place: Place) -> bool {
@@ -42,15 +48,15 @@ impl Shape {
     }
 
     /// Whether a place is on the lines that bound the tile.
+    #[inline]
     pub(crate) fn is_on_border(&self, place: Place) -> bool {
         self.touches(place) && self.own.iter().zip(place).any(|(own, at)| at == own.start || at == own.end)
     }
 
-    /// Whether a place is in one of the tile's outermost squares of the coarsest level, or on a side of one.
+    /// Whether a place [touches](Self::touches) the tile, and is at most so far from its border.
     #[inline]
-    pub(crate) fn is_in_rim(&self, place: Place) -> bool {
-        let is_near_an_end =
-            |(own, at): (&Range<u32>, u32)| at <= own.start + self.spacing || at + self.spacing >= own.end;
+    pub(crate) fn is_near_border(&self, place: Place, distance: u32) -> bool {
+        let is_near_an_end = |(own, at): (&Range<u32>, u32)| at <= own.start + distance || at + distance >= own.end;
         self.own.iter().zip(place).any(is_near_an_end) && self.touches(place)
     }
 
@@ -62,7 +68,7 @@ impl Shape {
     }
 
     /// Whether a place is on a line of the coarsest level.
-    pub(crate) fn is_on_line(&self, place: Place) -> bool {
+    pub fn is_on_line(&self, place: Place) -> bool {
         place.iter().any(|at| at.is_multiple_of(self.spacing))
     }
 

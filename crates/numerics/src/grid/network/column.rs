@@ -10,7 +10,7 @@ use bytemuck::{Pod, Zeroable};
 /// Stands in for a sum of conductances that is zero, so that dividing by it is harmless.
 pub(crate) const TINY: f32 = 1e-30;
 
-/// `N` is a power of two, and layers beyond the model's are absent cells.
+/// `N` is at most 64, and layers beyond the model's are absent cells.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(transparent)]
 pub(crate) struct Column<const N: usize>(pub [f32; N]);

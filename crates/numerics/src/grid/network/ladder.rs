@@ -14,22 +14,31 @@ pub(crate) struct Ladder<const N: usize> {
 impl<const N: usize> Ladder<N> {
     #[inline(always)]
     pub fn new(tied: Column<N>, below: Column<N>) -> Self {
-        let (mut inverse_pivots, mut from_above) = (Column::ZERO, 0.0);
+        // Each layer waits for the one above, so all that can be is done outside this loop.
+        let (mut pivots, mut from_above) = ((tied + below).nonzero(), 0.0);
         for layer in 0..N {
-            let held = tied.0[layer] + from_above;
-            let pivot = held + below.0[layer];
-            inverse_pivots.0[layer] = if pivot > TINY { 1.0 / pivot } else { 0.0 };
-            from_above = held * (below.0[layer] * inverse_pivots.0[layer]);
+            pivots.0[layer] += from_above;
+            from_above = (tied.0[layer] + from_above) * (below.0[layer] / pivots.0[layer]);
         }
-        Self { below, inverse_pivots }
+        Self { below, inverse_pivots: Column([TINY; N]).less_than(pivots) / pivots }
     }
 
     /// The heads that these inflows raise. Both substitutions are prefix sums, which take log₂ N vector steps.
     #[inline(always)]
     pub fn heads(self, inflows: Column<N>) -> Column<N> {
         let ratios = self.below * self.inverse_pivots;
-        let eliminated = by_doubling(ratios, inflows, |sums, ratios, steps| sums + (ratios * sums).lowered(steps));
-        by_doubling(ratios, eliminated * self.inverse_pivots, |sums, ratios, steps| sums + ratios * sums.raised(steps))
+        let eliminated = by_doubling(
+            ratios,
+            inflows,
+            #[inline(always)]
+            |sums, ratios, steps| sums + (ratios * sums).lowered(steps),
+        );
+        by_doubling(
+            ratios,
+            eliminated * self.inverse_pivots,
+            #[inline(always)]
+            |sums, ratios, steps| sums + ratios * sums.raised(steps),
+        )
     }
 }
 
@@ -40,9 +49,15 @@ fn by_doubling<const N: usize>(
     mut sums: Column<N>,
     carry: impl Fn(Column<N>, Column<N>, usize) -> Column<N>,
 ) -> Column<N> {
-    for doubling in 0..N.ilog2() {
-        sums = carry(sums, ratios, 1 << doubling);
-        ratios = ratios * ratios.raised(1 << doubling);
+    // Written out, so that each shift is a shuffle that is known when compiling. A loop would go through memory.
+    macro_rules! over {
+        ($($steps:literal),*) => {$(
+            if $steps < N {
+                sums = carry(sums, ratios, $steps);
+                ratios = ratios * ratios.raised($steps);
+            }
+        )*};
     }
-    sums
+    over!(1, 2, 4, 8, 16);
+    if 32 < N { carry(sums, ratios, 32) } else { sums }
 }

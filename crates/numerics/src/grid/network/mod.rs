@@ -14,6 +14,8 @@ pub use plan::{Place, Plan};
 pub(crate) use reading::Survey;
 pub use reading::{Cell, ReadColumn};
 
+use super::{Shape, unrolled};
+
 /// Returns an element of an array that is being read in order, and starts to fetch what lies about a band further on.
 ///
 /// A pass reads a dozen arrays, each in short bursts. The processor's own prefetcher would start anew on every burst.
@@ -75,6 +77,22 @@ impl<const N: usize> Network<N> {
         links.iter().map(|link| (link.to as usize, *streamed(&self.edges[link.edge as usize])))
     }
 
+    /// Visits a column's [links](Self::links), with no loop if it has as many as in even ground.
+    #[inline(always)]
+    pub fn visit_links(&self, i: usize, mut visit: impl FnMut(usize, Column<N>)) {
+        let (links, edges) = (self.links_of(i), &self.edges[..]);
+        links.first().map(streamed);
+        unrolled!(links.len(), [4, 8], |k| visit(links[k].to as usize, *streamed(&edges[links[k].edge as usize])));
+    }
+
+    /// Those of a column's links that belong to a tile, with the tile's own part of any that lie `on_border`.
+    pub fn links_in_tile(&self, on_border: &Self, shape: &Shape, i: usize) -> impl Iterator<Item = (usize, Column<N>)> {
+        let places = &self.plan.places;
+        let is_on_border = move |j: usize| shape.is_on_border(places[i]) && shape.is_on_border(places[j]);
+        let within = self.links(i).filter(move |&(j, _)| shape.touches(places[j]) && !is_on_border(j));
+        within.chain(on_border.links(i).filter(move |&(j, _)| is_on_border(j)))
+    }
+
     /// A column's neighbours, and the numbers of the edges to them.
     pub fn edges_of(&self, i: usize) -> impl Iterator<Item = (usize, usize)> {
         self.links_of(i).iter().map(|link| (link.to as usize, link.edge as usize))
@@ -109,18 +127,22 @@ impl<const N: usize> Network<N> {
     #[inline(always)]
     pub fn ladder(&self, i: usize) -> Ladder<N> {
         let mut tied = self.ground[i];
-        for (_, conductance) in self.links(i) {
-            tied += conductance;
-        }
+        self.visit_links(
+            i,
+            #[inline(always)]
+            |_, conductance| tied += conductance,
+        );
         Ladder::new(tied, self.below[i])
     }
 
     /// `b` and what would flow into a column from its neighbours, were its own heads zero.
     #[inline(always)]
     pub fn inflow(&self, i: usize, mut b: Column<N>, heads: impl Fn(usize) -> Column<N>) -> Column<N> {
-        for (j, conductance) in self.links(i) {
-            b += conductance * heads(j);
-        }
+        self.visit_links(
+            i,
+            #[inline(always)]
+            |j, conductance| b += conductance * heads(j),
+        );
         b
     }
 
@@ -130,9 +152,11 @@ impl<const N: usize> Network<N> {
         let here = heads(i);
         let downwards = self.below[i] * (here - here.raised(1));
         let mut outflow = *streamed(&self.ground[i]) * here + (downwards - downwards.lowered(1));
-        for (j, conductance) in self.links(i) {
-            outflow += conductance * (here - heads(j));
-        }
+        self.visit_links(
+            i,
+            #[inline(always)]
+            |j, conductance| outflow += conductance * (here - heads(j)),
+        );
         outflow
     }
 }

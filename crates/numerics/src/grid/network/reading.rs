@@ -16,8 +16,9 @@ pub struct Cell {
     pub is_unknown: bool,
 }
 
-/// Sets the cells of one of the plan's columns, from the top down. They come as absent ones.
-pub type ReadColumn<'a> = &'a mut dyn FnMut(usize, &mut [Cell]);
+/// Sets the cells of one of the plan's columns, from the top down. They come as absent ones. Returns false if the column
+/// cannot be described by conductances.
+pub type ReadColumn<'a> = &'a mut dyn FnMut(usize, &mut [Cell]) -> bool;
 
 /// The finest level, and what only set-up needs to know of its columns.
 pub(crate) struct Survey<const N: usize> {
@@ -29,14 +30,14 @@ pub(crate) struct Survey<const N: usize> {
 }
 
 impl<const N: usize> Network<N> {
-    pub fn read(plan: Plan, find: &impl Fn(Place) -> Option<usize>, read: ReadColumn) -> Survey<N> {
+    pub fn read(plan: Plan, find: &impl Fn(Place) -> Option<usize>, read: ReadColumn) -> Option<Survey<N>> {
         let columns = plan.places.len();
         let [mut below, mut ground, mut sideways, mut present] = [(); 4].map(|()| Vec::with_capacity(columns));
         let (mut ends, mut edges) = (Vec::with_capacity(2 * columns), Vec::with_capacity(2 * columns));
         let mut is_unknown = Vec::with_capacity(columns);
         for (i, &[row, column]) in plan.places.iter().enumerate() {
             let mut cells = [Cell::default(); N];
-            read(i, &mut cells);
+            read(i, &mut cells).then_some(())?;
             let of = |part: fn(&Cell) -> f32| Column::by_layer(|layer| part(&cells[layer]));
             below.push(of(|cell| cell.below));
             ground.push(of(|cell| cell.ground));
@@ -52,6 +53,6 @@ impl<const N: usize> Network<N> {
                 }
             }
         }
-        Survey { a: Self::new(plan, &ends, edges, below, ground), sideways, present, is_unknown }
+        Some(Survey { a: Self::new(plan, &ends, edges, below, ground), sideways, present, is_unknown })
     }
 }
