@@ -83,7 +83,6 @@ Set-up is what holds it back: about 75 ms a block on the lab's fleet, so that th
 
 ## What is left
 
-- **Thin channels of gravel in clay, with faults** (contrast 1e8 in all), converge in one block, in 43 to 52 sweeps, but stall in several. We did not find why. Taking the residual afresh at every sweep, an exact top and more
-  trimming all failed to cure it. Such ground has four times the coarse points, and `contrast` ten to thirty times, so both are sent to the algebraic path. A model with only a few such channels may still step down.
-- Blocks no longer know their points before they set up, which costs the tier above one crossing.
+- Thin channels of gravel in clay stalled, as we thought only in several blocks. [That was a wrong guess, and they have since been cured](thin-channels.md).
+- Blocks no longer know their points before they set up, which cost the tier above one crossing until [claims were taken from the layout](frame-set-up.md#claims-from-the-layout).
 - Weights are 32-bit, where the stencils had 16, and the finest level stores its links, where the stencils needed none.

@@ -75,7 +75,7 @@ the network stiffer, but a matrix that has many is better served by the classica
 The overlap was first allowed to be two, and a dozen small trials agreed. Then a larger `channels` stalled at an overlap of three. A channel one cell wide had been merged into a line of four,
 and the row that stood for it was just outside the neighbour's patch. With four that cannot happen to an aggregate on the border.
 
-A grid goes there at once if over 1.5% of the faces in nine small windows have a contrast of a thousand. `contrast` and `channels` have 3 to 6%, and the basins that we tried had none to speak of.
+A grid goes there at once if over 1.5% of the faces in nine small windows have a contrast of a thousand. `contrast` and `channels` have 3 to 6%, and the basins that we tried had none to speak of. [Channels have since gone back to the grid](thin-channels.md#who-still-takes-the-algebraic-path).
 
 ## What it gained
 
