@@ -34,8 +34,26 @@ impl Abdication {
             | has_lasted(&mut self.crawling_since, is_crawling, CRAWLING_FOR)
     }
 
-    /// Once the site has work, a change of lead is no longer free.
+    /// Once the site has work, a change of lead is no longer free. But a first lead that has begun to go does not take
+    /// that back, or it would go half a minute later, in the middle of a job.
     pub fn settle_in(&mut self) {
-        self.patience = SLUGGISH_FOR;
+        if self.sluggish_since.is_none() {
+            self.patience = SLUGGISH_FOR;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sluggish_first_lead_still_goes_if_work_arrives_as_it_is_leaving() {
+        for was_leaving in [true, false] {
+            let mut abdication = Abdication::new(true);
+            assert_eq!(abdication.is_due(Time::ZERO, was_leaving, false), was_leaving);
+            abdication.settle_in();
+            assert_eq!(abdication.is_due(Time::from_secs(1), true, false), was_leaving);
+        }
     }
 }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use super::{
     Running,
     directory::{Directory, Holder},
+    seat::Standing,
 };
 use crate::{
     Catalog, Outcome, Output, Term, Time, Transaction, TransactionId,
@@ -82,7 +83,11 @@ impl Running {
         let bulletin =
             self.bulletin.as_ref().filter(|bulletin| Some(bulletin.term) == holder.map(|holder| holder.term));
         let rank = bulletin.and_then(|bulletin| bulletin.heirs.iter().position(|&heir| heir == me));
-        in_office &= !(rank == Some(0) && bulletin.is_some_and(|bulletin| bulletin.abdicating));
+        let standing = match in_office {
+            _ if rank == Some(0) && bulletin.is_some_and(|bulletin| bulletin.abdicating) => Standing::Abdicating,
+            true => Standing::InOffice,
+            false => Standing::Absent,
+        };
         // Opening a connection between sites takes four crossings, for which a new lead's site would be cut off.
         for lead in self.directory.leads.values().filter(|&&lead| rank == Some(0) && Some(lead) != holder) {
             self.post.watch(now, lead.worker, true, KEEP_IN_TOUCH);
@@ -97,7 +102,8 @@ impl Running {
         let turns = rank.map_or(2.0 + (self.incarnation.0 % 64) as f64 / 16.0, |rank| rank as f64);
         let delay =
             (TURN * self.patience()).mul_f64(turns) + if defers { DEFERENCE * self.patience() } else { Duration::ZERO };
-        if self.lead_seat.is_due(now, me, holder, in_office, delay) {
+        if self.lead_seat.is_due(now, me, holder, standing, delay) {
+            holder.inspect(|it| tracing::info!(?standing, "claiming the lead's seat from {}", it.worker));
             self.out.transact(|id| self.lead_seat.claim(id, me));
         }
     }
@@ -131,7 +137,8 @@ impl Running {
         });
         let candidates = self.directory.leads.values().filter(|lead| !self.post.is_silent(now, lead.worker, 1));
         let rank = candidates.take_while(|lead| lead.worker != me).count() as u32;
-        if self.coordinator_seat.is_due(now, me, holder, in_office, TURN * rank) {
+        let standing = if in_office { Standing::InOffice } else { Standing::Absent };
+        if self.coordinator_seat.is_due(now, me, holder, standing, TURN * rank) {
             self.lineage_at_claim = self.host.lineage().clone();
             self.out.transact(|id| {
                 let mut claim = self.coordinator_seat.claim(id, me);

@@ -17,11 +17,21 @@ const RETRY: Duration = Duration::from_millis(200);
 pub(super) struct Seat {
     key: String,
     holder: Option<Holder>,
-    /// Ends early when the holder is seen in office.
+    /// Ends early when the holder shows that it knows of its seat.
     grace_ends: Time,
     vacant_since: Option<Time>,
     claim: Option<TransactionId>,
     next_claim: Time,
+}
+
+/// How a seat's holder stands, as far as this worker can see.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Standing {
+    InOffice,
+    /// It has asked this worker to take its place.
+    Abdicating,
+    /// It is silent, or does not say that it holds the seat, or there is none.
+    Absent,
 }
 
 impl Seat {
@@ -35,14 +45,17 @@ impl Seat {
         now: Time,
         me: WorkerId,
         holder: Option<Holder>,
-        in_office: bool,
+        standing: Standing,
         delay: Duration,
     ) -> bool {
         if holder != self.holder {
             (self.holder, self.grace_ends, self.vacant_since) = (holder, now + GRACE, None);
         }
-        if in_office {
-            (self.grace_ends, self.vacant_since) = (now, None);
+        if standing != Standing::Absent {
+            self.grace_ends = now;
+        }
+        if standing == Standing::InOffice {
+            self.vacant_since = None;
             return false;
         }
         let vacant_since = *self.vacant_since.get_or_insert(now);
@@ -75,5 +88,20 @@ impl Seat {
             self.next_claim = now + RETRY;
         }
         settled
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Term;
+
+    #[test]
+    fn a_new_holder_has_time_to_take_office_unless_it_is_abdicating() {
+        let [me, worker] = [1, 2].map(|port| WorkerId(([127, 0, 0, 1], port).into()));
+        let holder = Some(Holder { term: Term(1), worker });
+        let is_due =
+            |standing| Seat::new("lead".into()).is_due(Time::from_secs(1), me, holder, standing, Duration::ZERO);
+        assert_eq!([Standing::InOffice, Standing::Absent, Standing::Abdicating].map(is_due), [false, false, true]);
     }
 }
