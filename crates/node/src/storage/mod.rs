@@ -3,6 +3,7 @@
 //! A blob is on the *shelf* only once it is synced, and every change to the shelf is told to the worker, in order,
 //! whoever caused it. Bytes that are there already under another dataset's name, a *twin*, are not written again.
 
+mod contents;
 mod direct;
 mod disk;
 mod folder;
@@ -13,12 +14,12 @@ pub mod tests;
 mod writer;
 
 use std::{
-    collections::HashMap,
     sync::{Arc, Mutex},
     time::Duration,
 };
 
 use bytes::Bytes;
+use contents::Contents;
 use disk::Disk;
 pub use folder::Folder;
 use freewheel_model::Packed;
@@ -31,7 +32,7 @@ use writer::Writer;
 use crate::Result;
 
 pub struct Shelf {
-    held: Mutex<HashMap<BlobName, Place>>,
+    held: Mutex<Contents<Place>>,
     disk: Option<Arc<Disk>>,
     writer: Writer,
     /// The latest that it was told to remember, and the turn to write that down.
@@ -51,7 +52,7 @@ enum Place {
 impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
         Self {
-            held: Default::default(),
+            held: Mutex::new(Contents::from_iter([])),
             disk: None,
             writer: Default::default(),
             lineage: Default::default(),
@@ -70,7 +71,7 @@ impl Shelf {
     }
 
     pub fn holdings(&self) -> Vec<BlobName> {
-        self.held.lock().unwrap().keys().copied().collect()
+        self.held.lock().unwrap().names().collect()
     }
 
     pub fn lineage(&self) -> Lineage {
@@ -95,7 +96,7 @@ impl Shelf {
     }
 
     pub fn holds(&self, name: &BlobName) -> bool {
-        self.held.lock().unwrap().contains_key(name)
+        self.held.lock().unwrap().get(name).is_some()
     }
 
     /// Whether a blob that a peer offers is here already. If so the worker is told again, since the peer cannot know.
@@ -135,8 +136,7 @@ impl Shelf {
 
     /// Puts a blob on the shelf by giving a twin a second name. Twins have one turn, so it cannot go meanwhile.
     async fn share_twin(&self, name: BlobName) -> bool {
-        let is_twin = |(held, _): &(&BlobName, _)| (held.block, held.hash) == (name.block, name.hash);
-        let twin = self.held.lock().unwrap().iter().find(is_twin).map(|(&twin, place)| (twin, place.clone()));
+        let twin = self.held.lock().unwrap().twin_of(name).map(|(twin, place)| (twin, place.clone()));
         let Some((twin, place)) = twin else { return false };
         if let Place::Disk(disk) = place.clone()
             && disk.run(move |disk| disk.link(twin, name)).await.is_err()

@@ -23,7 +23,7 @@ const TROUBLE_LASTS: Duration = Duration::from_secs(5);
 
 pub(super) struct Shelf {
     /// Only what the driver has said is synced. This is the worker's receipt.
-    on_disk: Arc<BTreeSet<BlobName>>,
+    on_disk: BTreeSet<BlobName>,
     /// The history of the store that these blobs belong to, as far as this worker has heard it.
     pub lineage: Arc<Lineage>,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
@@ -40,7 +40,7 @@ pub(super) struct Shelf {
 impl Shelf {
     pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
-            on_disk: Arc::new(holdings.into_iter().collect()),
+            on_disk: holdings.into_iter().collect(),
             lineage: Arc::new(lineage),
             horizon: None,
             saving: Default::default(),
@@ -52,7 +52,7 @@ impl Shelf {
         }
     }
 
-    pub fn on_disk(&self) -> &Arc<BTreeSet<BlobName>> {
+    pub fn on_disk(&self) -> &BTreeSet<BlobName> {
         &self.on_disk
     }
 
@@ -94,7 +94,7 @@ impl Shelf {
     pub fn handle_saved(&mut self, name: BlobName) {
         tracing::debug!(target: "timeline", "saved dataset {}", name.dataset);
         self.saving.remove(&name);
-        Arc::make_mut(&mut self.on_disk).insert(name);
+        self.on_disk.insert(name);
     }
 
     pub fn handle_failure(&mut self, now: Time, reason: String) {
@@ -112,7 +112,7 @@ impl Shelf {
     /// Returns the blob's bytes if the disk has lost them and memory has not. They may be the last that there are.
     pub fn handle_lost(&mut self, name: BlobName) -> Option<Bytes> {
         self.loading.remove(&name);
-        let was_on_disk = Arc::make_mut(&mut self.on_disk).remove(&name);
+        let was_on_disk = self.on_disk.remove(&name);
         self.in_memory.get(&name).filter(|_| was_on_disk).cloned()
     }
 
@@ -170,7 +170,7 @@ impl Shelf {
         let recent = self.numbered(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
         let reviewed = self.numbered(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
         for name in BTreeSet::from_iter(recent.chain(reviewed)) {
-            Arc::make_mut(&mut self.on_disk).remove(&name);
+            self.on_disk.remove(&name);
             out.push(Output::Delete(name));
         }
     }
