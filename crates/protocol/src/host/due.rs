@@ -1,17 +1,14 @@
 //! When each unit is next due for a step, and how it ranks among those that are.
 //!
-//! A step that others wait for is due at once. Any other may be put off, though never for long:
-//!
-//! - while the whole job waits for something else, the worker takes a [`rest`](super::rest);
-//! - a unit with no news is stepped only at the pace of [`idling`](super::idling);
-//! - a block that has done its part *sits out* until its news adds up to something, or for a while if it cannot tell.
+//! One rule holds a unit back: a step waits until it is *worthwhile*. It is so at once if others wait for it, or if the
+//! unit has news that matters, and in any case after a while. Until then the unit is stepped only when its worker has
+//! nothing better to do, at the pace of [`idling`](super::idling).
 
 use std::time::Duration;
 
 use freewheel_iteration::Readiness;
 
 use super::{
-    idling::LONGEST_NEGLECT,
     resident::{Need, Resident},
     troupe::Troupe,
 };
@@ -19,6 +16,9 @@ use crate::{Time, notice::Subject};
 
 /// A block that cannot tell whether its neighbours have undone its work looks again after this many rounds of its worker.
 const ROUNDS_SAT_OUT: f64 = 5.0;
+/// Any step is worthwhile after this long. Blocks that keep each other busy would otherwise starve one that waits for more
+/// news, and all who wait for it.
+const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
 
 pub(super) struct Due<'a> {
     pub resident: &'a Resident,
@@ -42,41 +42,26 @@ pub(super) enum Rank {
 impl Troupe {
     /// Of every unit that could be stepped, as things stand.
     pub(super) fn dues(&self, now: Time) -> impl Iterator<Item = Due<'_>> {
-        let work = &self.work;
-        let (rest_ends, sitting_out, called_at) = (self.rest_ends(), self.sitting_out(), self.iterate_called_at());
+        let (work, called_at) = (&self.work, self.iterate_called_at());
+        let sitting_out = self.sweep().mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT);
         let begun = self.residents.values().filter(|resident| resident.has_begun(work.run.run));
         begun.filter_map(move |resident| {
-            let due_with_news = match resident.need(work.ample) {
-                Need::Unfinished | Need::Disturbed => now,
-                Need::Unknown => resident.stepped_at + sitting_out,
-                Need::Calm => resident.stepped_at + LONGEST_NEGLECT,
+            let after = |wait: Duration| match resident.stepped_at + wait {
+                worthwhile_at if worthwhile_at <= now => (now, Rank::Fresh),
+                worthwhile_at => (worthwhile_at.min(self.idling.pause_ends()), Rank::Stale),
             };
-            let due_without = self.idling.next_step(resident.stepped_at);
-            let (at, rank) = match resident.readiness() {
+            let (at, rank) = match (resident.readiness(), resident.need(work.ample)) {
                 _ if called_at.is_some_and(|at| resident.owes_a_sweep(at, work.ample)) => (now, Rank::Owed),
                 // Only a block's steps earn credit, so one that waited for credit could wait for ever.
-                Readiness::Urgent if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
-                Readiness::Urgent => (now, Rank::OutOfCredit),
-                Readiness::Fresh if due_with_news <= now => (rest_ends, Rank::Fresh),
-                Readiness::Fresh => (rest_ends.max(due_with_news.min(due_without)), Rank::Stale),
-                // Blocks that keep each other busy would otherwise starve one that waits for more news, and all who wait for it.
-                Readiness::Stale if resident.stepped_at + LONGEST_NEGLECT <= now => (rest_ends, Rank::Fresh),
-                Readiness::Stale => (rest_ends.max(due_without), Rank::Stale),
-                Readiness::Blocked => return None,
+                (Readiness::Urgent, _) if self.credit_s >= 0.0 || resident.id.block().is_some() => (now, Rank::Urgent),
+                (Readiness::Urgent, _) => (now, Rank::OutOfCredit),
+                (Readiness::Fresh, Need::Unfinished | Need::Disturbed) => (now, Rank::Fresh),
+                (Readiness::Fresh, Need::Unknown) => after(sitting_out),
+                (Readiness::Fresh, Need::Calm) | (Readiness::Stale, _) => after(LONGEST_NEGLECT),
+                (Readiness::Blocked, _) => return None,
             };
             Some(Due { resident, at, rank })
         })
-    }
-
-    /// A successor that only takes turns would rest with the others. Nor may they rest alone: it needs their answers.
-    fn rest_ends(&self) -> Time {
-        let takes_turns = |resident: &Resident| resident.is_catching_up() && resident.readiness() == Readiness::Fresh;
-        if self.residents.values().any(takes_turns) { Time::ZERO } else { self.rest.ends() }
-    }
-
-    /// How long a block that has done its part waits between sweeps.
-    fn sitting_out(&self) -> Duration {
-        self.sweep().mul_f64(ROUNDS_SAT_OUT * self.share.stretch()).min(LONGEST_NEGLECT)
     }
 
     /// When the snapshot under way was first seen, if it is one of the iterate.

@@ -10,8 +10,6 @@ use crate::Time;
 const PAUSE: Range<Duration> = Duration::from_millis(25)..Duration::from_millis(150);
 /// The pause is this part of the time since there was something new.
 const WAITED_PER_PAUSE: u32 = 4;
-/// A unit is stepped this often even if the others keep its worker from ever pausing for long.
-pub(super) const LONGEST_NEGLECT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Idling {
@@ -29,14 +27,9 @@ impl Idling {
         self.worked_at = now;
     }
 
-    fn pause_ends(&self) -> Time {
+    pub fn pause_ends(&self) -> Time {
         let waited = self.worked_at.saturating_sub(self.had_news_at);
         self.worked_at + (waited / WAITED_PER_PAUSE).clamp(PAUSE.start, PAUSE.end)
-    }
-
-    /// Of a unit with no news.
-    pub fn next_step(&self, unit_stepped_at: Time) -> Time {
-        self.pause_ends().min(unit_stepped_at + LONGEST_NEGLECT)
     }
 
     /// When to look again even if no unit is due, since a snapshot or a retry may be.

@@ -16,7 +16,6 @@ mod posed;
 mod prediction;
 mod reporting;
 mod resident;
-mod rest;
 mod schedule;
 mod scrub;
 mod sequel;

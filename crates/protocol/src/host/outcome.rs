@@ -49,14 +49,14 @@ impl Host {
                 let Some((track, unit)) = track.zip(unit) else { return };
                 let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
                 self.changed |= matches!(done, Done::Begun(Err(_)) | Done::Froze(..) | Done::Tallied(..));
-                troupe.handle_done(now, done, unit, took, mailboxes.of(track));
+                troupe.handle_done(done, unit, took, mailboxes.of(track));
             }
         }
     }
 }
 
 impl Troupe {
-    fn handle_done(&mut self, now: Time, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
+    fn handle_done(&mut self, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
         let Some(resident) = self.residents.get_mut(&unit) else { return };
         match done {
             Done::Made(..) | Done::Checked(..) => unreachable!("these are for no unit"),
@@ -68,12 +68,6 @@ impl Troupe {
             Done::Stepped(unit, step, updates) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
-                if resident.is_catching_up() {
-                    self.rest.handle_successor_step(now, took);
-                } else if resident.id.block().is_some() {
-                    let frozen = self.residents.values().filter_map(|it| Some(it.cut.as_ref()?.snapshot)).max();
-                    self.rest.handle_sweep(now, took, self.residents.len(), frozen);
-                }
             }
             Done::Gauged(unit, flows_squared) => {
                 resident.unit = Some(unit);

@@ -162,11 +162,6 @@ impl Resident {
         has_sat_out && self.stepped_at < since && self.readiness() == Readiness::Fresh
     }
 
-    /// Whether it is a block's successor that has yet to sweep.
-    pub fn is_catching_up(&self) -> bool {
-        self.duty.late && self.id.block().is_some() && self.progress.sweeps == 0
-    }
-
     pub fn readiness(&self) -> Readiness {
         self.unit.as_ref().filter(|_| !self.progress.unsuited).map_or(Readiness::Blocked, |unit| unit.readiness())
     }

@@ -43,7 +43,6 @@ impl Troupe {
         self.residents.values_mut().zip(duties).for_each(|(resident, duty)| resident.renew(duty, mailbox));
         (self.ahead, self.work.run) = (Some(Ahead { ordered, pulse }), ordered.followed_by(sequel, snapshot.number));
         self.effort = Progress::of(run);
-        self.rest.follow(None);
         tracing::debug!(target: "timeline", "went ahead");
         Some(())
     }

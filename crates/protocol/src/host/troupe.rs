@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use freewheel_iteration::UnitId;
 
-use super::{fair_share::Share, idling::Idling, resident::Resident, rest::Rest, sequel::Ahead, shelf::Shelf};
+use super::{fair_share::Share, idling::Idling, resident::Resident, sequel::Ahead, shelf::Shelf};
 use crate::{
     BlobName, SnapshotNumber, Time,
     notice::{Assignment, Duty, Progress, Subject, Work},
@@ -20,7 +20,6 @@ pub(super) struct Troupe {
     pub share: Share,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     pub credit_s: f64,
-    pub rest: Rest,
     /// The latest snapshot, and when the schedule first saw it. Its patience runs from then.
     pub snapshot_heard: Option<(SnapshotNumber, Time)>,
     /// How many steps it has made, of any unit.
@@ -42,7 +41,6 @@ impl Troupe {
             residents: BTreeMap::new(),
             share: Share::default(),
             credit_s: 0.0,
-            rest: Rest::default(),
             snapshot_heard: None,
             turns: 0,
             idling: Idling::default(),
@@ -75,7 +73,6 @@ impl Troupe {
         if snapshot.is_some() && snapshot != former.snapshot.map(|order| order.number) {
             self.effort.snapshot_s = 0.0;
         }
-        self.rest.follow(work.snapshot.filter(|_| self.ahead.is_none()));
     }
 
     /// How long it takes to sweep each of its blocks once, when it has the processor to itself.

@@ -126,7 +126,7 @@ pub(crate) struct SnapshotOrder {
     pub keep: bool,
     /// How much the values may be trimmed before they are frozen: what that may add to each row's residual.
     pub noise: f64,
-    /// It is likely to end the job, so sweeps should leave it the processor.
+    /// It is likely to end the job, so the leads make haste with its receipts.
     pub is_pressing: bool,
     /// How long a block waits for coarse values that all can share, before it freezes on its own.
     pub patience: Duration,
