@@ -75,6 +75,40 @@ def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(
         wait_until(lambda: blocks() == [2, 2, 2] and not message(), "the job to go on")
 
 
+def estimates_over_use(cluster, jobs):
+    """For each gallery model and method: the memory that a job is said to need, over what the workers grow by."""
+    commands = [worker.command for worker in cluster.workers]
+
+    def restart(*options):
+        for worker, command in zip(cluster.workers, commands):
+            worker.kill()
+            worker.start([*command, *options])
+        cluster.wait_for_workers()
+
+    def private_bytes(kind):
+        return sum(worker.resident_bytes(kind) - worker.resident_bytes("RssFile") for worker in cluster.workers)
+
+    idle = private_bytes("VmRSS")
+    names = {source: cluster.client("load", source, "--blocks", 18)["name"] for source, _ in jobs}
+    submissions = [["submit", names[source], "--method", method, "--rtol", 0.1] for source, method in jobs]
+    restart("--memory-mb", 1)
+    wait_until(lambda: {it["memory_bytes"] for it in cluster.client("workers")["sites"]} == {2_700_000}, "the limits")
+    said = [re.findall(r"needs about ([\d.]+) (.B)", refusal(cluster, *submission)) for submission in submissions]
+    cluster.client("load", "cube:side=4", "--name", "latest", "--blocks", 3)  # Only the latest model is read ahead.
+    for job, submission, needs in zip(jobs, submissions, said):
+        restart()
+        cluster.client(*submission, "--wait")
+        needed = sum(float(figure) * {"MB": 1e6, "GB": 1e9}[unit] for figure, unit in needs)
+        yield job, needed / (private_bytes("VmHWM") - idle)
+
+
+def test_the_estimates_of_memory_are_near_what_jobs_use(cluster):
+    """When this fails, a method has grown or shrunk: refit `crates/protocol/src/footprint.rs` to the ratios."""
+    jobs = [("basin:side=500", "grid-tiers"), ("wetland:side=400", "nonlinear-tiers"), ("mesh:side=400", "tiers")]
+    ratios = dict(estimates_over_use(cluster, jobs))
+    assert all(0.8 < ratio < 2 for ratio in ratios.values()), ratios
+
+
 def test_a_job_that_kills_workers_ends_with_that_reason_and_the_queue_goes_on(cluster):
     cluster.client("load", "basin:side=640", "--name", "large", "--blocks", 18)
     cluster.client("load", "basin:side=24", "--name", "small", "--blocks", 3)

@@ -1,8 +1,8 @@
 //! How much memory and disk a block takes. Admission and placement both go by these estimates, and by no others.
 //!
-//! They are meant to be a little high. If one is too low, workers are killed and [learn their limits](crate::Room).
+//! They are meant to be a little high. `tests/test_room.py` holds them against what jobs use. If one is too low, workers are killed and [learn their limits](crate::Room).
 
-use freewheel_iteration::Method;
+use freewheel_iteration::{Method, Role};
 use freewheel_model::{BlockId, Layout};
 
 /// A stored row has its number, its start and its right-hand side; an entry has a column and a value.
@@ -24,6 +24,7 @@ fn working_bytes(method: Method) -> f64 {
     match method {
         Method::GaussSeidel => 6.0,
         Method::GridTiers => 24.0,
+        Method::Tiers => 42.0,
         Method::Krylov => 110.0,
         _ => 62.0,
     }
@@ -42,13 +43,24 @@ impl<'a> Footprint<'a> {
         Self { layout, entries_per_row }
     }
 
+    /// Memory for each of these units, which are those of one site.
+    pub fn memory_of_units(self, roles: &[&Role], method: Method) -> impl Iterator<Item = u64> {
+        // Higher tiers weigh more because they cycle more often, but they hold no more points than a parent of blocks.
+        let largest_parent =
+            roles.iter().filter(|role| role.unit.tier == 1).map(|role| role.weight).fold(0.0, f64::max);
+        roles.iter().map(move |role| match role.unit.block() {
+            Some(block) => self.memory(block, method),
+            None => self.memory_for_rows(role.weight.min(largest_parent), method),
+        })
+    }
+
     /// Memory for a block while a job runs by this method.
     pub fn memory(self, block: BlockId, method: Method) -> u64 {
         self.memory_for_rows(self.stored_rows(block), method)
     }
 
     /// The same for any unit that does as much work as so many rows.
-    pub fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
+    fn memory_for_rows(self, rows: f64, method: Method) -> u64 {
         let (kept, working) = match self.layout.any_grid().filter(|_| method == Method::NonlinearTiers) {
             Some(grid) => (
                 self.linear_row_bytes() + TANGENT_COLUMN_BYTES / f64::from(grid.layers),

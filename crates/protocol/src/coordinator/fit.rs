@@ -44,9 +44,12 @@ impl Sites {
         on_disk: impl Fn(BlockId) -> u64,
     ) -> Result<(), Refusal> {
         let (mut accounts, mut lacks_memory, mut lacks_disk) = (Vec::new(), false, false);
+        // The upper tiers count too, or a job whose top fits on no worker would wait for ever.
+        let roles = method.roles(layout);
         // A site that has too few machines, or has not reported, is waited for or refused on those grounds.
         for (site, state) in self.states(layout).filter(|(_, state)| state.room.machines >= copies) {
-            let (blocks, room) = (memory_of_blocks(layout, site, method), &state.room);
+            let here = Vec::from_iter(roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site));
+            let (blocks, room) = (Vec::from_iter(Footprint::of(layout).memory_of_units(&here, method)), &state.room);
             let disk = layout.blocks_at(site).map(&on_disk).fold(0, u64::saturating_add);
             let [needed, free] = [disk, room.disk].map(|bytes| name_bytes(bytes.saturating_mul(copies as u64)));
             accounts.push(format!("{}; on disk it needs {needed} and has {free} free", account(site, &blocks, room)));

@@ -50,16 +50,12 @@ impl Placement {
     pub fn new(layout: &Layout, site: &str, method: Method, former: Option<&Self>) -> Self {
         let (roles, footprint) = (method.roles(layout), Footprint::of(layout));
         let here: Vec<_> = roles.iter().filter(|role| layout.sites[usize::from(role.site)] == site).collect();
-        // Higher tiers weigh more because they cycle more often, but they hold no more points than a parent of blocks.
-        let largest_parent = here.iter().filter(|role| role.unit.tier == 1).map(|role| role.weight).fold(0.0, f64::max);
-        let place = |role: &&Role| {
+        let place = |(role, bytes): (&&Role, u64)| {
             let kept = former.and_then(|former| former.units.get(&role.unit));
             let kept = kept.filter(|_| role.unit.block().is_some()).copied().unwrap_or_default();
-            let of_upper_unit = || footprint.memory_for_rows(role.weight.min(largest_parent), method);
-            let bytes = role.unit.block().map_or_else(of_upper_unit, |block| footprint.memory(block, method));
             (role.unit, Place { weight: role.weight, bytes, ..kept })
         };
-        let mut units: BTreeMap<_, _> = here.iter().map(place).collect();
+        let mut units: BTreeMap<_, _> = here.iter().zip(footprint.memory_of_units(&here, method)).map(place).collect();
 
         // Blocks with close ids are close in the system, and so are the children of parents with close ids.
         let mut family = here;
