@@ -61,7 +61,7 @@ impl Cluster {
                 shares_memory: false,
                 checkpoint_interval: 20 * TICK,
                 scrub_interval: 100 * TICK,
-                recent_jobs: Config::RECENT_JOBS, nonce: index.into(),
+                recent_jobs: Config::RECENT_JOBS, one_job_at_a_time: false, nonce: index.into(),
             };
             Worker::new(config, Vec::new(), Lineage::default())
         };

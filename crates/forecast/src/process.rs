@@ -78,6 +78,7 @@ impl Process {
             checkpoint_interval: Duration::from_secs(60),
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
+            one_job_at_a_time: false,
             nonce: (index as u64) << 32,
         };
         // A brisk worker starts first and so leads. Waiting for a slow lead to abdicate would only take longer.

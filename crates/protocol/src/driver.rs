@@ -29,6 +29,8 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// How many of the jobs that ended last are kept out of the archive, where they are quicker to read and start from.
     pub recent_jobs: usize,
+    /// Whether the jobs that it coordinates run strictly in turn, in the order in which they were submitted.
+    pub one_job_at_a_time: bool,
     /// Drawn at random for each start.
     pub nonce: u64,
 }

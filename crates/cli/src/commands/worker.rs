@@ -58,6 +58,9 @@ pub struct Worker {
     /// The most memory to plan on. It also keeps within its control groups, its ulimits and its share of the machine
     #[arg(long, env = "FREEWHEEL_MEMORY_MB", value_name = "MB")]
     memory_mb: Option<u32>,
+    /// Run jobs strictly in turn and in order, whatever their priority. Give it to every worker or to none
+    #[arg(long, env = "FREEWHEEL_ONE_JOB_AT_A_TIME")]
+    one_job_at_a_time: bool,
     /// How long to spend on handing over after SIGTERM
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
     drain_limit: Duration,
@@ -158,6 +161,7 @@ impl Worker {
             copies: COPIES,
             checkpoint_interval,
             scrub_interval,
+            one_job_at_a_time: self.one_job_at_a_time,
             memory_bytes: self.memory_mb.map(|mb| u64::from(mb) * 1_000_000),
         };
         let worker = tokio::select! {

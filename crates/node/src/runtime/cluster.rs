@@ -42,6 +42,7 @@ pub struct NodeOptions {
     pub copies: usize,
     pub checkpoint_interval: Duration,
     pub scrub_interval: Duration,
+    pub one_job_at_a_time: bool,
     /// A limit on its memory, beside those that it can find for itself.
     pub memory_bytes: Option<u64>,
 }
@@ -92,6 +93,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         checkpoint_interval,
         scrub_interval,
         recent_jobs: Config::RECENT_JOBS,
+        one_job_at_a_time: options.one_job_at_a_time,
         nonce,
     };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");

@@ -54,6 +54,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             // There is no disk to rot, and no store to restore.
             scrub_interval: Duration::MAX,
             recent_jobs: Config::RECENT_JOBS,
+            one_job_at_a_time: false,
             nonce: 0,
         };
         let services = Services {

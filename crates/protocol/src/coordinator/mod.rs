@@ -54,6 +54,7 @@ pub(crate) struct Coordinator {
     copies: usize,
     checkpoint_interval: Duration,
     recent_jobs: usize,
+    one_job_at_a_time: bool,
     took_office: Time,
     /// Lower numbers were given out by earlier coordinators.
     first_number: u64,
@@ -76,6 +77,7 @@ impl Coordinator {
             copies: config.copies,
             checkpoint_interval: config.checkpoint_interval,
             recent_jobs: config.recent_jobs,
+            one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
             first_number: ledger.horizon(),
             ledger,

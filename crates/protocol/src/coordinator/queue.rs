@@ -39,6 +39,10 @@ impl Coordinator {
     pub(super) fn tend_queue(&mut self, now: Time, sites: &Sites) {
         self.runs.values().for_each(|run| self.tracks.note_use(now, run.order.track));
         let mut waiting = self.waiting_jobs(now, sites);
+        if self.one_job_at_a_time {
+            let next = self.next_in_order().filter(|_| self.runs.is_empty());
+            waiting.retain(|&(id, _)| Some(id) == next);
+        }
         // What the workers are running already goes on, before any other job can take its track.
         for &(id, _) in &waiting {
             match self.job(id).and_then(|job| self.tracks.latest_run_of(job)) {
@@ -83,6 +87,14 @@ impl Coordinator {
             .filter(is_ready)
             .map(|job| (job.id, self.claim(job, sites)))
             .collect()
+    }
+
+    /// The job that has begun, or else the oldest. One that is acknowledged goes before one that is not.
+    fn next_in_order(&self) -> Option<JobId> {
+        let unended = self.jobs().filter(|job| !job.state.has_ended() && !job.awaits_predecessor());
+        let next =
+            unended.min_by_key(|job| (job.state == JobState::Queued, self.drafts.jobs.contains_key(&job.id), job.id));
+        next.map(|job| job.id)
     }
 
     fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {

@@ -64,6 +64,7 @@ impl World {
             scrub_interval: SCRUB_INTERVAL,
             // Stories have few jobs, and some must reach the archive.
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
+            one_job_at_a_time: false,
             nonce: life << 32,
         };
         let worker = Worker::new(config, self[node].disk.scrub(now), self[node].disk.lineage.clone());
