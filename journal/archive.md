@@ -50,5 +50,19 @@ The simulator archives at once in half of its workers, so that its short stories
 | 1,000 | 0.64 s | 0.84 s | 1.17 s | 4.2 s | 11 MB | 21 MB | 10 |
 | 10,000 | 0.65 s | 0.86 s | 0.84 s | 13.1 s | 38 MB | 103 MB | 10 |
 
-Before, 300 such jobs left 606 manifests in etcd. **No run has had 8,000 blocks to a job.** Nothing that etcd keeps of an archived job depends on its number of blocks, and with a year
-of such hash lists written into etcd by the review's script, a new coordinator acknowledged in 1.0 s. But the leads' window has not been tried at that size.
+Before, 300 such jobs left 606 manifests in etcd. Nothing that etcd keeps of an archived job depends on its number of blocks, and with a year
+of hash lists of 8,000 blocks written into etcd by the review's script, a new coordinator acknowledged in 1.0 s.
+
+### With 8,000 blocks a job
+
+`bench/age --blocks 8000 --workers 27`, one run on a quiet machine. Each worker has 300 tiny blocks, a hundred times as many as at Riverbend.
+
+| Jobs kept | Acknowledged after the coordinator is killed | A job | The oldest result | Copies in place again | Largest worker | etcd's file | Manifests in etcd |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.08 s | 1.61 s | 1.17 s | 0.9 s | 76 MB | 0.6 MB | 8 |
+| 16 | 1.69 s | 1.51 s | 0.82 s | 5.1 s | 181 MB | 2.4 MB | 12 |
+
+**Ten thousand such jobs were not run.** They would be 320 million files on one computer. So the two sizes have been tried apart, and the mark for both together rests on arithmetic.
+
+A first run, on 9 workers of a machine that was overloaded threefold, took 4, 7 and 10 s to acknowledge with 1, 10 and 40 jobs kept. Most of that was each worker choosing among its 900 blocks. But the profile also showed a sixth
+thing that grew with every job: each save searched all the blobs of its disk for a twin. They are now kept in an order that puts twins side by side.

@@ -37,14 +37,42 @@ The first estimate, over the sum of six workers' peaks, for models of 1 to 2 mil
 | basin by `gauss-seidel` | 2.16 | 12, 6 |
 | basin by `krylov` | 0.76 | 70, 110 |
 
-The new figures follow from those by arithmetic, and have not been measured again.
+Within a day those were stale, so `tests/test_room.py` now holds three of them to between 0.8 and 2 times what workers really grow by. The algebraic tiers were refitted from 62 to 42. These are for about
+a million unknowns in 18 blocks, one run each:
+
+| Method | Estimate / used |
+| --- | --- |
+| `grid-tiers` on basin, ragged and cube | 1.14, 1.10, **0.84** |
+| `nonlinear-tiers` on wetland | 1.10 |
+| `tiers` on mesh, contrast and cube | 1.19, 1.06, 1.05 |
+| `krylov` on mesh; `flow-tiers` on transport | 1.25; 1.60 |
+
+Our first measurement gave ratios of up to 2.2. It subtracted each worker's size after a restart, which includes freed memory that the job then uses again.
 
 With workers killed at a fifth of what they need, the review's job was refused after 19 s and 39 kills. At half, it ended after 13 s and 26 kills. A small job then ran in both cases.
 With one and a half times the need, it converged through the loss of a worker and through a site's reboot, the second with 3 kills.
+
+## A limit that does not depend on the estimate
+
+After the hierarchies had shrunk, workers with one and a half times the memory that they needed gave a job up, once one of them had been lost. There were two causes.
+
+- The limit was learnt in real bytes, and compared with estimates. When those were a little high, four fifths of a real limit held less than a fair share.
+- A lesson outlived a restart. Workers that had just been given more memory kept to their old limit, and one more death lowered it further.
+
+A worker now notes its *load*, the sum of the estimates of what it was given, and keeps to four fifths of the load that killed it. That is right whatever the estimates are. Learning from the load
+alone would take many deaths when it is far too high, so the limit is also at most 1.6 times what the worker had grown by; that is the one place which relies on the test above. A worker that outlives its
+work forgets its deaths.
+
+We also thought of having a restarted worker test its limit, by touching that much memory. It would be sure after one death, but it provokes the kernel into killing something, perhaps not us.
+
+**A limit that is too low even to store data still causes a storm.** At a fifth of the need, the review's workers have 14 MB. With no job at all, copying blocks after a restart takes them to 30 MB. So they are killed 125
+to 144 times in a minute on a loaded machine, whatever they have learnt, and the job is refused for want of machines or not answered. A job alone takes at least three deaths of each worker to be refused, 36 in that trial.
+Fewer would let a site that loses power twice end a sound job.
 
 ## Wrong guesses
 
 - Arrivals were first admitted in order of block. A worker that came back was then promised to blocks that were running elsewhere and were not yet allowed to move, while the blocks with
   nowhere to run waited for ever. Those now have the first claim.
+- Admission counted only blocks. A top that fitted on no worker was admitted, and waited for ever.
 - A lead that had not yet made a plan reported no memory at all, and a load just after a cluster's start was refused. A site's room now says how many machines it is of.
 - The review's own scenario asks that a job *converge* in a fifth of the memory that it needs, and counts a refusal as a failure. We refuse it, or end it.

@@ -34,6 +34,7 @@ At first the column norms were found at every freeze, which took it from 9 ms a 
 While a snapshot that should pass is under way, a worker rests five times as long as each sweep took. The first limit on a
 rest, 400 ms, broke the simulator's check that nobody stands still, in 3 seeds of 3,000; it is 120 ms. With 24 workers on 14 cores
 the last call to the end took 0.28 to 0.39 s with rests, and 0.36 to 0.55 without. That is four jobs each, and only suggestive.
+Later trials found no gain, and [the rests were removed](sick-machines.md#fewer-ways-to-hold-a-block-back).
 
 A lead spaces its plans, by about 0.3 s at full size, and both the call and the site's tally used to wait for the next. They no longer do.
 

@@ -37,7 +37,7 @@ So sweeping through the accord's crossing gains a factor of two for nothing, whi
 sooner in the three columns, in jobs of 1.2, 2.0 and 0.83 s. With 7 to 14 jobs for each setting, on that machine, a gain of 3 to 5% is all that we claim.
 
 A factor of 2.5 did not miss either, but it gained nothing that we could measure, and a miss costs 0.3 to 0.4 s. Never resting was no worse here. We kept the rests, since
-[they helped where cores are shared](storing-less.md#who-gets-the-processor). Other methods keep the bias of 5, since we did not measure them again.
+[they helped where cores are shared](storing-less.md#who-gets-the-processor), but [removed them later](sick-machines.md#fewer-ways-to-hold-a-block-back). Other methods keep the bias of 5, since we did not measure them again.
 
 After the cycle became a plain W-cycle we looked again, at less length. In six jobs on 9 workers in the lab the bias of the last snapshot was 1.0 to 2.5, and none missed. In one process it was 4 to 6 with four blocks
 a worker, which only just passed, and 11 to 60 with sixteen, where the first snapshot always missed and mostly would have before. So the bias grows with the blocks that a worker has, and the first guess should allow for that.

@@ -29,7 +29,7 @@ Each left a test that failed before.
 | Wrote the model over its store with `y` the other way up, and asked an old job for a well's head | The head of another cell | Only the grid's size was compared. |
 | Repeated, under its key, a night that changes a well in a water table | Refused as another job. So **a simulation with such wells failed when its coordinator died** | The first job is on a model made for its key, and the repeat was compared on the original. |
 | Edited a fixed head with `set` | 26 gave 1.625 | That row is scaled by a power of two. Knowing the scale would not do, since the neighbours' equations hold the old head as a constant. The edit is now refused. |
-| Asked for a night's budget after tomorrow's stresses were written over its store | It had tomorrow's recharge (18,184 for 7,274), and the difference as `edits` | The job knew only the store's path. It now records the hash of its stresses, and the budget is refused if they differ. A job on the stresses of the model's own store still needs a seal for that. |
+| Asked for a night's budget after tomorrow's stresses were written over its store | It had tomorrow's recharge (18,184 for 7,274), and the difference as `edits` | The job knew only the store's path. It now records the hash of its stresses, and the budget is refused if they differ. The model's own unsealed store was then guarded in the same way. Since then a budget reads no store at all. |
 
 ## Found and still open
 
@@ -47,7 +47,9 @@ has excused real imbalance in every other cell. From a cold start the heads happ
 already had. A job that settles for rounding must also have each row's residual, over its diagonal, within 10,000 roundings. We first asked for 100, which the tiers
 did not reach: with 1e15 the job stepped down for three minutes and ended not certified. Both nights are now right to 1e-5 m.
 
-**An island that nothing holds, and that gets no water, has heads of 0** in a layered model, with no warning. Any level balances it. On an unstructured grid it keeps its initial heads.
+**An island that nothing holds, and that gets no water, had heads of 0** in a layered model, with no warning (mended after the review). Any level balances it, so its job converges and never looks at the matrix.
+Looking in every job would slow the main job, so a load does it. Each block labels its connected pieces while it is assembled, and reports only those with no boundary, each with the runs of faces by which it
+leaves the tile. The client joins pieces that share faces. It is a warning and no refusal, because real grids have stray cells by the hundred. A group that only a drain holds is still not found.
 
 ## Tried, with nothing found
 
