@@ -28,19 +28,17 @@ mod seal;
 mod store;
 mod stresses;
 mod window;
-mod writer;
 
 pub use aquifer::{Aquifer, Summary};
 pub use axis::Axis;
 pub use budget::Vectors;
-pub use export::{Export, Record, Writer};
+pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::Inventory;
 pub use location::{is_at_object_store, use_s3_endpoint};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
 pub use window::{Stored, Window};
-pub use writer::Writer;
 
 macro_rules! invalid {
     ($($message:tt)+) => { freewheel_model::Error::Invalid(format!($($message)+)) };

@@ -9,6 +9,7 @@
 //! Until that last file is there, no reader of Zarr takes the folder for a store. Each step is safe to repeat.
 
 mod arrays;
+mod model;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -18,6 +19,7 @@ use std::{
 
 use arrays::{array, coordinates, list};
 use freewheel_model::{Error, Grid, Hash, Layout, Result, Slab, Tile};
+pub use model::ModelWriter;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 use zarrs::{

@@ -72,6 +72,9 @@ impl<'a> Model<'a> {
 
 /// Writes a new, sealed store. As with [`run`](crate::run), bad input may end the process, and the current folder changes.
 pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported> {
+    if store.to_str().is_some_and(freewheel_layered::is_at_object_store) {
+        return Err(Error::BadInput("the store must be a folder; copy it to the object store afterwards".into()));
+    }
     let store = std::path::absolute(store).map_err(|error| Error::BadInput(format!("{}: {error}", store.display())))?;
     if store.exists() {
         return Err(Error::BadInput(format!("{} exists already", store.display())));

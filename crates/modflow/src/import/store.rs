@@ -6,7 +6,7 @@ use std::{
     path::Path,
 };
 
-use freewheel_layered::{Writer, seal};
+use freewheel_layered::{ModelWriter, seal};
 
 use super::{Ground, History, ground::Storage, stresses::Kind};
 use crate::{Error, Result};
@@ -19,13 +19,14 @@ pub(super) fn write(path: &Path, ground: &Ground, storage: Option<Storage>, hist
     let failed = |error: &dyn std::fmt::Display| Error::Failed(format!("cannot write {}: {error}", path.display()));
     let beside = tempfile::tempdir_in(path.parent().unwrap_or(path)).map_err(|error| failed(&error))?;
     let draft = beside.path().join("store");
-    let written = write_variables(&draft, ground, storage, history).and_then(|()| seal(&draft));
+    let draft = draft.to_str().ok_or_else(|| failed(&"its path is not UTF-8"))?;
+    let written = write_variables(draft, ground, storage, history).and_then(|()| seal(draft));
     written.map_err(|error| failed(&error))?;
     fs::rename(draft, path).map_err(|error| failed(&error))
 }
 
 fn write_variables(
-    path: &Path,
+    path: &str,
     ground: &Ground,
     storage: Option<Storage>,
     history: &History,
@@ -37,7 +38,7 @@ fn write_variables(
     );
     let [layers, rows, columns] = ground.shape;
     let sizes = [("layer", layers), ("y", rows), ("x", columns), ("well", wells.len()), ("time", times.len())];
-    let store = Writer::create(path, &sizes, &["dy", "dx"])?;
+    let store = ModelWriter::create(path, &sizes, &["dy", "dx"])?;
 
     store.write("layer", &["layer"], &Vec::from_iter((1..=layers).map(|layer| layer as f64)))?;
     for (axis, [centres, widths]) in [("y", &ground.y), ("x", &ground.x)] {

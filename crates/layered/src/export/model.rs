@@ -1,0 +1,75 @@
+//! Writes a layered model's own variables as a new Zarr store, from one process.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use freewheel_model::Result;
+use serde_json::{Value, json};
+use zarrs::{
+    array::{Array, ArraySubset},
+    storage::{ListableStorageTraits, ReadableStorageTraits, store::MemoryStore},
+};
+
+use super::{DESCRIPTION, arrays::array};
+use crate::{invalid, location::Location};
+
+/// The cells of a chunk along `y` and along `x`: about those of a block's window.
+const CHUNK_SIDE: u32 = 256;
+
+pub struct ModelWriter {
+    location: Location,
+    sizes: BTreeMap<String, u32>,
+}
+
+impl ModelWriter {
+    /// Takes the size of each dimension, and the variables other than the dimensions that are coordinates.
+    pub fn create(store: &str, sizes: &[(&str, usize)], coordinates: &[&str]) -> Result<Self> {
+        let (location, attributes) = (Location::new(store)?, json!({ "coordinates": coordinates.join(" ") }));
+        location.write(
+            DESCRIPTION,
+            json!({ "zarr_format": 3, "node_type": "group", "attributes": attributes }).to_string(),
+        )?;
+        Ok(Self { location, sizes: sizes.iter().map(|&(name, size)| (name.into(), size as u32)).collect() })
+    }
+
+    /// The last dimension varies fastest in `values`.
+    pub fn write(&self, name: &str, dimensions: &[&str], values: &[f64]) -> Result<()> {
+        self.write_chunks(name, &self.describe(name, dimensions)?, None, values)
+    }
+
+    /// A variable that also varies along `time`, one step after another.
+    pub fn write_in_time(&self, name: &str, dimensions: &[&str], of_step: impl Fn(usize) -> Vec<f64>) -> Result<()> {
+        let description = self.describe(name, &[&["time"], dimensions].concat())?;
+        (0..self.sizes["time"])
+            .try_for_each(|step| self.write_chunks(name, &description, Some(step.into()), &of_step(step as usize)))
+    }
+
+    fn describe(&self, name: &str, dimensions: &[&str]) -> Result<Value> {
+        let shape = Vec::from_iter(dimensions.iter().map(|&dimension| self.sizes[dimension]));
+        let chunk = Vec::from_iter(dimensions.iter().zip(&shape).map(|(&dimension, &size)| match dimension {
+            "y" | "x" if dimensions.len() > 1 => size.min(CHUNK_SIDE),
+            "time" if dimensions.len() > 1 => 1,
+            _ => size,
+        }));
+        let mut description = array(dimensions, &shape, &chunk);
+        let zstd = json!({ "name": "zstd", "configuration": { "level": 1, "checksum": false } });
+        description["codecs"] = json!([description["codecs"][0], zstd]);
+        self.location.write(&format!("{name}/{DESCRIPTION}"), description.to_string())?;
+        Ok(description)
+    }
+
+    /// All of a variable, or one step of it. As in an export, `zarrs` only encodes the chunks.
+    fn write_chunks(&self, name: &str, description: &Value, step: Option<u64>, values: &[f64]) -> Result<()> {
+        let write = || -> Result<(), Box<dyn std::error::Error>> {
+            let memory = Arc::new(MemoryStore::new());
+            let array = Array::new_with_metadata(memory.clone(), "/", serde_json::from_value(description.clone())?)?;
+            let mut ranges = array.subset_all().to_ranges();
+            step.into_iter().for_each(|step| ranges[0] = step..step + 1);
+            array.store_array_subset(&ArraySubset::new_with_ranges(&ranges), values)?;
+            for key in memory.list()? {
+                self.location.write(&format!("{name}/{}", key.as_str()), memory.get(&key)?.unwrap_or_default())?;
+            }
+            Ok(())
+        };
+        write().map_err(|why| invalid!("{name}: {why}"))
+    }
+}
