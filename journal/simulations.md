@@ -1,5 +1,7 @@
 # Time steps that outlive their client
 
+The stepper of this page has since given way to [a series whose blocks go on by themselves](transient-runs.md).
+
 **The problem.** A transient model from Zarr was driven by its client, which loaded every step as a new model: the whole aquifer was read,
 assembled and stored twice, every block set up again, and the aquifer read once more for a budget. If the client died, the steps stopped.
 

@@ -13,9 +13,8 @@ pub(super) struct LastStep {
 }
 
 impl LastStep {
-    /// A guess for the step that goes on from these heads.
-    pub fn predict(&self, heads: &[f64], hash: Hash) -> Option<Slab<f64>> {
-        let extrapolated = heads.iter().zip(self.past.iter()).map(|(now, before)| now + (now - before));
-        (self.frozen == Some(hash)).then(|| extrapolated.collect())
+    /// A guess for the step that goes on from the heads which this one found.
+    pub fn predict(&self, heads: &[f64]) -> Slab<f64> {
+        heads.iter().zip(self.past.iter()).map(|(now, before)| now + (now - before)).collect()
     }
 }

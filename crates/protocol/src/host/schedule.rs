@@ -120,13 +120,16 @@ impl Host {
         // Jobs on one model hold its rows once.
         let mut peers = self.troupes.values().filter(|troupe| troupe.work.run.rows == run.rows);
         let shared = peers.find_map(|troupe| Some(troupe.residents.get(&id)?.equations.as_ref()?.patch.clone()));
+        // The step before ran on another track if it had other rows.
+        let past = blobs.as_ref().and_then(|blobs| Some(blobs.past.as_ref()?.0));
+        let mut namesakes = self.troupes.values_mut().filter_map(|troupe| troupe.residents.get_mut(&id));
+        let last_step = namesakes.find_map(|it| it.last_step.take_if(|step| past.is_some() && step.frozen == past));
         let resident = self.troupes.get_mut(&track)?.residents.get_mut(&id)?;
         let (unit, patch) = (resident.unit.take(), resident.equations.take().map(|equations| equations.patch));
         let checked = |(block, blobs): (_, &BlockBlobs)| {
             self.shelf.patches.get(&BlobName { dataset: run.rows, block, hash: blobs.rows.0 })?.clone()
         };
         let patch = patch.or(shared).or_else(|| checked(id.block().zip(blobs.as_ref())?));
-        let last_step = resident.last_step.take();
         let (RunOrder { run, method, aim, .. }, layout, late) = (run, layout.clone(), resident.duty.late);
         Some((
             id,

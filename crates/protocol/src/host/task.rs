@@ -173,7 +173,7 @@ impl Beginning {
         if let Some((hash, heads)) = past {
             step = Slab::from_bytes(heads.clone()).map(|past| LastStep { past, frozen: None });
             let prediction = last_step.zip(guess.as_ref()).filter(|_| may_predict);
-            guess = prediction.and_then(|(last, heads)| last.predict(heads, hash)).or(guess);
+            guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
         let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
