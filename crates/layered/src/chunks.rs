@@ -2,6 +2,9 @@
 //!
 //! A chunk is decoded whole, and a block's window is about as large as a chunk and meets four of them. A worker's blocks
 //! lie side by side, so each finds half of its chunks already decoded for the one before.
+//!
+//! A chunk that is mostly fill, as those of rivers and drains are, is not kept: it is quickly decoded again, and the memory
+//! of a load stays resident during the first job.
 
 use std::{
     collections::VecDeque,
@@ -43,7 +46,10 @@ impl RecentChunks {
             } else {
                 let chunk = match self.find(&indices) {
                     Some(chunk) => chunk,
-                    None => self.keep(&indices, array.retrieve_chunk_opt(&indices, &options)?),
+                    None => match array.retrieve_chunk_opt(&indices, &options)? {
+                        chunk if is_mostly(&chunk, array.fill_value().as_ne_bytes()) => Arc::new(chunk),
+                        chunk => self.keep(&indices, chunk),
+                    },
                 };
                 chunk
                     .extract_array_subset(&part.relative_to(whole.start())?, whole.shape(), array.data_type())?
@@ -69,4 +75,13 @@ impl RecentChunks {
         }
         chunk
     }
+}
+
+/// Whether three quarters of a sample of a chunk's elements have these bytes.
+fn is_mostly(chunk: &ArrayBytes, element: &[u8]) -> bool {
+    /// A prime, so that the sample meets every layer.
+    const STRIDE: usize = 1009;
+    let ArrayBytes::Fixed(bytes) = chunk else { return false };
+    let sample = bytes.chunks_exact(element.len().max(1)).step_by(STRIDE);
+    4 * sample.clone().filter(|&it| it == element).count() >= 3 * sample.len()
 }

@@ -16,7 +16,7 @@ pub(crate) struct Interpolation<const N: usize> {
 
 impl<const N: usize> Interpolation<N> {
     /// With no rows set.
-    pub(super) fn for_columns(columns: usize) -> Self {
+    pub fn for_columns(columns: usize) -> Self {
         // Of four columns in even ground, one has one parent, two have two, and one has four.
         let entries = columns * 19 / 8;
         Self { spans: vec![0..0; columns], parents: Vec::with_capacity(entries), weights: Vec::with_capacity(entries) }

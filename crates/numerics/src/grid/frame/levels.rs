@@ -5,6 +5,7 @@ use bytemuck::{cast_slice, cast_slice_mut};
 use super::{CoarseMatrix, Shape, border::Border, descent::Choices, grounding::Grounding, points::Points};
 use crate::grid::{
     Cell,
+    coarsening::Interpolation,
     cycle::{Finest, Level, Multigrid},
     network::{Column, Network},
 };
@@ -135,6 +136,8 @@ impl<const N: usize> AnyLevels for Levels<N> {
         let (built, a) =
             (self.grounding.take().expect("links have been replaced").into_built(), &mut self.finest.smoother.a);
         let present = std::mem::replace(&mut a.ground, built);
+        // The old levels go first, so that the new ones can have their memory.
+        (self.finest.p, self.coarser.stages) = (Interpolation::for_columns(0), Vec::new());
         let descent = self.choices.descend(a, &self.shape);
         let grounding = self.grounding.insert(Grounding::new(a, &descent.coarser, &descent.on_border));
         for i in (0..present.len()).filter(|&i| present[i] != self.finest.smoother.a.ground[i]) {

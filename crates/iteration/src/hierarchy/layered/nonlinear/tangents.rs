@@ -7,7 +7,7 @@
 use std::{array::from_fn, ops::Range};
 
 use freewheel_model::kind::{LANES, Lanes};
-use freewheel_numerics::grid::Amendment;
+use freewheel_numerics::{grid::Amendment, prefetch};
 
 use super::{
     equations::{Single, prefetch_all},
@@ -22,6 +22,9 @@ const MOST_RELAXATIONS: u32 = 8;
 
 /// A stray is solved once so many that follow it have been restrained, which is enough to include its neighbours.
 const RESTRAINED_AHEAD: usize = 512;
+
+/// While looking for strays, the unknowns of the group so many further on are fetched.
+const SCANNED_AHEAD: usize = 8;
 
 pub(super) struct Tangents {
     pub sites: Sites,
@@ -117,6 +120,10 @@ impl Tangents {
     fn find_strays(&mut self, x: &[f64]) -> Vec<usize> {
         let mut all = Vec::new();
         for (number, (anchor, standing)) in self.anchors.iter().zip(&mut self.standings).enumerate() {
+            if let Some(soon) = self.anchors.get(number + SCANNED_AHEAD) {
+                soon.slots.iter().for_each(|&slot| prefetch(x.as_ptr().wrapping_add(slot as usize)));
+                self.anchors.get(number + 2 * SCANNED_AHEAD).into_iter().for_each(prefetch_all);
+            }
             let x = anchor.unknowns(x);
             let (strays, moves) = (anchor.strays(&x), from_fn::<_, LANES, _>(|lane| x[lane] - anchor.x[lane]));
             standing.moved_squared = moves.iter().map(|it| it * it).sum();
