@@ -31,6 +31,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [awkward-matrices.md](awkward-matrices.md) | Badly scaled and singular systems |
 | [nonlinear.md](nonlinear.md) | Newton's steps as runs, value iteration, and wells that run dry |
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
+| [folded-terms.md](folded-terms.md) | Storing a tile's terms in a third of the bytes, evaluating them eight rows at a time, and why memory and not arithmetic is the cost |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
 | [several-solutions.md](several-solutions.md) | Cells that balance both wet and dry, and how the tiers end at the solution that MODFLOW finds |
 | [hard-aquifers.md](hard-aquifers.md) | 2,000 random aquifers, and a last resort that settles them |

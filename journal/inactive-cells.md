@@ -89,7 +89,7 @@ One block of the basin, of 253,000 cells. Best of 15, on a loaded machine:
 | Stencils, each neighbour found by counting bits | 52 | | 6.3 ms, against 2.3 in the same run |
 | **Stencils, with a short cut where five columns have the same layers** | 52 | 5.4 ms | 2.2 ms |
 
-The first cursor would have cost a block some 40 ms in a job, for the nine or so times that its rows are read. A nonlinear tile stays sparse, because its terms refer to its entries, and so does a tile of a plain matrix with cells of its own.
+The first cursor would have cost a block some 40 ms in a job, for the nine or so times that its rows are read. A tile of a plain matrix with cells of its own stays sparse. A nonlinear tile did too, [until later](folded-terms.md).
 
 ## Where it ends
 

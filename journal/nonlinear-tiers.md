@@ -107,6 +107,6 @@ rehearsal, but did not prove it.
 ## Left undone
 
 - A top's revision makes all its levels again, which takes as long as several sweeps of a block.
-- A water table's terms take 384 bytes a row, and store each face twice. That is much of the extra memory, and of an evaluation's time.
+- A water table's terms took 384 bytes a row, which was much of the extra memory and of an evaluation's time. They have since been [folded](folded-terms.md).
 - Unstructured grids, perched flow and ground full of lenses still take Newton's steps, as do the last digits and the fences of `--max-error`.
 - Newton's steps with a kept set-up were not built, so the race between the two was not run.

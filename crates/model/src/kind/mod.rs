@@ -5,7 +5,8 @@
 //! like its slopes, since the system is cut by it.
 //!
 //! A kind sees one equation at a time, and knows nothing of blocks. Its terms are stored inside each patch, so the
-//! hashes that pin the rows pin them too.
+//! hashes that pin the rows pin them too. A tile keeps them [folded](Folding), and a kind may evaluate a [`Batch`] of its
+//! rows at once.
 
 mod batch;
 pub mod decision;

@@ -56,7 +56,7 @@ impl Sites {
 
 impl Equations<'_> {
     /// To be called as each of a list of groups comes up, with those that follow it. A group's numbers lie in some fifty
-    /// lines of the cache, and waiting for them one by one takes three times as long as evaluating it.
+    /// lines of the cache, and waiting for them one by one takes longer than evaluating it.
     #[inline(always)]
     pub fn prefetch(&self, mut following: impl Iterator<Item = usize>, x: &[f64], r: &[f32]) {
         let groups = &self.sites.groups;

@@ -26,7 +26,7 @@ impl Lag {
     }
 
     /// Every row's residual has been taken afresh, with no measurement.
-    pub fn forget(&mut self) {
+    pub fn note_fresh_start(&mut self) {
         self.sweeps = 0;
     }
 

@@ -123,7 +123,7 @@ impl Hierarchy for Nonlinear {
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
             tangents.residual(x, r);
-            lag.forget();
+            lag.note_fresh_start();
         });
         let added = frame.amend(|frame| {
             tangents.follow_switches(frame);

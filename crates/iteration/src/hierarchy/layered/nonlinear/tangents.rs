@@ -1,6 +1,6 @@
 //! The linear model that a frame holds of each row with terms, and keeping that true as `x` moves.
 //!
-//! To *take* a group of rows is to give the frame their true residuals and their slopes. Taking them all costs about half a
+//! To *take* a group of rows is to give the frame their true residuals and their slopes. Taking them all costs about as much as a
 //! cycle, so a group is left alone while its unknowns stay within their [leeways](freewheel_model::kind::Kind::leeway),
 //! until the [lag](super::lag) of them all is too large.
 
@@ -72,6 +72,15 @@ impl Anchor {
     #[inline(always)]
     fn strays(&self, x: &Lanes) -> [bool; LANES] {
         from_fn(|lane| !((self.leeways.start[lane] <= x[lane]) & (x[lane] < self.leeways.end[lane])))
+    }
+
+    /// Moves to the present unknowns. Those that have strayed get new leeways.
+    #[inline(always)]
+    fn renew(&mut self, x: &[f64], leeways: impl FnOnce(&Lanes) -> Range<Lanes>) {
+        self.x = self.unknowns(x);
+        if self.strays(&self.x) != [false; LANES] {
+            self.leeways = leeways(&self.x);
+        }
     }
 }
 
@@ -203,17 +212,6 @@ impl Tangents {
         self.ground = staleness(&self.sites, &self.slopes, Slopes::hold);
         if follows_links {
             self.links = staleness(&self.sites, &self.slopes, Slopes::sideways);
-        }
-    }
-}
-
-impl Anchor {
-    /// Moves to the present unknowns. Those that have strayed get new leeways.
-    #[inline(always)]
-    fn renew(&mut self, x: &[f64], leeways: impl FnOnce(&Lanes) -> Range<Lanes>) {
-        self.x = self.unknowns(x);
-        if self.strays(&self.x) != [false; LANES] {
-            self.leeways = leeways(&self.x);
         }
     }
 }
