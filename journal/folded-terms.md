@@ -37,12 +37,12 @@ about 110 ns, and that is nearly what its 500 bytes cost when every core is busy
 | Cycles in a run | Before | After | What changed |
 | --- | --- | --- | --- |
 | Evaluating rows | about 46 | 22 | Batches, fetched ahead. A fresh residual counts as a full evaluation |
-| Finding the rows that have switched, and solving them | about 25 | 14 | Terms are unfolded twice and not five times. A row is restrained and solved while it is in the cache |
+| Finding the rows that have switched, and solving them | about 25 | 14 | Leeways are compared eight at a time. A row is restrained and solved while it is in the cache |
 | Giving the frame new residuals and conductances | 14 | 12 | Conductances that are right to 3% stay: 300,000 are replaced in a block, for 1,330,000. Changes go 1,024 at a time |
 | Carrying the ground down | 16 | 12 | Only columns that have changed |
 
-A block makes 35 to 42 sweeps in these runs, so a sweep went from about 3.4 cycles to 2.4. Much of what is left falls in the first six sweeps, when half the cells switch and no sparseness
-helps. A better start would remove it. After the last switch a sweep costs little more than a linear one.
+A block makes 35 to 42 sweeps in these runs, so a sweep went from about 3.4 cycles to 2.5. Much of what is left falls in the first six sweeps, when half the cells switch and no sparseness
+helps. A better start would remove it. After the last switch, a sweep with drains costs little more than a linear one, and a water table adds a full evaluation at every third or so.
 
 Carrying down only what has changed gained less than we hoped, since the fronts of switches are spread so widely that most coarser columns change too. A parent's sums are in double precision,
 and a child takes back the very products that it gave, because a drain that switches off falls by a factor of a million.

@@ -193,7 +193,7 @@ impl Intake {
         let patch = Patch::decode(rows)?;
         let lone =
             || invalid!("a new well pumps from a water table one cell wide; load the model again with that well");
-        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater));
+        let (mut equations, mut terms) = (patch.equations(), Folding::new(&Groundwater, patch.stored_rows()));
         let (mut pumps, mut pump_outlets) = (night.pumps.iter().peekable(), Outlets::default());
         for point in 0..patch.stored_rows() {
             let given = equations.at(point).nonlinear.into_iter().flat_map(|(_, row)| Term::all(row));

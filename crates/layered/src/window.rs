@@ -113,7 +113,8 @@ impl<'a> Window<'a> {
 
     fn assemble_telling(&self, mut tell: impl FnMut(Cell, usize, &Stencil, &Balance)) -> Result<(Patch, Slab<f64>)> {
         let (mut balance, mut flaw) = (Balance::new(self.aquifer.formulation), Ok(()));
-        let (mut rhs, mut terms) = (Vec::with_capacity(self.points.stored_rows()), Folding::new(&Groundwater));
+        let rows = self.points.stored_rows();
+        let (mut rhs, mut terms) = (Vec::with_capacity(rows), Folding::new(&Groundwater, rows));
         let patch = self.points.patch(|row, column, layer| {
             let mut stencil = [0.0; 7];
             if flaw.is_ok() {

@@ -63,7 +63,7 @@ impl Source for Wetland {
             (conductance, stage) => Stress::River { stage, conductance, bottom: stage - RIVER_DEPTH },
         };
 
-        let (mut balance, mut terms) = (Balance::default(), Folding::new(&Groundwater));
+        let (mut balance, mut terms) = (Balance::default(), Folding::new(&Groundwater, points.stored_rows()));
         let patch = points.patch(|row, column, layer| {
             let stress = (layer == 0).then(|| outlet(window.index(row, column)));
             let stencil = assemble(&mut balance, (grid, CELL_WIDTH), [row, column, layer], ground, stress);

@@ -19,6 +19,8 @@ use crate::{Result, Slab, error::ensure};
 const CONSTANTS: [f64; 12] = [0.0, 1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0, 8.0, 9.0, -1.0, f64::NEG_INFINITY];
 /// A number is sought among so many of its row's latest values, so that folding a long row takes linear time.
 const LOOK_BACK: usize = 32;
+/// For each row of a tile, if one row in four has a water table.
+const USUAL_VALUES: usize = 5;
 
 #[derive(Debug)]
 pub(crate) struct Folded {
@@ -166,9 +168,11 @@ pub struct Folding {
 }
 
 impl Folding {
-    pub fn new(kind: &'static dyn Kind) -> Self {
-        let (values, forms, places, numbers, codes) = Default::default();
-        Self { kind, starts: vec![0], values, forms, places, numbers, codes, place: 0 }
+    /// For about so many rows.
+    pub fn new(kind: &'static dyn Kind, rows: usize) -> Self {
+        let (mut starts, (values, forms, places, numbers, codes)) = (Vec::with_capacity(rows + 1), Default::default());
+        starts.push(0);
+        Self { kind, starts, values, forms, places, numbers, codes, place: 0 }
     }
 
     /// Adds the next row, with whatever numbers `write` appends.
@@ -195,7 +199,11 @@ impl Folding {
     }
 
     fn fold(&mut self) {
-        let Self { values, forms, places, numbers, codes, place, .. } = self;
+        let Self { starts, values, forms, places, numbers, codes, place, .. } = self;
+        if values.is_empty() {
+            // Room that is never touched costs nothing, but every array that is outgrown stays resident for a while.
+            values.reserve(USUAL_VALUES * starts.capacity());
+        }
         let first = values.len() + 1;
         values.push(0.0);
         codes.clear();

@@ -94,7 +94,7 @@ impl Terms {
     /// The same numbers, folded if they are not yet.
     pub fn folded(&self) -> Self {
         let Numbers::Listed(listed) = &self.numbers else { return self.clone() };
-        let mut folding = Folding::new(self.kind);
+        let mut folding = Folding::new(self.kind, listed.starts.len() - 1);
         (0..listed.starts.len() - 1).for_each(|row| folding.push(|numbers| numbers.extend_from_slice(self.of(row))));
         folding.finish()
     }

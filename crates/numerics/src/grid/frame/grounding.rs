@@ -19,6 +19,8 @@ use crate::grid::{
 
 /// Weights are scaled in place, so they must never reach zero.
 const LEAST_SCALE: f32 = 1e-9;
+/// A list of changed columns that grows beyond this is given room for them all.
+const FEW: usize = 4096;
 
 pub(super) struct Grounding<const N: usize> {
     finest: Ledger<N>,
@@ -100,6 +102,8 @@ impl<const N: usize> Ledger<N> {
     #[inline(always)]
     fn note(&mut self, i: usize, extra: impl FnOnce(&Self) -> Extra<N>) {
         if !std::mem::replace(&mut self.has_changed[i], true) {
+            // Early in a run nearly every column changes, and growing by steps would copy the list again and again.
+            self.changed.reserve(if self.changed.len() == FEW { self.built.len() - FEW } else { 0 });
             self.changed.push((i, extra(self)));
         }
     }

@@ -73,10 +73,10 @@ impl Equations<'_> {
         }
     }
 
-    /// The same for single sites, the first of which will soon come up.
+    /// The same for single sites, the first of which has come up.
     #[inline(always)]
     pub fn prefetch_singles(&self, sites: &[usize], x: &[f64], r: &[f32]) {
-        let [near, _, _, before, far, ..] = *sites else { return };
+        let [_, _, _, _, near, _, _, before, far, ..] = *sites else { return };
         if far / LANES != before / LANES {
             prefetch_all(self.sites.get(far).0);
         }

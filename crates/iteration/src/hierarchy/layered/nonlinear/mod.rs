@@ -5,9 +5,11 @@
 //! [stale](staleness): cheaply if only the ground has changed, and by being built again if the links have. The coarse points stay.
 //! This is close to truncated nonsmooth Newton multigrid (Gräser and Kornhuber, 2009).
 
+mod anchor;
 mod equations;
 mod lag;
 mod roots;
+mod shifting;
 mod sites;
 mod slopes;
 mod staleness;

@@ -4,24 +4,20 @@
 //! cycle, so a group is left alone while its unknowns stay within their [leeways](freewheel_model::kind::Kind::leeway),
 //! until the [lag](super::lag) of them all is too large.
 
-use std::{array::from_fn, ops::Range};
+use std::array::from_fn;
 
-use freewheel_model::kind::{LANES, Lanes};
+use freewheel_model::kind::LANES;
 use freewheel_numerics::{grid::Amendment, prefetch};
 
 use super::{
-    equations::{Single, prefetch_all},
+    anchor::{Anchor, Standing},
+    equations::prefetch_all,
     roots::Doubts,
+    shifting::Shifting,
     sites::{Group, Sites, Zone},
     slopes::Slopes,
     staleness::Staleness,
 };
-
-/// A row that has left its leeway is relaxed until it stays within one, but no more than so many times.
-const MOST_RELAXATIONS: u32 = 8;
-
-/// A stray is solved once so many that follow it have been restrained, which is enough to include its neighbours.
-const RESTRAINED_AHEAD: usize = 512;
 
 /// While looking for strays, the unknowns of the group so many further on are fetched.
 const SCANNED_AHEAD: usize = 8;
@@ -36,52 +32,6 @@ pub(super) struct Tangents {
     pub ground: Staleness,
     pub links: Staleness,
     doubts: Doubts,
-}
-
-/// All that a sweep reads of a group that it leaves alone.
-struct Anchor {
-    slots: [u32; LANES],
-    /// Its unknowns when it was last taken.
-    x: Lanes,
-    leeways: Range<Lanes>,
-}
-
-/// What the present sweep has found of a group.
-#[derive(Clone, Copy)]
-struct Standing {
-    zone: Zone,
-    /// Whether it must be taken before the next cycle.
-    is_due: bool,
-    /// The sum of the squares of how far its unknowns are from their anchors.
-    moved_squared: f64,
-}
-
-/// The frame, while single rows are solved in it.
-struct Shifting<'a, 'b> {
-    sites: &'a Sites,
-    standings: &'a mut [Standing],
-    frame: &'a mut Amendment<'b>,
-}
-
-impl Anchor {
-    #[inline(always)]
-    fn unknowns(&self, x: &[f64]) -> Lanes {
-        from_fn(|lane| x[self.slots[lane] as usize])
-    }
-
-    #[inline(always)]
-    fn strays(&self, x: &Lanes) -> [bool; LANES] {
-        from_fn(|lane| !((self.leeways.start[lane] <= x[lane]) & (x[lane] < self.leeways.end[lane])))
-    }
-
-    /// Moves to the present unknowns. Those that have strayed get new leeways.
-    #[inline(always)]
-    fn renew(&mut self, x: &[f64], leeways: impl FnOnce(&Lanes) -> Range<Lanes>) {
-        self.x = self.unknowns(x);
-        if self.strays(&self.x) != [false; LANES] {
-            self.leeways = leeways(&self.x);
-        }
-    }
 }
 
 impl Tangents {
@@ -107,22 +57,7 @@ impl Tangents {
     pub fn follow_switches(&mut self, frame: &mut Amendment) {
         let strays = self.find_strays(frame.x);
         let Self { sites, anchors, standings, doubts, .. } = self;
-        let (mut equations, mut frame) = (sites.equations(), Shifting { sites, standings, frame });
-        for at in 0..strays.len() + RESTRAINED_AHEAD {
-            if let Some(&site) = strays.get(at) {
-                let later = strays.get(at + 4..).unwrap_or_default();
-                equations.prefetch_singles(later, frame.frame.x, frame.frame.residuals());
-                frame.restrain(&equations.single(site), anchors[site / LANES].x[site % LANES]);
-            }
-            if let Some(&site) = strays.get(at.wrapping_sub(RESTRAINED_AHEAD)) {
-                let row = equations.single(site);
-                frame.solve(&row);
-                if row.is_in_doubt(frame.frame.x) {
-                    doubts.note(site);
-                }
-            }
-        }
-        doubts.retry(|site| frame.rise_to_higher_root(&equations.single(site)));
+        Shifting { sites, standings, frame }.settle(&strays, anchors, doubts);
     }
 
     /// The sites that have left their leeways, but for those on the ring.
@@ -223,43 +158,4 @@ fn staleness(sites: &Sites, slopes: &[Slopes], conductance: impl Fn(&Slopes, usi
         })
     };
     Staleness::new(sites.squares, sites.groups.iter().zip(slopes).flat_map(of_group))
-}
-
-impl Shifting<'_, '_> {
-    fn restrain(&mut self, row: &Single, from: f64) {
-        self.shift(row, row.restrain(from, self.frame.x[row.slot()]));
-    }
-
-    /// Newton's method on one row. A kind that gives no leeway cannot say when to stop, and gets one step.
-    fn solve(&mut self, row: &Single) {
-        for _ in 0..MOST_RELAXATIONS {
-            let (leeway, to) = (row.leeway(self.frame.x[row.slot()]), row.relax(self.frame.x));
-            self.shift(row, to);
-            if leeway.contains(&to) || leeway.is_empty() {
-                break;
-            }
-        }
-    }
-
-    fn rise_to_higher_root(&mut self, row: &Single) -> bool {
-        let Some(to) = row.under_higher_root(self.frame.x) else { return false };
-        self.shift(row, to);
-        self.solve(row);
-        true
-    }
-
-    /// Moves one unknown. The linear rows beside it follow at once, and those with terms are then due.
-    fn shift(&mut self, row: &Single, to: f64) {
-        let rise = to - self.frame.x[row.slot()];
-        if rise == 0.0 || !rise.is_finite() {
-            return;
-        }
-        self.frame.x[row.slot()] = to;
-        for (slot, coupling) in row.couplings() {
-            match self.sites.at(slot) {
-                Some(neighbour) => self.standings[neighbour / LANES].is_due = true,
-                None => self.frame.set_residual(slot, self.frame.residuals()[slot] - (coupling * rise) as f32),
-            }
-        }
-    }
 }
