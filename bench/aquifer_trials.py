@@ -54,7 +54,10 @@ def _solve(problem, folder, options, **tolerance):
         return Ending.MISSED, message
 
     certificate, (imbalance, flows) = result.certificate, map(np.linalg.norm, problem.balance(result.x))
-    is_honest = abs(imbalance - certificate.absolute_residual) <= certificate.rounding_bound + 1e-13 * imbalance
+    # The certificate also counts the rows of fixed heads, whose last bits may have been trimmed.
+    fixed, excess = problem.stresses.fixed_heads, imbalance - certificate.absolute_residual
+    excess = abs(excess) if (np.isnan(fixed) | (result.x == fixed)).all() else excess
+    is_honest = excess <= certificate.rounding_bound + 1e-13 * imbalance
     if not (is_honest and imbalance <= max(certificate.rtol * flows, certificate.atol)):
         return Ending.FALSE, f"the imbalance is {imbalance:.3e} of {flows:.3e}, under {certificate}"
     if imbalance > LOOSEST_RTOL * flows and abs(result.x).max() > HIGHEST_HEAD:
