@@ -5,12 +5,12 @@
 #[path = "../tests/rehearsal/mod.rs"]
 mod rehearsal;
 
-use std::{collections::HashMap, error::Error, path::Path};
+use std::{error::Error, path::Path};
 
 use clap::{Parser, ValueEnum};
-use freewheel_iteration::{Channel, Method, Payload, UnitId, Update};
+use freewheel_iteration::{Method, UnitId};
 use freewheel_layered::{Aquifer, Window};
-use freewheel_model::{Cutting, Gallery, Parts, SiteShare, Slab, System};
+use freewheel_model::{Cutting, Gallery, Parts, SiteShare, System};
 use rayon::prelude::*;
 use rehearsal::{Fleet, Outcome, Rehearsal};
 
@@ -60,12 +60,6 @@ struct Options {
     /// A warm solve takes its right-hand side from this system, which is another night of the first.
     #[arg(long)]
     next_night: Option<String>,
-    /// Start from the answer of this system: the same grid with cells four times as wide.
-    #[arg(long)]
-    wide: Option<String>,
-    /// Take Newton's steps on the kept set-up. A step ends a round trip after its live residual has fallen to this part.
-    #[arg(long)]
-    forcing: Option<f64>,
     /// Each site's part of the blocks, such as 8,5,5. They are equal by default.
     #[arg(long, value_delimiter = ',')]
     shares: Vec<f64>,
@@ -112,16 +106,6 @@ fn main() -> Result<(), Box<dyn Error>> {
         parts.patches.len(),
         rehearsal.members.len()
     );
-    if let Some(wide) = &options.wide {
-        let wide = options.parts(wide)?;
-        let mut first = Rehearsal::new(&wide, method, fleet);
-        println!("wide: {:?}", first.solve(0.1, options.limit));
-        let guess = refined(&wide, &first.values(), &parts);
-        rehearsal.begin(parts.rhs.clone(), |block| Some(guess[block].clone()));
-    }
-    if let Some(forcing) = options.forcing {
-        options.take_steps(forcing, &mut rehearsal);
-    }
     options.solve("first", &mut rehearsal);
 
     let all: Vec<UnitId> = rehearsal.members.keys().copied().collect();
@@ -157,58 +141,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     Ok(())
 }
 
-/// Bilinear interpolation within each layer, from those wide cells that are active.
-fn refined(wide: &Parts, values: &[Slab<f64>], parts: &Parts) -> Vec<Slab<f64>> {
-    let (from, to) = (wide.layout.any_grid().unwrap(), parts.layout.any_grid().unwrap());
-    let cells = wide.patches.iter().zip(values).flat_map(|(patch, x)| patch.cells().iter().zip(x.iter()));
-    let heads: HashMap<_, _> = cells.map(|(&cell, &x)| (from.cell(cell), x)).collect();
-    let head = |&cell: &u64| {
-        let (row, column, layer) = to.cell(cell);
-        let [down, across] = [row, column].map(|at| {
-            let at = ((f64::from(at) - 1.5) / 4.0).max(0.0);
-            [(at as u32, 1.0 - at.fract()), (at as u32 + 1, at.fract())]
-        });
-        let corners = down.iter().flat_map(|down| across.map(|across| ((down.0, across.0, layer), down.1 * across.1)));
-        let known = corners.filter_map(|(cell, weight)| Some((weight * heads.get(&cell)?, weight)));
-        let (sum, weights) = known.fold((0.0, 0.0), |sums, one| (sums.0 + one.0, sums.1 + one.1));
-        sum / weights
-    };
-    parts.patches.iter().map(|patch| patch.cells()[..patch.own_rows()].iter().map(head).collect()).collect()
-}
-
 impl Options {
-    /// A step costs no snapshot, no storing and no set-up: only a report to a coordinator, and its order.
-    fn take_steps(&self, forcing: f64, rehearsal: &mut Rehearsal) {
-        let sweeps = |rehearsal: &Rehearsal| {
-            Vec::from_iter(rehearsal.members.values().filter(|it| it.role.unit.tier == 0).map(|it| it.sweeps))
-        };
-        let mut peak: f64 = 0.0;
-        for step in 1..60 {
-            let before = sweeps(rehearsal);
-            for _ in 0..400 {
-                rehearsal.run_for(0.005);
-                let have_all_swept = sweeps(rehearsal).iter().zip(&before).all(|(now, before)| now > before);
-                peak = if have_all_swept { peak.max(rehearsal.hint()) } else { 0.0 };
-                if have_all_swept && (step == 1 || rehearsal.hint() <= forcing * peak) {
-                    break;
-                }
-            }
-            if step > 1 {
-                rehearsal.run_for(2e-3 * self.delay_ms);
-            }
-            if rehearsal.hint() <= self.tolerance * rehearsal.load() && rehearsal.residual() <= self.tolerance {
-                return println!("{step} steps");
-            }
-            for (&peer, member) in &mut rehearsal.members {
-                member.unit.receive(Update {
-                    peer,
-                    channel: Channel::Start(u8::MAX),
-                    payload: Payload::Values(vec![].into()),
-                });
-            }
-        }
-    }
-
     fn parts(&self, system: &str) -> Result<Parts, Box<dyn Error>> {
         let mut sites = SiteShare::equal((0..self.sites).map(|site| format!("site-{site}")));
         sites.iter_mut().zip(&self.shares).for_each(|(site, &share)| site.share = share);

@@ -132,9 +132,6 @@ pub trait Hierarchy: Send {
         None
     }
 
-    /// From now on, slopes are taken only after each call of this.
-    fn handle_newton_step(&mut self) {}
-
     /// `d + P u` on the own rows.
     fn values(&mut self, u: &[f64]) -> Vec<f64>;
 }

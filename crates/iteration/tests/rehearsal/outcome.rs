@@ -101,7 +101,7 @@ impl Rehearsal {
         self.members.values().take(self.patches.len())
     }
 
-    pub fn hint(&self) -> f64 {
+    fn hint(&self) -> f64 {
         self.blocks().map(|block| block.hint).sum::<f64>().sqrt()
     }
 

@@ -245,9 +245,6 @@ impl Unit for TieredBlock {
                     exchanges.receive(k, neighbour, message);
                 }
             }
-            (Stage::Ready(hierarchy), Update { channel: Channel::Start(u8::MAX), .. }) => {
-                hierarchy.handle_newton_step()
-            }
             (_, update) => self.circle.receive(update),
         }
     }

@@ -39,25 +39,13 @@ pub(super) struct Nonlinear {
     starts: Vec<f64>,
     /// Whether this run has been given any `x`.
     is_placed: bool,
-    /// Under Newton's steps, whether one has been ordered since the last sweep.
-    is_step_due: Option<bool>,
 }
 
 impl Nonlinear {
     pub fn new(linear: Layered, sites: Sites) -> Self {
         let (tangents, built_ground, added_ground) = (Tangents::new(sites), Vec::new(), Vec::new());
         let (lag, revised, starts) = (None, None, Vec::new());
-        let mut this = Self {
-            linear,
-            tangents,
-            lag,
-            revised,
-            built_ground,
-            added_ground,
-            starts,
-            is_placed: false,
-            is_step_due: None,
-        };
+        let mut this = Self { linear, tangents, lag, revised, built_ground, added_ground, starts, is_placed: false };
         this.note_links();
         this
     }
@@ -130,21 +118,7 @@ impl Hierarchy for Nonlinear {
         self.linear.import(neighbour, detail);
     }
 
-    fn handle_newton_step(&mut self) {
-        self.is_step_due = Some(true);
-    }
-
     fn relax(&mut self, u: &[f64]) -> f64 {
-        if self.is_step_due == Some(true) {
-            let Self { linear: Layered { frame, .. }, tangents, .. } = self;
-            frame.amend(|frame| {
-                tangents.follow_switches(frame);
-                tangents.take_all(frame);
-            });
-            self.revise();
-            self.is_step_due = Some(false);
-        }
-        let holds_slopes = self.is_step_due.is_some();
         let Self { linear: Layered { frame, cells, rhs }, tangents, lag, starts, .. } = self;
         let lag = lag.as_mut().expect("a share has been asked for");
         let u = &trusted(u, frame.coarse_values(), starts);
@@ -153,9 +127,6 @@ impl Hierarchy for Nonlinear {
             tangents.residual(x, r);
             lag.note_fresh_start();
         });
-        if holds_slopes {
-            return residual_squared;
-        }
         let added = frame.amend(|frame| {
             tangents.follow_switches(frame);
             let movement = tangents.movement();
