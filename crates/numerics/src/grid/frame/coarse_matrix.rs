@@ -54,6 +54,17 @@ impl CoarseMatrix {
         ground
     }
 
+    /// The sums of each point's links of either sort, for so many points.
+    pub fn sideways_and_upright(&self, points: usize) -> [Vec<f64>; 2] {
+        [&self.sideways, &self.upright].map(|links| {
+            let mut sums = vec![0.0; points];
+            for &(i, j, conductance) in links {
+                [i, j].into_iter().for_each(|end| sums[end as usize] += f64::from(conductance));
+            }
+            sums
+        })
+    }
+
     /// The entries as (row, column, value), for so many points.
     pub fn entries(&self, points: usize) -> Vec<(u32, u32, f64)> {
         let mut entries = Vec::from_iter((0..).zip(self.ground(points)).map(|(i, ground)| (i, i, ground)));

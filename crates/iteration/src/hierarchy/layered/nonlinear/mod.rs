@@ -14,12 +14,14 @@ mod sites;
 mod slopes;
 mod staleness;
 mod tangents;
+mod told;
 mod trust;
 
 use freewheel_model::Slab;
 use lag::Lag;
 pub(super) use sites::Sites;
 use tangents::Tangents;
+use told::Told;
 use trust::trusted;
 
 use super::Layered;
@@ -32,8 +34,8 @@ pub(super) struct Nonlinear {
     lag: Option<Lag>,
     /// How the coarse matrix has changed since the tier above was last told.
     revised: Option<Revised>,
-    /// Its ground when its links were last revised, and what the switches add to that.
-    built_ground: Vec<f64>,
+    /// What the tier above holds of it, and the ground that the switches add to that.
+    told: Told,
     added_ground: Vec<f64>,
     /// The coarse values that the kind would start from.
     starts: Vec<f64>,
@@ -43,16 +45,18 @@ pub(super) struct Nonlinear {
 
 impl Nonlinear {
     pub fn new(linear: Layered, sites: Sites) -> Self {
-        let (tangents, built_ground, added_ground) = (Tangents::new(sites), Vec::new(), Vec::new());
-        let (lag, revised, starts) = (None, None, Vec::new());
-        let mut this = Self { linear, tangents, lag, revised, built_ground, added_ground, starts, is_placed: false };
-        this.note_links();
-        this
+        let (matrix, points) = (linear.frame.matrix(), linear.frame.coarse_points().len());
+        let (revised, told) = (Some(Revised::Links(matrix.entries(points))), Told::new(matrix, points));
+        let (tangents, added_ground, starts) = (Tangents::new(sites), Vec::new(), Vec::new());
+        Self { linear, tangents, lag: None, revised, told, added_ground, starts, is_placed: false }
     }
 
     fn note_links(&mut self) {
         let (matrix, points) = (self.linear.frame.matrix(), self.linear.frame.coarse_points().len());
-        (self.revised, self.built_ground) = (Some(Revised::Links(matrix.entries(points))), matrix.ground(points));
+        let present = Told::new(matrix, points);
+        if self.told.is_outdated_by(&present) {
+            (self.revised, self.told) = (Some(Revised::Links(matrix.entries(points))), present);
+        }
     }
 
     /// Sets `x` to where the kind would have it start. That reads every row, so a run that has a guess does without.
@@ -89,9 +93,12 @@ impl Nonlinear {
             self.note_links();
         }
         self.linear.frame.follow_ground();
-        let ground = self.linear.frame.matrix().ground(self.built_ground.len());
-        self.added_ground = ground.iter().zip(&self.built_ground).map(|(now, built)| now - built).collect();
-        self.revised.get_or_insert(Revised::Ground);
+        let ground = self.linear.frame.matrix().ground(self.told.ground.len());
+        let added = Vec::from_iter(ground.iter().zip(&self.told.ground).map(|(now, built)| now - built));
+        if added != self.added_ground {
+            self.revised.get_or_insert(Revised::Ground);
+        }
+        self.added_ground = added;
         self.tangents.handle_revision(follows_links);
     }
 }
@@ -122,10 +129,16 @@ impl Hierarchy for Nonlinear {
         let Self { linear: Layered { frame, cells, rhs }, tangents, lag, starts, .. } = self;
         let lag = lag.as_mut().expect("a share has been asked for");
         let u = &trusted(u, frame.coarse_values(), starts);
+        let mut is_afresh = false;
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
             tangents.residual(x, r);
+<<<<<<< HEAD
             lag.note_fresh_start();
+=======
+            lag.forget();
+            is_afresh = true;
+>>>>>>> 1d205b4 (Tell the tiers above of new links only if theirs are too soft or far too stiff, and let no ground stay nearly stale)
         });
         let added = frame.amend(|frame| {
             tangents.follow_switches(frame);
@@ -136,7 +149,8 @@ impl Hierarchy for Nonlinear {
                 tangents.take_due(frame);
             }
         });
-        if self.tangents.ground.is_too_large() || self.has_stale_links() {
+        // Ground that is nearly stale must not stay so for good: with a slow tier above, that may be enough for a growing swing.
+        if is_afresh || self.tangents.ground.is_too_large() || self.has_stale_links() {
             self.revise();
         }
         (residual_squared + added).abs()
