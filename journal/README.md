@@ -33,6 +33,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [nonlinear-tiers.md](nonlinear-tiers.md) | Drains and water tables in one run: leeways, carrying the ground down, and shares that travel with their matrix |
 | [folded-terms.md](folded-terms.md) | Storing a tile's terms in a third of the bytes, evaluating them eight rows at a time, and why memory and not arithmetic is the cost |
 | [one-assembler.md](one-assembler.md) | The groundwater equations in one place, dry cells, and upstream weighting |
+| [ground-in-shares.md](ground-in-shares.md) | Upper tiers that follow switches without being built again, three stalls, fences in one method, and the race with nested Newton |
 | [several-solutions.md](several-solutions.md) | Cells that balance both wet and dry, and how the tiers end at the solution that MODFLOW finds |
 | [hard-aquifers.md](hard-aquifers.md) | 2,000 random aquifers, and a last resort that settles them |
 | [flows.md](flows.md) | Transport, on a coarse level of aggregates |

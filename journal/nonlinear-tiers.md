@@ -54,7 +54,7 @@ Halving or doubling the links that the scale is reckoned against changed the pro
 again when a square's *links* have changed by half, as they do where cells dry. Both ways, and the constant, can be chosen from the environment in
 the commit "Let each block of a grid linearise for itself as it goes, and the upper tiers follow".
 
-The upper tiers do make their weights and products again, on kept splittings, whenever a revision has come. The same trick has not been tried there.
+The upper tiers at first made their weights and products again, on kept splittings, whenever a revision has come. [They have since learnt the same trick](ground-in-shares.md).
 
 ## A share must travel with its matrix
 
@@ -77,7 +77,7 @@ at first. To 0.1 it took 18 to 20 sweeps, for 20. A solve on wide cells was not 
 
 **Fences round a rough centre.** The tiers work on the heads, and level off some hundreds of roundings from the answer. We let the
 centre be that rough ("Bound each block's coarse moves, simulate nights with switches, and try fences round a rough centre"). But on the province even a
-centre at the floor gives 6e-5 m, and the rough one missed a millimetre. So the tiers solve to the usual tolerance, and Newton's steps do the rest.
+centre at the floor gives 6e-5 m, and the rough one missed a millimetre. So at first Newton's steps did the last digits. [They no longer do](ground-in-shares.md#fences-without-newtons-steps).
 
 ## Another solution of Freyberg
 
@@ -106,7 +106,5 @@ rehearsal, but did not prove it.
 
 ## Left undone
 
-- A top's revision makes all its levels again, which takes as long as several sweeps of a block.
 - A water table's terms took 384 bytes a row, which was much of the extra memory and of an evaluation's time. They have since been [folded](folded-terms.md).
-- Unstructured grids, perched flow and ground full of lenses still take Newton's steps, as do the last digits and the fences of `--max-error`.
-- Newton's steps with a kept set-up were not built, so the race between the two was not run.
+- Unstructured grids, perched flow and ground full of lenses still take Newton's steps.

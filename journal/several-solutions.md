@@ -27,7 +27,8 @@ The median number of sweeps went from 37 to 43.
    would still gain water there, it has a higher root, and moves to it. This does not depend on how bad the undershoot was, and costs nothing where no cell dries.
 
 We built the third. A well that has failed for good reason also passes that test, because its neighbours have recovered, and would start and stop for
-ever, as cells do under MODFLOW's rewetting. So a row has three chances in a run. Eight gave the same answers.
+ever, as cells do under MODFLOW's rewetting. So a row has three chances in a run. At first they could follow at once, and in 3 of 240 more runs at 0.98 all three were spent
+while the heads still swung. The second now waits 4 sweeps and the third 12, and all 240 agree. It remains a rule of thumb: nothing proves that the wettest solution is found.
 
 ## What is left
 
