@@ -71,7 +71,7 @@ in a few rows at the borders of blocks. So the first centre may be 32 times roug
 The rival keeps the whole set-up and stores nothing. Blocks hold their slopes until the live residual has fallen by a *forcing* factor. A round trip later all take them
 again. That is kinder than a real one could be, as it needs no snapshot. *Nested* means a start from the answer on cells four times as wide, which took 0.5 to 0.6 s
 more, mostly in crossings. The race was run only in rehearsal. It is in the commit "Take nested Newton's steps on the kept set-up in a rehearsal, to race them against the
-barrier-free iteration" (NEWTON), and was removed by the next.
+barrier-free iteration" (38abef9), and was removed by the next.
 
 | Seconds after set-up (sweeps) | `drains` | `table` | `drains`, nested | `table`, nested |
 | --- | --- | --- | --- | --- |

@@ -133,12 +133,8 @@ impl Hierarchy for Nonlinear {
         let residual_squared = frame.sweep(u, |x: &[f64], r: &mut [f32]| {
             cells.residual(rhs, x, r);
             tangents.residual(x, r);
-<<<<<<< HEAD
             lag.note_fresh_start();
-=======
-            lag.forget();
             is_afresh = true;
->>>>>>> 1d205b4 (Tell the tiers above of new links only if theirs are too soft or far too stiff, and let no ground stay nearly stale)
         });
         let added = frame.amend(|frame| {
             tangents.follow_switches(frame);
