@@ -32,10 +32,22 @@ The opposite occurs too: two examples ask for a residual that is under its own r
 | Further: `toth`, by 0.015 | 1 | 0 |
 | Refused by MODFLOW itself | 0 | 3 |
 
-No term of any budget differed by more than 1e-4 of the largest. No solve was given back to MODFLOW. No run took more than 1.5 times MODFLOW's time plus a second; the nearest was `maw-p02`, at 4.2 s against 2.6.
+No term of any budget differed by more than 1e-4 of the largest. No solve was given back to MODFLOW. In that pass no run took more than 1.5 times MODFLOW's time plus a second; the nearest was `maw-p02`, at 4.2 s against 2.6.
+In a later pass, at a load of over 100, `csub-p03a` just did: 14.6 s against 9.0, where it had taken 10.3 against 12.4. Our solves are 0.4 s of that run, so the rest is this machine's noise.
 
 MODFLOW's closure bounds its last step, and not its error. `toth` has a loose one: with its inner closure tightened to 1e-9, MODFLOW's heads come within 9e-7 of those that we gave for the unchanged input. We did not
 repeat that for the 17. MODFLOW's own test suite of 231 models was not to be had, so it has not been run.
+
+## Random models
+
+Ninety small ones had holes, islands, drains of conductance up to 1e8, rewetting, XT3D, and solver settings drawn at random. MODFLOW alone failed on 44, and under us it finished 32 of those.
+Of the 46 that it finished, 37 matched. Of the other nine:
+
+- In five its own budget was out by 26% or more, although it reported convergence. Under us three of those balanced, and two, which have islands, ended as not converged.
+- Two have the same heads to 3e-10, and budgets that differ, probably because nothing flows. One differs by 5e-4 under a closure of 1e-4.
+- One Newton model balances both ways, but MODFLOW's heads reach 320 somewhere where ours stay under 52. We did not find out why.
+
+They also showed a fault of ours. The heads of a rained-on island run away, and their rounding then covers any residual, so a solve ended *at rounding* with a residual of 2,600. A floor now counts only if it resolves the heads.
 
 ## The province
 

@@ -134,6 +134,14 @@ def test_a_system_with_no_solution_is_left_to_modflow_and_never_called_certified
     assert solves["by_modflow"] == solves["solves"] and solves["uncertified_steps"] == 6 and solves["certified"] == 0
 
 
+def test_heads_that_have_run_away_are_not_taken_to_be_at_their_rounding(libmf6, tmp_path):
+    made = simulation(tmp_path, outer_maximum=3, inner_maximum=5)
+    flow = plain(made, side=6, shore=False)
+    flow.npf.icelltype, flow.ic.strt = 0, 1e18
+    (solves,) = freewheel("modflow", written(made), "--json").json(NOT_CERTIFIED)["solutions"]
+    assert solves["at_rounding"] == solves["certified"] == 0
+
+
 def test_a_step_that_does_not_converge_ends_the_run(libmf6, tmp_path):
     made = simulation(tmp_path, [(1.0, 3, 1.0)], outer_maximum=2)
     plain(made, side=6)

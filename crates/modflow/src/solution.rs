@@ -6,6 +6,10 @@ use freewheel_solver::{Aim, Criterion, Csr, CsrView, Error, Norm, Reason, Residu
 
 use crate::{Closure, Result, Solves, library::Variables};
 
+/// Heads that have run away, as those of a rained-on island do, have a floor as high as you like, and would seem to have
+/// converged on it. So a floor counts only if it resolves the unknowns to this, or to the closure.
+const COARSEST_FLOOR: f64 = 1e-6;
+
 /// Where MODFLOW keeps a system. It allocates all of this once, before the first solve.
 #[derive(Clone, Copy)]
 struct Arrays {
@@ -67,9 +71,12 @@ impl Solution {
         self.read();
         let outcome = self.certify(elsewhere);
         (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
+        let resolution = self.solves.closure.inner_dvclose.max(COARSEST_FLOOR);
         let (residual, count) = match &outcome {
             Ok(solved) => (Some(solved.certificate.residual), &mut self.solves.certified),
-            Err(Error::NotCertified(it)) if it.reason == Reason::Rounding => {
+            Err(Error::NotCertified(it))
+                if it.reason == Reason::Rounding && it.residual.scaled.rounding <= resolution =>
+            {
                 (Some(it.residual), &mut self.solves.at_rounding)
             }
             Err(_) => (None, &mut self.solves.by_modflow),
