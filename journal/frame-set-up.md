@@ -2,7 +2,7 @@
 
 **The problem.** A block of the main job took 75 ms to set up, and the first sweep came at 0.7 s of a job of 2.2. We aimed to halve the set-up, and to make the cycle cheaper.
 
-**The outcome.** The set-up's own instructions take 0.6 of what they did, and it waits for one crossing fewer. The cycle is hardly cheaper, and [the job](../docs/results.md#real-aquifers) is no quicker that we can measure.
+**The outcome.** The set-up's own instructions take 0.6 to 0.8 of what they did, and it waits for one crossing fewer. The cycle is hardly cheaper, and [the job](../docs/results.md#thirty-seeds-the-best-rival-harder-ground-and-faults) is no quicker that we can measure.
 
 Figures are milliseconds of processor time for a block of the basin, from `perf` on a loaded machine, where two runs of one program differ by up to a half. Page faults are not in them, and add 15 to 20 ms.
 
@@ -13,6 +13,8 @@ Figures are milliseconds of processor time for a block of the basin, from `perf`
 | Weights and pivots | 13 | 10 | A shorter chain of dependent steps in the tridiagonal factorisation. |
 | The test along the lines | 2 | 1.5 | |
 | A fresh residual, about three times in a job | 6 | 3 | By columns too. |
+
+Those are of a small program that only sets frames up and sweeps them. In the whole of `freewheel solve`, at a load of over 100, the Galerkin products fell by only about a quarter, and no change in the cycle could be told from the noise.
 
 A tile's own part of the coarse matrix used to need a second product over its outermost squares, which are a third of it. But that part differs from the whole product only *on* the border. So each level now takes a strip as wide as
 its own spacing, and reads everything off the border from the whole product.
@@ -27,7 +29,14 @@ A matrix whose rows are not numbered as cells still sends claims.
 
 Round islands of two million cells with 1, 2, 3, 5, 8, 9, 13 and 40 layers all took 14 sweeps in step. Their costs differ, since a column is one vector.
 
-The shifts within a column were a loop, which the compiler unrolled only for short columns. They are now written out, and there are widths of 12, 24 and 48. Over 64 layers now takes the algebraic path, as the stored stencils already stopped there.
+| Layers | 1 | 2 | 3 | 5 | 8 | 9 | 13 | 40 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Processor seconds in the frames, before | 3.3 | 2.4 | 2.0 | 1.1 | 0.8 | 1.8 | 1.4 | 3.8 |
+| After | 2.7 | 2.2 | 1.7 | 1.6 | 1.0 | 1.4 | 1.3 | 2.6 |
+
+Those are single runs in four blocks at a load of 100, so only the shape is evidence: **a cell of one or two layers still costs two to three times what one of eight does.** The model of 40 layers is so narrow that much of it is overlap.
+
+The shifts within a column were a loop, which we suspected the compiler of unrolling only for short columns. They are now written out, and there are widths of 12, 24 and 48. Over 64 layers now takes the algebraic path, as the stored stencils already stopped there.
 
 ## What we did not do, and why the job is no quicker
 

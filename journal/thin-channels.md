@@ -22,7 +22,7 @@ coarse energy was 16,000 times the true one, and a *single link* held 99% of it.
 4. **The kept residual did not see `x` being rounded**, while the flows through the border did. The difference was [water from nowhere](the-floor.md), and the joined residual stayed near 2e-9 of `b`. Each correction is now taken back from `x` after it
    is added, and the same run ends at 2e-12.
 
-Sweeps in step to 1e-9, one run each, at most 50. The variants are in the commit "Try cures for thin channels on the grid's frames, with their constants read from the environment".
+Sweeps in step to 1e-9, one run each, at most 50. The variants are in `220a6cb`, "Try cures for thin channels on the grid's frames, with their constants read from the environment".
 
 | Each row adds to the one before | Channels province, side 800 | `channels`, six seeds | `contrast` | `ragged` | province | Two basins |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -40,7 +40,7 @@ The slow place of `ragged` was an island of three cells with no coarse column, h
 
 A frame keeps whole columns, so eight layers of lenses leave it one coarse point for every 9 cells, where channels leave one for 40 to 65 and even ground one for 190. A sweep on `contrast` costs about seven times the basin's.
 So the sample now counts the faces between *places* that are sharp in any layer: about a fifth among channels, and a third in `contrast`. The line is at 0.28, and a wrong guess costs only time.
-On the channels province at full size the frames took 7.2 s and the algebraic path 13.7 s, in one run each on a loaded machine.
+On the channels province at full size the frames took 7.2 s and the algebraic path 13.7 s, in one run each on a loaded machine. On a quiet one, [the gallery's `channels` takes 2.5 times as long as the basin](../docs/results.md#thirty-seeds-the-best-rival-harder-ground-and-faults).
 
 A frame with too many coarse points used to turn the whole model down. Now its parent judges the *sum* over its blocks, against eight times that of even ground, so one awkward tile slows only itself.
 
