@@ -80,7 +80,8 @@ Bytes an active cell at the peak, from `bench/nightly --model province --side 11
 | Stencils and folded terms | 508 | | |
 | And groups of rows, and the sums that carry the ground | 517 to 534 | | 363 |
 | **And a load that keeps no chunk of mostly fill** | **521** | **462** | |
-| In use while sweeping, with an allocator that keeps nothing (before the last step) | 401 | | 272 |
+| The same on another seed, with the linear multigrid of later that day | 511 | 497 | 396 |
+| In use while sweeping, with an allocator that keeps nothing (with the third line's code) | 401 | | 272 |
 
 **The mark of 450 is missed.** Of the 130 bytes more that a water table has in use, 37 are its stored terms, about 45 the groups, anchors and slopes, and about 30 the grounding.
 The other 120 are transient or freed: the allocator keeps what a load has freed, and a job reuses only part of it. We blamed the load's cache of chunks, which held 64 MB a worker of rivers and drains
