@@ -33,5 +33,11 @@ while the heads still swung. The second now waits 4 sweeps and the third 12, and
 ## What is left
 
 When wells really ask too much, some must fail, and which of them is a matter of chance. Two blocks that overlap can then disagree about a cell, and the run stalls:
-in 30 of 60 runs at 1.5 and 4 times the most, against 25 before, and never in one block. The job then steps down to Newton's steps, whose origin all blocks share, and is certified.
+in half of the runs at 1.5 and 4 times the most, and never in one block. Each block is at rest, but the flows across their border do not cancel.
+
+A run from a stored vector gives every block the owner's value. So a run that stands still now starts again from its best vector, twice at most, before the job steps down to Newton's steps.
+Of 100 such jobs in 4 and 9 blocks, 20 needed no second start, 58 were cured by one or two, and 20 stepped down. Two were still standing at their limit of 15 s. We believe that blocks with no residual
+sweep so seldom that the rounds, by which a method is judged, hardly pass. The real cure is for the owner of a doubtful cell to tell its neighbours which root it holds, and is not built.
+
+A warm night of the province in 2,000 blocks stood still in the same way, with a few pairs of neighbours busy. We have not shown that it had this cause.
 Upstream weighting has one solution, and none of this.

@@ -10,6 +10,8 @@ const REFINED_BELOW: f64 = 1e-4;
 const REFINEMENT_GAIN: f64 = 0.1;
 /// Gauss-Seidel itself may be what drives a vector from the floor, so the job does not go to and fro for ever.
 const MOST_POLISHINGS: u32 = 3;
+/// How often the nonlinear tiers may start again from a stored vector, before the job turns to Newton's steps.
+const MOST_RECONCILIATIONS: u32 = 2;
 
 /// The second chances that a job has used.
 #[derive(Default)]
@@ -23,6 +25,7 @@ pub(crate) struct Chances {
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: Option<f64>,
     polishings: u32,
+    reconciliations: u32,
     /// Some block of the vector that this run started from could not be found, and started from zero.
     is_guess_spoilt: bool,
 }
@@ -80,8 +83,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.start_over(method, 2.0 * norm)
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
-            Verdict::Stalled(_) => self.refine().unwrap_or_else(|| self.fail("stalled")),
-            Verdict::Crawling => self.step_down("converged too slowly"),
+            Verdict::Stalled(_) => self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.fail("stalled")),
+            Verdict::Crawling => self.reconcile().unwrap_or_else(|| self.step_down("converged too slowly")),
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
             Verdict::Hopeless(why) => self.give_up(why),
@@ -131,6 +134,21 @@ impl<V: Copy + PartialEq> Strategy<V> {
             let method = self.stage.method;
             self.chances.refined_from = Some(origin.residual_norm);
             self.news.push(format!("the {method} method reached its floor, so it started again from its best vector"));
+            self.restart(false)
+        })
+    }
+
+    pub(crate) fn can_reconcile(&self) -> bool {
+        let has_chances = self.chances.reconciliations < MOST_RECONCILIATIONS;
+        self.stage.method == Method::NonlinearTiers && self.stage.aim.is_solution() && has_chances
+    }
+
+    /// Blocks that overlap each keep their own copy of a cell. If its row has several roots they may settle on different
+    /// ones, and then stand still for ever. A run from a stored vector gives every block the owner's value.
+    fn reconcile(&mut self) -> Option<Next> {
+        (self.can_reconcile() && self.origin().is_some()).then(|| {
+            self.chances.reconciliations += 1;
+            self.news.push("the nonlinear-tiers method stood still, so it started again from its best vector".into());
             self.restart(false)
         })
     }

@@ -16,6 +16,9 @@ use crate::{
     supervisor::{Patience, Supervisor, Verdict},
 };
 
+/// Above this relative residual a nonlinear run may well wander, and its pace says nothing.
+const SWITCHES_HAVE_TURNED: f64 = 1e-2;
+
 pub struct Strategy<V> {
     pub(crate) layout: Arc<Layout>,
     pub(crate) matrix_hash: Hash,
@@ -137,6 +140,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.live = live;
         if self.stage.method.lets_blocks_rest() && self.layout.nonlinear.is_none() {
             self.pace.observe(live, self.target().norm, self.has_a_second_choice());
+        } else if self.can_reconcile() && live.residual < SWITCHES_HAVE_TURNED * live.scale {
+            self.pace.observe(live, self.target().norm, true);
         }
     }
 
@@ -256,8 +261,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm);
-        let is_crawling =
-            self.pace.is_condemned() && self.has_a_second_choice() && hopeless::has_left_the_floor(residual);
+        let is_crawling = self.pace.is_condemned()
+            && (self.has_a_second_choice() || self.can_reconcile())
+            && hopeless::has_left_the_floor(residual);
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
         let is_going_well =
             matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough) && !self.is_worried();

@@ -60,3 +60,16 @@ fn the_algebraic_method_may_crawl_and_has_its_work_stored_only_as_it_gains() {
     let mut job = Job::new("mesh:side=40", Tolerance::relative(1e-8));
     assert_eq!((job.method(), follow(&mut job, crawl, |_| false), job.snapshots), (Method::Tiers, None, 1));
 }
+
+#[test]
+fn a_nonlinear_run_that_stands_still_starts_again_from_its_vector_but_not_while_switches_turn_nor_for_ever() {
+    let mut job = Job::new("wetland:side=100", Tolerance::relative(1e-8));
+    assert_eq!(follow(&mut job, |_| 0.5, |_| false), None);
+    for level in [2e-4, 1e-4] {
+        assert!(follow(&mut job, |_| level, |_| false).is_some_and(|lap| lap < 15));
+        assert!(
+            job.has_said("stood still") && job.method() == Method::NonlinearTiers && job.strategy.guess().is_some()
+        );
+    }
+    assert_eq!(follow(&mut job, |_| 1e-4, |_| false), None);
+}
