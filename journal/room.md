@@ -65,8 +65,11 @@ work forgets its deaths.
 
 We also thought of having a restarted worker test its limit, by touching that much memory. It would be sure after one death, but it provokes the kernel into killing something, perhaps not us.
 
-**A limit that is too low even to store data still causes a storm.** At a fifth of the need, the review's workers have 14 MB. With no job at all, copying blocks after a restart takes them to 30 MB. So they are killed 125
-to 144 times in a minute on a loaded machine, whatever they have learnt, and the job is refused for want of machines or not answered. A job alone takes at least three deaths of each worker to be refused, 36 in that trial.
+In three later runs of the review's trial, every job with one and a half or two times its need converged. Losing one worker killed no other, and a site's reboot cost up to 11 kills. With half its need, a job ended
+with that reason after 31 to 57 kills.
+
+**A limit that is too low even to store data still causes a storm.** At a fifth of the need, the review's workers have 14 MB. With no job at all, copying blocks after a restart takes them to 30 MB. So on a loaded machine they are killed
+whatever they have learnt. In those three runs the job was refused or ended after 30 to 40 s and 84 to 88 kills, and in an earlier one it was not answered, after 125. A job alone takes at least three deaths of each worker to be refused, 36 in that trial.
 Fewer would let a site that loses power twice end a sound job.
 
 ## Wrong guesses
