@@ -73,6 +73,8 @@ def test_a_running_job_is_shown_live_and_a_paused_one_says_what_to_do(cluster, p
     *others, queued = (cluster.run("submit", "<b>basin</b>", "--method", "gauss-seidel").json()["id"] for _ in range(6))
     page.locator(f"#jobs a[href='#job={queued}']").click()
     expect(page.locator("#message")).to_contain_text(f"behind job {job['id']}, which is running")
+    expect(page.locator("#queue a.running")).to_have_count(6)
+    expect(page.locator("#queue a.queued")).to_contain_text(str(queued))
     for other in [queued, *others]:
         cluster.run("cancel", other).json()
     page.locator(f"#jobs a[href='#job={job['id']}']").click()

@@ -150,7 +150,7 @@ impl Cluster {
                     time_limit_s: Some(0.5),
                     status_share: None,
                     method: Some(self.method),
-                    audit: false, priority: Default::default(),
+                    audit: false, priority: Default::default(), keep_last: None,
                 };
                 Request::Submit(JobSpec {
                     key: "job".into(),

@@ -68,7 +68,7 @@ class Cluster:
         reduction: float | None = None,
         norm: Norm = "two",
         max_error: float | None = None,
-        x0: Values | Job | None = None,
+        x0: Values | Job | Literal["last"] | None = None,
         night: int | None = None,
         stresses: str | os.PathLike[str] | None = None,
         edits: Sequence[Edit] = (),
@@ -76,24 +76,29 @@ class Cluster:
         time_limit_s: float | None = None,
         method: str | None = None,
         priority: Literal["low", "normal", "high"] | None = None,
+        keep_last: int | None = None,
     ) -> Job:
         """Queues a job, and returns once the cluster has committed it. The tolerances are those of `freewheel.solve`.
 
         Args:
             b: Another right-hand side than the model's own.
-            x0: A starting guess, or an earlier job, whose result then never leaves the cluster.
+            x0: A starting guess, or an earlier job, whose result then never leaves the cluster. `"last"` is the model's
+                newest certified job.
             night: For a gallery model, take this night's right-hand side.
             stresses: For a model from Zarr, take the recharge and the wells of this store, which the workers read.
             edits: Small changes to the model, which the workers apply. See also `freewheel.series`.
             key: Submitting again with the same key gives the same job.
+            priority: Who starts first, and gets most of the processors. See docs/sharing.md.
+            keep_last: Once it is certified, keep only so many results of this model's jobs that had this option.
         """
+        from_job = x0.id if isinstance(x0, Job) else x0 if isinstance(x0, str) and x0 == "last" else None
         with temporary_files() as files:
             answer = self._run(
                 "submit",
                 _name(model),
                 rhs=files.vector("b", b),
-                x0=None if isinstance(x0, Job) else files.vector("x0", x0),
-                from_job=x0.id if isinstance(x0, Job) else None,
+                x0=None if from_job or isinstance(x0, Job) else files.vector("x0", x0),
+                from_job=from_job,
                 rtol=rtol,
                 atol=atol,
                 reduction=reduction,
@@ -106,6 +111,7 @@ class Cluster:
                 time_limit=time_limit_s,
                 method=method,
                 priority=priority,
+                keep_last=keep_last,
             )
         return Job.from_json(answer)
 

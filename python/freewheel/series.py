@@ -8,7 +8,7 @@ docs/series.md describes the edits.
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, TypedDict, Unpack
+from typing import TYPE_CHECKING, Any, Literal, TypedDict, Unpack
 
 import numpy as np
 
@@ -18,6 +18,9 @@ from .errors import BadInput
 from .files import Matrix, Values, temporary_files
 from .progress import Count
 from .records import Capacity, Certificate, Edit, Job, Model, Vector, Zone
+
+if TYPE_CHECKING:
+    import xarray
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,6 +33,21 @@ class Outcome:
     """The values in each zone of `observe`, one after another."""
     x: Vector | None
     """The whole result, if it was fetched."""
+
+
+class Conductivity(Zone, total=False):
+    factor: float
+    field: str
+    """The absolute path of a Zarr store whose variable `multiplier` has a further factor for each cell."""
+
+
+class Member(TypedDict, total=False):
+    """How one member of a batch differs from the model as it was stored."""
+
+    edits: Sequence[Edit]
+    conductivity: Sequence[Conductivity]
+    night: int
+    stresses: str
 
 
 class Options(TypedDict, total=False):
@@ -47,6 +65,7 @@ class Options(TypedDict, total=False):
     rtol: float
     atol: float
     max_error: float
+    priority: Literal["low", "normal", "high"]
     progress: bool
 
 
@@ -55,7 +74,36 @@ def scenarios(
 ) -> dict[str, Outcome]:
     """Solves the model under each named list of edits. Raises `NotCertified` unless all are certified."""
     members = [{"name": name, "edits": list(changes)} for name, changes in edits.items()]
-    return dict(zip(edits, _run(model, "scenarios", members, [], options), strict=True))
+    return dict(zip(edits, map(_outcome, _run(model, {"scenarios": members}, options)), strict=True))
+
+
+def batch(model: Model | Matrix, members: Mapping[str, Member], **options: Unpack[Options]) -> "xarray.Dataset":
+    """Solves an ensemble, and keeps of each member only its certificate and the values in the zones of `observe`,
+    which must be given.
+
+    A cluster sees it to its end even if this process dies, and the same call then collects the answers. A member that
+    fails does not raise. It has `certified` false, a `message` that says why, and values of NaN.
+
+    Returns:
+        `observed` by `member` and `point`, and by `member` also `certified`, `relative_residual`, `job` and `message`.
+        `to_dataframe()` makes one table of it.
+    """
+    import xarray
+
+    listed = [{"name": name, **member} for name, member in members.items()]
+    series = {"scenarios": listed, "keep_only_observed": True}
+    lines = _run(model, series, options)
+    values = np.full((len(lines), max(len(line["observed"]) for line in lines)), np.nan)
+    for row, line in zip(values, lines, strict=True):
+        row[: len(line["observed"])] = line["observed"]
+    facts = {
+        "certified": [line.get("certified", False) for line in lines],
+        "relative_residual": [line.get("relative_residual", np.nan) for line in lines],
+        "job": [line.get("id", -1) for line in lines],
+        "message": [line.get("refusal", line).get("message") or "" for line in lines],
+    }
+    by_member = {name: ("member", fact) for name, fact in facts.items()}
+    return xarray.Dataset({"observed": (("member", "point"), values), **by_member}, {"member": list(members)})
 
 
 def steps(
@@ -75,23 +123,23 @@ def steps(
         raise BadInput(f"there are {len(durations)} durations, but edits for {len(edits)} steps")
     members = [{"duration": span, "edits": list(edits[at]) if edits else []} for at, span in enumerate(durations)]
     zones: Sequence[Capacity] = storage if isinstance(storage, Sequence) else [{"capacity": storage}]
-    return _run(model, "steps", members, zones, options)
+    return list(map(_outcome, _run(model, {"steps": members, "storage": list(zones)}, options)))
 
 
-def _run(
-    model: Model | Matrix, kind: str, members: list[Any], storage: Sequence[Capacity], options: Options
-) -> list[Outcome]:
+def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> list[Any]:
+    """A line of JSON for each member."""
+    kind = "steps" if "steps" in series else "scenarios"
     if unknown := set(options) - Options.__optional_keys__:
         raise TypeError(f"there is no option {unknown.pop()!r}")
     cluster, observe, start = options.get("cluster"), list(options.get("observe", ())), options.get("start")
     if not (isinstance(model, Model | str) if cluster else not isinstance(model, Model)):
         raise BadInput("give either a stored model and its `cluster`, or a matrix and no cluster")
     lines: list[Any] = []
-    with temporary_files() as files, Count(options.get("progress"), kind, len(members)) as count:
+    with temporary_files() as files, Count(options.get("progress"), kind, len(series[kind])) as count:
         (cluster._run if cluster else command.run)(
             "series",
             model.id if isinstance(model, Model) else files.matrix(model),
-            files.json("series", {kind: members, "storage": list(storage), "observe": observe}),
+            files.json("series", series | {"observe": observe}),
             here=not cluster,
             rhs=files.vector("b", options.get("b")),
             from_job=start.id if start else None,
@@ -100,11 +148,14 @@ def _run(
             rtol=options.get("rtol"),
             atol=options.get("atol"),
             max_error=options.get("max_error"),
+            priority=options.get("priority"),
             hear=count.collector(lines),
         )
-        return list(map(_outcome, lines))
+        return lines
 
 
 def _outcome(line: dict[str, Any]) -> Outcome:
+    if "refusal" in line:
+        raise BadInput(f"member {line['name']!r}: {line['refusal']['message']}")
     job = Job.from_json(line)
     return Outcome(job.certified(), job, np.array(line["observed"]), np.load(line["out"]) if line["out"] else None)

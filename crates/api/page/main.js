@@ -4,6 +4,7 @@ import { Refusal, get, keepToken, sleep } from "./api.js";
 import { showCluster } from "./cluster.js";
 import { byId, duration, faint, html, scientific, show } from "./dom.js";
 import { JobView, stateName } from "./job.js";
+import { showQueue } from "./queue.js";
 
 const MOST_JOBS_LISTED = 50;
 
@@ -41,14 +42,16 @@ function showJobs() {
 }
 
 async function refreshJobs() {
-  const [newest, named] = [await get(`jobs?limit=${MOST_JOBS_LISTED}`), Number(fragment().get("job"))];
-  // The job at work may be older than a long queue, and the one in the address older than all of them.
+  const [newest, unended, batches] = await Promise.all([`jobs?limit=${MOST_JOBS_LISTED}`, "jobs?unended=true", "batches"].map((path) => get(path)));
+  const named = Number(fragment().get("job"));
+  // The jobs at work may be older than a long queue, and the one in the address older than all of them.
   const isOlder = (job) => job.id < newest[0]?.id;
-  const atWork = newest[0]?.state === "queued" ? (await get("jobs?unended=true")).filter(isOlder).slice(0, 1) : [];
+  const atWork = unended.filter((job) => isOlder(job) && job.state !== "queued");
   const isListed = !named || [...atWork, ...newest].some((job) => job.id === named);
   const listed = [...(isListed ? [] : await get(`jobs?before=${named + 1}&limit=1`)).filter((job) => job.id === named), ...atWork, ...newest];
   if (listed.some((job) => !models.some((model) => model.id === job.model))) models = await get("models");
   jobs = listed;
+  showQueue(unended, batches, models);
   showJobs();
 }
 

@@ -47,6 +47,7 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             method: None,
             audit: false,
             priority: Default::default(),
+            keep_last: None,
         };
         let mut figures =
             user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options, member: None })?;

@@ -170,7 +170,8 @@ impl Aquifer {
         }
         let (store, is_sealed) = (self.store.folder.location.name.clone(), !self.store.folder.seals.is_empty());
         let (variables, plan, layers) = (self.hashes(), self.plan(), self.layers.clone());
-        let origin = Origin { store, is_sealed, variables, plan, layers, step: None, after: None };
+        let origin =
+            Origin { store, is_sealed, variables, plan, layers, step: None, after: None, multipliers: Vec::new() };
         let (grid, times, has_mask) = (self.grid(), self.times.clone(), self.has("active"));
         // A flaw in the conductivities is left for the load to find, and to report with its place.
         let has_lenses = has_lenses(grid, |window| self.conductivities(window)).unwrap_or(false);

@@ -2,7 +2,7 @@
 
 use freewheel_model::{Result, Tile, groundwater};
 
-use crate::{Aquifer, store::Field, window::Cell};
+use crate::{Aquifer, scaling::Scaling, store::Field, window::Cell};
 
 pub(crate) struct Ground<'a> {
     aquifer: &'a Aquifer,
@@ -27,7 +27,7 @@ struct Packed {
 
 impl<'a> Ground<'a> {
     /// Refuses any active cell that its neighbours could not rely on.
-    pub fn read(aquifer: &'a Aquifer, tile: &Tile, step: u32, active: &Field<4>) -> Result<Self> {
+    pub fn read(aquifer: &'a Aquifer, tile: &Tile, step: u32, active: &Field<4>, scaling: &Scaling) -> Result<Self> {
         let read = |name| aquifer.field(name, tile, step).map(|field| field.unwrap_or(Field::constant(f64::NAN)));
         let (top, bottom, k, fixed_head) = (read("top")?, read("bottom")?, read("k")?, read("fixed_head")?);
         let (k_vertical, convertible) = (aquifer.field("k_vertical", tile, step)?, read("convertible")?);
@@ -45,7 +45,8 @@ impl<'a> Ground<'a> {
                     ground.cells.push(Packed { is_passed_through: at(active) == -1.0, ..Packed::default() });
                     continue;
                 }
-                let (k, k_vertical, fixed_head) = (at(&k), at(k_vertical), at(&fixed_head));
+                let factor = scaling.at([row, column, layer as u32]);
+                let (k, k_vertical, fixed_head) = (factor * at(&k), factor * at(k_vertical), at(&fixed_head));
                 let is_convertible = at(&convertible) > 0.0;
                 let packed = Packed {
                     top,

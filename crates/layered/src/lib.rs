@@ -24,6 +24,7 @@ mod ground;
 mod intake;
 mod inventory;
 mod location;
+mod scaling;
 mod seal;
 mod store;
 mod stresses;

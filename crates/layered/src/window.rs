@@ -64,8 +64,11 @@ impl<'a> Window<'a> {
         let tile = aquifer.window_of(layout, block)?;
         let (duration, step) = (aquifer.duration(step)?, step.unwrap_or(0));
         let active = aquifer.mask(&tile)?;
-        let (ground, fields) =
-            (Ground::read(aquifer, &tile, step, &active)?, Fields::read(|name| aquifer.field(name, &tile, step))?);
+        let scaling = crate::scaling::Scaling::read(aquifer, layout, &tile)?;
+        let (ground, fields) = (
+            Ground::read(aquifer, &tile, step, &active, &scaling)?,
+            Fields::read(|name| aquifer.field(name, &tile, step))?,
+        );
         let wells = aquifer.wells_of(&aquifer.wells(step)?, layout, block, &tile, |cell| ground.at(cell).is_some())?;
         let points = active::points(layout, block, &active, &tile)?;
         let own_tile = layout.tile(block).expect("a block with a window is a tile").1.clone();

@@ -97,6 +97,19 @@ pub struct Origin {
     /// Which of its time steps this is, and, if its right-hand side starts from a job's heads, that job.
     pub step: Option<u32>,
     pub after: Option<u64>,
+    /// What its conductivities are multiplied by, if they are not the store's own.
+    #[serde(default)]
+    pub multipliers: Vec<Multiplier>,
+}
+
+/// A factor on the conductivities of some cells of a layered model, both horizontal and vertical.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Multiplier {
+    pub tile: Tile,
+    pub layers: Range<u32>,
+    pub factor: f64,
+    /// A further factor for each cell: the path of a Zarr store with the variable `multiplier`, and that variable's hash.
+    pub field: Option<(String, Option<Hash>)>,
 }
 
 impl BlockInfo {

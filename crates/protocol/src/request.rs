@@ -52,6 +52,16 @@ pub enum Request {
     DeleteJob(JobId),
     /// Waits until the series is recorded: [`Reply::Series`]. Its members are then to be submitted.
     BeginSeries(SeriesSpec),
+    /// Stores the extract of a member of a batch that has ended, or else says why it has no job: [`Reply::Done`].
+    NoteMember {
+        member: Membership,
+        attempt: u32,
+        /// `None` if it was refused.
+        job: Option<JobId>,
+        extract: String,
+    },
+    /// Deletes the record and the extracts of a batch that is over, but not its jobs: [`Reply::Done`].
+    DeleteBatch(SeriesId),
     /// Ends an attempt at a series, which cancels its members, or only changes its note: [`Reply::Series`].
     UpdateSeries {
         series: SeriesId,
@@ -98,6 +108,9 @@ pub struct JobOptions {
     pub audit: bool,
     #[serde(default)]
     pub priority: Priority,
+    /// Once it is certified, keep only so many results of the jobs on its model that were given this option.
+    #[serde(default)]
+    pub keep_last: Option<std::num::NonZeroU32>,
 }
 
 /// Which jobs start first, and how those that run at the same time share the processors.

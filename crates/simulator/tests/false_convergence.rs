@@ -38,6 +38,7 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
         method: Some(Method::Plain),
         audit: true,
         priority: Default::default(),
+        keep_last: None,
     };
     let order = Rc::new(Order {
         key: "trap".into(),

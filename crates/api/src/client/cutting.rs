@@ -4,7 +4,13 @@ use freewheel_model::{Cutting, Layout, SiteShare};
 use freewheel_protocol::MAX_BLOCKS;
 
 use super::{Client, Transport};
-use crate::{Error, ErrorKind, Result, json::Site};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Cluster, Site},
+};
+
+/// One site sweeps a model of so many unknowns several times while a message crosses a slow link once.
+const SMALL: u64 = 250_000;
 
 /// How the user wants a model cut. What is `None` is chosen to suit the system and the cluster.
 #[derive(Clone, Copy, Debug, Default)]
@@ -15,7 +21,12 @@ pub struct Cut {
 
 impl Client {
     /// How to cut, and whether that was chosen afresh because the cluster had no model of this name.
-    pub(super) async fn cutting(&self, name: &str, Cut { blocks, overlap }: Cut) -> Result<(Cutting, bool)> {
+    pub(super) async fn cutting(
+        &self,
+        name: &str,
+        unknowns: u64,
+        Cut { blocks, overlap }: Cut,
+    ) -> Result<(Cutting, bool)> {
         let (sites, workers) = match &self.shared.transport {
             Transport::Embedded(workers) => (Cutting::default().sites, workers.len()),
             Transport::Tls { .. } => match self.model(name).await {
@@ -24,7 +35,9 @@ impl Client {
                     let sites = self.shares_in_reach(&layout).await?;
                     return Ok((Cutting { sites, ..as_before(&layout) }, false));
                 }
-                Err(error) if error.kind == ErrorKind::NotFound => self.shares().await?,
+                Err(error) if error.kind == ErrorKind::NotFound => {
+                    self.shares(blocks.is_none() && unknowns <= SMALL).await?
+                }
                 Err(error) => return Err(error),
             },
         };
@@ -44,11 +57,16 @@ impl Client {
     }
 
     /// The sites that can keep two copies, each with a share that matches its speed, and how many workers they have.
-    async fn shares(&self) -> Result<(Vec<SiteShare>, usize)> {
+    /// A small model gets one site: the coordinator's, if it can, where its snapshots need no crossing either.
+    async fn shares(&self, is_small: bool) -> Result<(Vec<SiteShare>, usize)> {
         let mut patience = self.patience();
         loop {
-            let mut sites = self.cluster().await?.sites;
+            let Cluster { mut sites, coordinator, .. } = self.cluster().await?;
             sites.retain(can_store);
+            if is_small {
+                sites.sort_by_key(|site| site.lead != coordinator);
+                sites.truncate(1);
+            }
             if !sites.is_empty() {
                 let workers = sites.iter().map(|site| site.workers as usize).sum();
                 let speeds = sites.into_iter().map(|site| (site.name, site.speed));

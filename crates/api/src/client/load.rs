@@ -65,7 +65,7 @@ impl Client {
     pub async fn load(&self, name: &str, source: Source, cut: Cut, progress: &Progress) -> Result<Model> {
         let mut restarts = None;
         loop {
-            let (cutting, is_new) = self.cutting(name, cut).await?;
+            let (cutting, is_new) = self.cutting(name, source.unknowns(), cut).await?;
             match self.load_as_cut(name, source.clone(), cutting, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {

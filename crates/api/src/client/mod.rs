@@ -2,6 +2,7 @@
 
 mod access;
 mod assembly;
+mod batch;
 mod call;
 mod census;
 mod commission;
@@ -20,6 +21,7 @@ mod map;
 mod patience;
 mod points;
 mod read;
+mod scaled;
 mod series;
 mod simulation;
 mod submit;
@@ -48,7 +50,8 @@ pub use load::Source;
 use patience::Patience;
 pub(crate) use points::MOST_VALUES;
 pub use read::Reader;
-pub use series::{Afterwards, Member, Series};
+pub(crate) use scaled::multipliers;
+pub use series::{Afterwards, Series};
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
 use transport::Transport;
@@ -160,6 +163,26 @@ impl Client {
 
     pub async fn jobs(&self, page: JobPage) -> Result<Vec<Job>> {
         self.ask(Call::get("/v1/jobs").query(page)).await
+    }
+
+    /// The newest certified job on a model. If there is a job with this `key`, it is the newest before that one, so that
+    /// a submission which is repeated asks for the same.
+    pub async fn last_certified(&self, model: &str, key: Option<&str>) -> Result<Option<Job>> {
+        let (model, mut before, mut last) = (self.model(model).await?.id, None, None);
+        loop {
+            let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
+            for job in page.iter().rev() {
+                if Some(job.key.as_str()) == key {
+                    last = None;
+                } else if last.is_none() && job.certified && job.model == model {
+                    last = Some(job.clone());
+                }
+            }
+            before = page.first().map(|job| job.id);
+            if last.is_some() || before.is_none() {
+                return Ok(last);
+            }
+        }
     }
 
     pub async fn status(&self, job: u64) -> Result<Job> {

@@ -1,42 +1,31 @@
 //! A series: scenarios that each start from one certified result, or time steps that each start from the last.
 //!
-//! Each member is an ordinary job, whose key follows from all that it depends on. So a series that is run again takes up
-//! the jobs that it finds, and goes on where it was interrupted.
+//! A cluster runs scenarios by itself, as a [batch](super::batch). Time steps, and all that embedded workers solve, are
+//! submitted from here, as ordinary jobs whose keys follow from all that they depend on. Either way, a series that is run
+//! again goes on where it was interrupted.
 
-use freewheel_model::{Capacity, Edit, Editor, Hash, TimeStep, Zone};
-use futures::{StreamExt, TryStreamExt, stream};
+use freewheel_model::{Capacity, Editor, Hash, TimeStep, Zone};
+
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Client, Vectors};
+use super::{Client, Transport, Vectors};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Job, Submission},
+    json::{Batch, BatchPlan, Extract, Job, Scenario, Submission},
 };
-
-/// While one scenario is solved, the next ones' data is edited and stored.
-const SCENARIOS_AT_ONCE: usize = 3;
 
 /// Has scenarios or steps, not both.
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Series {
-    pub scenarios: Vec<Member>,
-    pub steps: Vec<Member>,
+    pub scenarios: Vec<Scenario>,
+    pub steps: Vec<Scenario>,
     pub storage: Vec<Capacity>,
     /// Zones whose values are wanted from every result.
     pub observe: Vec<Zone>,
-}
-
-/// One scenario or time step. Its edits are to the model as it was stored, and not to the member before.
-#[derive(Clone, Debug, Default, Deserialize)]
-#[serde(deny_unknown_fields, default)]
-pub struct Member {
-    /// The default is its position, from 0.
-    pub name: Option<String>,
-    pub edits: Vec<Edit>,
-    /// The length of a time step. A scenario has none.
-    pub duration: Option<f64>,
+    /// Whether a cluster keeps only those of each scenario, and deletes the rest of its result at once.
+    pub keep_only_observed: bool,
 }
 
 /// Whether a member's job, and any model that its edits made, stay stored once it has been heard of.
@@ -47,12 +36,12 @@ pub enum Afterwards {
 }
 
 impl Series {
-    pub fn members(&self) -> impl Iterator<Item = (String, &Member)> {
+    pub fn members(&self) -> impl Iterator<Item = (String, &Scenario)> {
         let members = self.scenarios.iter().chain(&self.steps).enumerate();
-        members.map(|(at, member)| (member.name.clone().unwrap_or_else(|| at.to_string()), member))
+        members.map(|(at, member)| (member.name(at), member))
     }
 
-    fn step(&self, member: &Member) -> Option<TimeStep> {
+    fn step(&self, member: &Scenario) -> Option<TimeStep> {
         member.duration.map(|duration| TimeStep { duration, storage: self.storage.clone() })
     }
 
@@ -62,76 +51,85 @@ impl Series {
             return Err(Error::invalid("a series must have either `scenarios` or `steps`"));
         }
         self.observe.iter().try_for_each(|zone| zone.within(layout).map(drop))?;
-        let mut names = std::collections::BTreeSet::new();
+        if self.keep_only_observed && (self.observe.is_empty() || self.scenarios.is_empty()) {
+            return Err(Error::invalid("`keep_only_observed` needs `scenarios` and `observe`"));
+        }
+        [&self.scenarios, &self.steps].into_iter().try_for_each(|members| Scenario::check_all(members, layout))?;
         for (name, member) in self.members() {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
             if member.duration.is_some() == self.steps.is_empty() {
                 return Err(flaw(&"every step has a `duration`, and no scenario has"));
-            } else if name.is_empty() || name.contains(['/', '\0']) || !names.insert(name.clone()) {
-                return Err(flaw(&"each needs a name of its own that could be a file's"));
             }
-            Editor::new(layout, &member.edits, self.step(member).as_ref()).map_err(|error| flaw(&error))?;
+            Editor::new(layout, &[], self.step(member).as_ref()).map_err(|error| flaw(&error))?;
         }
         Ok(())
+    }
+
+    fn as_batch(&self, each: Submission) -> BatchPlan {
+        let keep_only = if self.keep_only_observed { self.observe.clone() } else { Vec::new() };
+        BatchPlan { each, members: self.scenarios.clone(), keep_only }
     }
 }
 
 impl Client {
-    /// Runs a series on the model of `usual`, with its options, and tells `hear` of each member's end, in order.
+    /// Runs a series that has been [prepared](Self::prepare_series), and tells `hear` of each member's end, in order.
     ///
-    /// It starts from `usual.from_job`, or else first solves the model as it is. Returns that job. Steps stop at one
-    /// that is not certified.
+    /// Steps stop at one that is not certified.
     pub async fn series<E: From<Error>>(
         &self,
         usual: Submission,
         series: &Series,
         afterwards: Afterwards,
-        mut hear: impl AsyncFnMut(&str, &Job) -> Result<(), E>,
-    ) -> Result<Job, E> {
-        let model = self.model(&usual.model).await?;
-        series.check(&*self.layout(model.id).await?)?;
-        let usual = Submission { model: model.id.to_string(), ..usual };
-        let origin = match usual.from_job {
-            Some(job) => self.watch(job, false, |_| {}).await?,
-            None => self.run_once("", usual.clone()).await?,
-        };
-        if !origin.certified {
-            return Ok(origin);
+        mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
+    ) -> Result<(), E> {
+        if series.steps.is_empty() && matches!(self.shared.transport, Transport::Tls { .. }) {
+            let plan = series.as_batch(usual);
+            return self.follow_batch(self.start_batch(&plan).await?, &plan, afterwards, hear).await;
         }
-        let run = |name: &str, member: &Member, from: &Job| {
-            let (edits, step, name) = (member.edits.clone(), series.step(member), name.to_owned());
-            let submission = Submission { edits, step, from_job: Some(from.id), ..usual.clone() };
-            async move { self.run_once(&name, submission).await }
-        };
-        let discard = async |job: &Job, is_model_needed: bool| match afterwards {
-            Afterwards::Discard if job.id != origin.id => {
-                self.discard(job, job.model != model.id && !is_model_needed).await
+        let model = self.model(&usual.model).await?.id;
+        let (members, mut before) = (Vec::from_iter(series.members()), None::<Job>);
+        for (at, (name, member)) in members.iter().enumerate() {
+            let from_job = before.as_ref().map(|job| job.id).or(usual.from_job);
+            let job = self
+                .run_once(name, Submission { step: series.step(member), from_job, ..member.submission(&usual) })
+                .await?;
+            hear(name, &Extract { job: Some(job.clone()), ..Extract::default() }).await?;
+            let (done, is_model_needed) = match member.duration {
+                None => (Some(job), members[at + 1..].iter().any(|(_, later)| later.has_matrix_of(member))),
+                Some(_) if job.certified => (before.replace(job), false),
+                Some(_) => break,
+            };
+            if let Some(job) = done.filter(|_| afterwards == Afterwards::Discard) {
+                self.discard_member(&job, model, is_model_needed).await?;
             }
-            _ => Ok(()),
-        };
+        }
+        Ok(())
+    }
 
-        let members: Vec<_> = series.members().collect();
-        if series.steps.is_empty() {
-            let matrix = |member: &Member| Vec::from_iter(member.edits.iter().copied().filter(Edit::changes_matrix));
-            let jobs = stream::iter(&members).map(|(name, member)| run(name, member, &origin));
-            let mut jobs = jobs.buffered(SCENARIOS_AT_ONCE);
-            for (at, (name, member)) in members.iter().enumerate() {
-                let job = jobs.try_next().await?.expect("each member has a job");
-                hear(name, &job).await?;
-                discard(&job, members[at + 1..].iter().any(|(_, later)| matrix(later) == matrix(member))).await?;
-            }
-            return Ok(origin.clone());
+    /// Leaves a prepared series of scenarios to the cluster.
+    pub async fn start_series(&self, usual: Submission, series: &Series) -> Result<Batch> {
+        if series.scenarios.is_empty() {
+            return Err(Error::invalid("only scenarios can be left to the cluster; for time steps, see `simulate`"));
         }
-        let mut before = origin.clone();
-        for (name, member) in &members {
-            let job = run(name, member, &before).await?;
-            hear(name, &job).await?;
-            if !job.certified {
-                break;
-            }
-            discard(&std::mem::replace(&mut before, job), false).await?;
-        }
-        Ok(origin.clone())
+        self.start_batch(&series.as_batch(usual)).await
+    }
+
+    /// Checks a series, and finds the job that it starts from: `usual.from_job`, or else one that solves the model as it is.
+    /// Returns that job, which may have failed, and what all members share.
+    pub async fn prepare_series(&self, usual: Submission, series: &Series) -> Result<(Job, Submission)> {
+        let checked = async {
+            let model = self.model(&usual.model).await?.id;
+            series.check(&*self.layout(model).await?).map(|()| model)
+        };
+        let given = async {
+            let Some(job) = usual.from_job else { return Ok(None) };
+            self.watch(job, false, |_| {}).await.map(Some)
+        };
+        let (model, given) = tokio::try_join!(checked, given)?;
+        let usual = Submission { model: model.to_string(), ..usual };
+        let origin = if let Some(job) = given { job } else { self.run_once("", usual.clone()).await? };
+        let from_job = Some(origin.id);
+        Ok((origin, Submission { from_job, ..usual }))
     }
 
     /// Under a key that follows from the name and the submission.

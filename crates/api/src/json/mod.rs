@@ -1,5 +1,6 @@
 //! What users send and get back. These shapes are a promise; the protocol's own records are free to change.
 
+mod batch;
 mod checkup;
 mod cluster;
 mod export;
@@ -16,6 +17,7 @@ mod simulation;
 mod submission;
 mod transfer;
 
+pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
 pub(crate) use export::{ExportOrder, ExportPart, GetPieces, Piece, Written};
@@ -31,7 +33,7 @@ pub use report::{Report, Residual, Verification};
 pub(crate) use runs::Runs;
 pub(crate) use series::SeriesPlan;
 pub use simulation::{Plan, Simulation, SimulationState};
-pub use submission::Submission;
+pub use submission::{Conductivity, Submission};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

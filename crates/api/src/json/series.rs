@@ -3,13 +3,14 @@
 use freewheel_protocol::{Member, SeriesRecord};
 use serde::{Deserialize, Serialize};
 
-use super::{Plan, Submission};
+use super::{BatchPlan, Plan, Submission};
 use crate::{Error, Result};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub(crate) enum SeriesPlan {
     Simulation(Plan),
+    Batch(BatchPlan),
 }
 
 impl SeriesPlan {
@@ -27,20 +28,34 @@ impl SeriesPlan {
         match self {
             // The one that is being solved, and two more, since making a step may take longer than solving one.
             Self::Simulation(_) => 3,
+            // As many as may run at once on one model, and as many again whose data is being made.
+            Self::Batch(_) => 12,
         }
     }
 
     pub fn member(&self, index: u32) -> Submission {
         match self {
             Self::Simulation(plan) => Submission { time_step: Some(index), ..plan.each.clone() },
+            Self::Batch(plan) => plan.members[index as usize].submission(&plan.each),
         }
     }
 
     /// The members whose jobs should be deleted now.
-    pub fn needless<'a>(&'a self, series: &'a SeriesRecord) -> impl Iterator<Item = (u32, Member)> + 'a {
-        let Self::Simulation(plan) = self;
-        // The latest stays, since a simulation that is stopped goes on from there.
-        let superseded = (0..).zip(series.certified()).take(series.certified().count().saturating_sub(1));
-        superseded.filter(|&(step, member)| !member.is_deleted && !plan.keeps(step as usize, series.members.len()))
+    pub fn needless(&self, series: &SeriesRecord) -> Vec<(u32, Member)> {
+        let mut members = match self {
+            Self::Simulation(plan) => {
+                // The latest stays, since a simulation that is stopped goes on from there.
+                let superseded = (0..).zip(series.certified()).take(series.certified().count().saturating_sub(1));
+                Vec::from_iter(superseded.filter(|&(step, _)| !plan.keeps(step as usize, series.members.len())))
+            }
+            Self::Batch(plan) if plan.keep_only.is_empty() => Vec::new(),
+            Self::Batch(_) => {
+                let ended =
+                    |(index, member): (_, &Option<Member>)| Some((index, member.filter(|it| it.outcome.is_some())?));
+                (0..).zip(&series.members).filter_map(ended).collect()
+            }
+        };
+        members.retain(|(_, member)| !member.is_deleted);
+        members
     }
 }

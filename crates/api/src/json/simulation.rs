@@ -45,6 +45,17 @@ pub enum SimulationState {
     Cancelled,
 }
 
+impl From<protocol::SeriesState> for SimulationState {
+    fn from(state: protocol::SeriesState) -> Self {
+        match state {
+            protocol::SeriesState::Running => Self::Running,
+            protocol::SeriesState::Finished => Self::Finished,
+            protocol::SeriesState::Failed => Self::Failed,
+            protocol::SeriesState::Cancelled => Self::Cancelled,
+        }
+    }
+}
+
 impl Plan {
     const MOST_STEPS: usize = SeriesSpec::MOST_MEMBERS as usize;
 
@@ -79,14 +90,11 @@ impl Simulation {
     }
 
     pub(crate) fn of(series: &SeriesRecord, model: &ModelRecord) -> Result<Self> {
-        let SeriesPlan::Simulation(plan) = SeriesPlan::of(series)?;
-        let certified = Vec::from_iter(series.certified().map(|member| member.job.0));
-        let state = match series.state {
-            protocol::SeriesState::Running => SimulationState::Running,
-            protocol::SeriesState::Finished => SimulationState::Finished,
-            protocol::SeriesState::Failed => SimulationState::Failed,
-            protocol::SeriesState::Cancelled => SimulationState::Cancelled,
+        let SeriesPlan::Simulation(plan) = SeriesPlan::of(series)? else {
+            return Err(Error::conflict(format!("{} is a batch", series.spec.name)));
         };
+        let certified = Vec::from_iter(series.certified().map(|member| member.job.0));
+        let state = SimulationState::from(series.state);
         let error = series.note.as_ref().and_then(|note| serde_json::from_str(note).ok());
         let next = series.member(certified.len() as u32).filter(|_| state == SimulationState::Failed);
         Ok(Self {

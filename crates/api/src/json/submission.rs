@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
-use freewheel_model::{Edit, Forcing, Gallery, Hash, TimeStep};
+use freewheel_model::{Edit, Forcing, Gallery, Hash, Span, TimeStep};
 use freewheel_protocol::{Membership, Priority};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -38,6 +38,10 @@ pub struct Submission {
     #[serde(default)]
     #[schema(value_type = Vec<Object>, example = json!([{"row": 40, "column": 7, "layer": 3, "add": -500}]))]
     pub edits: Vec<Edit>,
+    /// For a steady model from Zarr: multiply its conductivities, by zone or by a field. See docs/series.md.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<Object>, example = json!([{"layer": 2, "factor": 0.5}, {"field": "/data/draw-7.zarr"}]))]
+    pub conductivity: Vec<Conductivity>,
     /// Take one implicit time step from the result of `from_job`.
     #[schema(value_type = Option<Object>, example = json!({"duration": 30, "storage": [{"capacity": 2}]}))]
     pub step: Option<TimeStep>,
@@ -71,6 +75,22 @@ pub struct Submission {
     /// their share of the processors while they run together.
     #[schema(value_type = Option<String>, example = "high")]
     pub priority: Option<Priority>,
+    /// Once it is certified, delete the older jobs on its model that also had this option, except the newest so many
+    /// results. Without it a job is kept until somebody deletes it.
+    #[schema(value_type = Option<u32>, minimum = 1)]
+    pub keep_last: Option<std::num::NonZeroU32>,
+}
+
+/// A factor on the conductivities of a zone, which by default is the whole model.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Conductivity {
+    pub row: Option<Span>,
+    pub column: Option<Span>,
+    pub layer: Option<Span>,
+    pub factor: Option<f64>,
+    /// A Zarr store whose variable `multiplier` has a further factor for each cell.
+    pub field: Option<String>,
 }
 
 impl Submission {

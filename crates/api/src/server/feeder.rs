@@ -32,7 +32,7 @@ pub(super) async fn feed_series(gateway: Arc<Gateway>, client: Client) {
         let mut former = std::mem::take(&mut feeders);
         for series in gateway.handle.running_series().await {
             let attempt = (series.id, series.spec.attempt);
-            let mut feeder = former.remove(&attempt).unwrap_or_else(|| Feeder::new(&gateway, &client));
+            let mut feeder = former.remove(&attempt).unwrap_or_else(|| Feeder::new(&gateway, &client, &series));
             feeder.look_at(&series);
             feeder.collect_outcomes();
             feeders.insert(attempt, feeder);
@@ -48,6 +48,7 @@ struct Feeder {
     client: Client,
     tasks: JoinSet<(Chore, Result<()>)>,
     chores: BTreeMap<Chore, Progress>,
+    plan: Result<Arc<SeriesPlan>>,
     /// How many members had been certified when it last looked.
     certified: usize,
 }
@@ -55,6 +56,7 @@ struct Feeder {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Submit(u32),
+    Refuse(u32),
     Discard(u32),
     Report,
 }
@@ -66,23 +68,25 @@ enum Progress {
 }
 
 impl Feeder {
-    fn new(gateway: &Arc<Gateway>, client: &Client) -> Self {
+    fn new(gateway: &Arc<Gateway>, client: &Client, series: &SeriesRecord) -> Self {
         Self {
             gateway: gateway.clone(),
             client: client.clone(),
             tasks: JoinSet::new(),
             chores: BTreeMap::new(),
+            plan: SeriesPlan::of(series).map(Arc::new),
             certified: 0,
         }
     }
 
     fn look_at(&mut self, series: &Arc<SeriesRecord>) {
-        let plan = match SeriesPlan::of(series) {
-            Ok(plan) => Arc::new(plan),
+        let plan = match self.plan.clone() {
+            Ok(plan) => plan,
             Err(error) => return self.report(series, SeriesState::Failed, Some(error)),
         };
         // What failed ahead of its turn may succeed now, as when there was no room for it.
-        if std::mem::replace(&mut self.certified, series.certified().count()) != self.certified {
+        let certified = series.members.iter().flatten().filter(|member| member.is_certified()).count();
+        if std::mem::replace(&mut self.certified, certified) != certified {
             self.chores.retain(|_, progress| matches!(progress, Progress::UnderWay(_)));
         }
         for index in series.vacancies(plan.window()) {
@@ -90,11 +94,19 @@ impl Feeder {
             let key = Some(format!("series-{}-{}-member-{index}", series.id, series.spec.attempt));
             let submission = Submission { key, member, ..plan.member(index) };
             self.see_to(Chore::Submit(index), async move { client.submit_stored(&submission).await.map(drop) });
+            if let Some(refusal) = self.refusal_of(series, index) {
+                self.see_to(Chore::Refuse(index), self.gateway.clone().note_refusal(series.clone(), index, refusal));
+            }
         }
-        let needless = plan.needless(series).filter(|&(index, _)| self.lasting_error(Chore::Discard(index)).is_none());
+        let needless =
+            plan.needless(series).into_iter().filter(|&(index, _)| self.lasting_error(Chore::Discard(index)).is_none());
         let needless = Vec::from_iter(needless.take(plan.window()));
         for &(index, member) in &needless {
-            let discard = discard(self.gateway.clone(), self.client.clone(), series.clone(), index, member);
+            let (gateway, client, series) = (self.gateway.clone(), self.client.clone(), series.clone());
+            let discard = match *plan {
+                SeriesPlan::Simulation(_) => discard(gateway, client, series, index, member).boxed(),
+                SeriesPlan::Batch(_) => gateway.keep_extract(client, series, plan.clone(), index, member).boxed(),
+            };
             self.see_to(Chore::Discard(index), discard);
         }
 
@@ -102,6 +114,13 @@ impl Feeder {
         let (state, error) = self.verdict(series);
         let state = if needless.is_empty() { state } else { SeriesState::Running };
         self.report(series, state, error);
+    }
+
+    /// Why a member of a batch can have no job. One that finds no room is given up only if no earlier one could make some.
+    fn refusal_of(&self, series: &SeriesRecord, index: u32) -> Option<Error> {
+        let error = self.lasting_error(Chore::Submit(index)).filter(|_| !series.spec.is_chain)?;
+        let is_first = series.vacancies(1).next() == Some(index);
+        (error.kind != ErrorKind::TooLarge || is_first).then(|| error.clone())
     }
 
     /// A fault is waited out. But a chain cannot go past bad input or an uncertified step, once it has got that far.
@@ -114,7 +133,7 @@ impl Feeder {
             Some((_, Some(_))) => (SeriesState::Running, None),
             Some((index, None)) => {
                 match (self.lasting_error(Chore::Submit(index)), self.chores.get(&Chore::Submit(index))) {
-                    (Some(error), _) => (SeriesState::Failed, Some(error.clone())),
+                    (Some(error), _) if series.spec.is_chain => (SeriesState::Failed, Some(error.clone())),
                     (_, Some(Progress::Failed(error, _) | Progress::UnderWay(Some(error)))) => {
                         (SeriesState::Running, Some(error.clone()))
                     }

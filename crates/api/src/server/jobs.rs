@@ -89,6 +89,9 @@ async fn submit(
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
     submission.key.get_or_insert_with(fresh_key);
+    if !submission.conductivity.is_empty() {
+        return client.submit_scaled(&Model::from(&*gateway.model(&submission.model).await?), submission).await;
+    }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
     if !submission.edits.is_empty() || submission.step.is_some() || awaits_forcing {
         let model = gateway.model_to_submit_on(&submission.model).await?;
@@ -137,7 +140,8 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
         _ => return Err(Error::invalid("give only one of from_job and x0")),
     };
     let (status_share, priority) = (submission.status_share, submission.priority.unwrap_or_default());
-    let options = JobOptions { tolerance, time_limit_s, status_share, method, audit, priority };
+    let options =
+        JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
     Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options, member })
 }
 

@@ -1,5 +1,6 @@
 //! The routes that every worker serves. Any worker can answer for the whole cluster.
 
+mod batches;
 mod blocks;
 mod cluster;
 mod exports;
@@ -56,6 +57,7 @@ fn routes() -> Routes {
         models::routes(),
         jobs::routes(),
         simulations::routes(),
+        batches::routes(),
         vectors::routes(),
         blocks::routes(),
         uploads::routes(),

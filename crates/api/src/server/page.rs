@@ -14,6 +14,7 @@ const FILES: &[(&str, &str)] = files![
     "api.js",
     "dom.js",
     "job.js",
+    "queue.js",
     "chart.js",
     "map.js",
     "blocks.js",

@@ -1,6 +1,7 @@
 //! Commands about jobs.
 
 use std::{
+    num::NonZeroU32,
     path::PathBuf,
     time::{Duration, Instant},
 };
@@ -12,8 +13,9 @@ use freewheel_api::{
 use serde::Serialize;
 
 use super::{
+    columns::{ColumnJobs, columns_of},
     following::{Follower, TimedJob},
-    options::{JobOptions, gallery_named, open_vector, read_json, store_path},
+    options::{FromJob, JobOptions, gallery_named, open_vector, read_json, store_path},
 };
 use crate::{
     connection::Connection,
@@ -29,7 +31,7 @@ const PATIENCE_FOR_LOSSES: Duration = Duration::from_secs(2);
 #[command(after_help = "\
 Examples:
   freewheel submit basin --wait
-  freewheel submit basin --night 2 --from-job 17 --wait     Start from last night's heads
+  freewheel submit basin --night 2 --from-job last --keep-last 7   Start from last night's heads, and keep a week's
   freewheel submit valley --rhs b.npy --key 2027-01-04      With a key, it is safe to run twice
   freewheel submit valley --stresses tonight.zarr --wait    Another night's recharge and wells
   freewheel submit basin --edits wells.json --from-job 17   The workers apply the edits
@@ -41,7 +43,7 @@ pub struct Submit {
     /// For a gallery model: this night's recharge and pumping
     #[arg(long, value_name = "N", conflicts_with = "rhs")]
     night: Option<u32>,
-    /// Another right-hand side: a file, or a gallery model with the same matrix
+    /// Another right-hand side: a file, or a gallery model with the same matrix. A matrix gives a job for each column
     #[arg(long, value_name = "FILE")]
     rhs: Option<PathBuf>,
     /// For a model from Zarr: take the recharge and the wells of this store, which the workers read
@@ -52,9 +54,12 @@ pub struct Submit {
     edits: Option<PathBuf>,
     #[command(flatten)]
     job: JobOptions,
-    /// Start from this job's result
+    /// Start from this job's result. `last` is the model's newest certified job
     #[arg(long, value_name = "JOB", conflicts_with = "x0")]
-    from_job: Option<u64>,
+    from_job: Option<FromJob>,
+    /// Once certified, delete the older jobs on this model that also had this option, except the newest N results
+    #[arg(long, value_name = "N")]
+    keep_last: Option<NonZeroU32>,
     /// Submitting again with the same key gives the same job
     #[arg(long)]
     key: Option<String>,
@@ -73,18 +78,26 @@ pub struct Submit {
 
 impl Submit {
     pub async fn run(self, output: Output) -> Result {
-        let Self { model, night, rhs, stresses, edits, job, from_job, key, audit, wait, live, connection } = self;
+        let Self { model, night, rhs, stresses, edits, job, from_job, keep_last, key, audit, wait, live, connection } =
+            self;
         let (started, client) = (Instant::now(), connection.client()?);
         let gallery = rhs.as_deref().map(gallery_named).transpose()?.flatten().map(|gallery| gallery.to_string());
         let rhs = rhs.filter(|_| gallery.is_none());
         let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
         let stresses = stresses.as_deref().map(store_path).transpose()?;
+        let from_job = FromJob::find(from_job, &client, &model, key.as_deref()).await?;
         let submission =
-            Submission { key, night, gallery, stresses, edits, from_job, audit, ..job.submission(&model)? };
+            Submission { key, night, gallery, stresses, edits, from_job, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let unknowns = client.model(&model).await?.unknowns;
-            vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0: open_vector(job.x0, unknowns).await? };
+            let x0 = open_vector(job.x0, unknowns).await?;
+            if let Some(columns) = columns_of(rhs.as_deref(), unknowns)? {
+                return ColumnJobs { client: &client, columns, usual: submission, x0, started }
+                    .submit(wait, output)
+                    .await;
+            }
+            vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0 };
         }
 
         if !wait {

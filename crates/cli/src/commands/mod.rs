@@ -1,9 +1,12 @@
 //! The commands. Each is its arguments, its help, and a `run`.
 
+mod batches;
 mod cluster;
+mod columns;
 mod doctor;
 mod etcd;
 mod following;
+mod hearer;
 mod inspect;
 mod jobs;
 mod layered;
@@ -34,6 +37,7 @@ pub enum Command {
     Models(models::Models),
     Submit(jobs::Submit),
     Series(series::Series),
+    Batches(batches::Batches),
     Simulate(simulate::Simulate),
     Simulations(simulate::Simulations),
     Modflow(modflow::Modflow),
@@ -81,6 +85,7 @@ impl Command {
             Self::Models(command) => command.run(output).await,
             Self::Submit(command) => command.run(output).await,
             Self::Series(command) => command.run(output).await,
+            Self::Batches(command) => command.run(output).await,
             Self::Simulate(command) => command.run(output).await,
             Self::Simulations(command) => command.run(output).await,
             Self::Import(command) => command.run(output).await,

@@ -2,14 +2,11 @@
 
 use std::{mem::ManuallyDrop, path::PathBuf, time::Instant};
 
-use freewheel_api::{
-    Client, Cut,
-    json::{Job, Submission, Which},
-};
-use serde::Serialize;
+use freewheel_api::{Client, Cut, json::Submission};
 
 use super::{
-    options::{JobOptions, Keeping, open_source, read_json},
+    hearer::Hearer,
+    options::{FromJob, JobOptions, Keeping, open_source, read_json},
     solve::embedded,
 };
 use crate::{
@@ -32,9 +29,12 @@ year.json:  {"storage": [{"capacity": 2}, {"layer": 0, "capacity": 1500}],
              "steps": [{"duration": 30}, {"duration": 30, "edits": [{"layer": 3, "scale": 2}]}]}
 
 An edit has any of row, column, layer and unknown, each an index or [start, end], and one of add,
-scale, set, add_diagonal and scale_couplings.
+scale, set, add_diagonal and scale_couplings. A scenario on a model from Zarr may also have
+"conductivity": [{"layer": 2, "factor": 0.5}] or "stresses", and one from the gallery a "night".
+With "keep_only_observed": true, a cluster keeps nothing else of each result.
 
-Run again, a series goes on where it stopped: --discard spares its origin and its last step.
+A cluster sees scenarios to their end, whatever becomes of this command. Run again, a series goes
+on where it stopped: --discard spares its origin and its last step.
 The exit status is 0 if every job is certified and 3 if not."#)]
 pub struct Series {
     /// The model's name or number. With --here, what `solve` takes
@@ -47,9 +47,15 @@ pub struct Series {
     /// With --here, the right-hand side, if it does not come with the matrix
     #[arg(long, value_name = "FILE", requires = "here")]
     rhs: Option<PathBuf>,
-    /// Start from this job's result [default: first solve the model as it is]
+    /// Start from this job's result, or from the `last` certified one [default: first solve the model as it is]
     #[arg(long, value_name = "JOB")]
-    from_job: Option<u64>,
+    from_job: Option<FromJob>,
+    /// Write a row for each member, with its outcome and the values that are observed
+    #[arg(long, value_name = "FILE.CSV")]
+    table: Option<PathBuf>,
+    /// Return once the cluster has undertaken the scenarios. `freewheel batches` follows them
+    #[arg(long, conflicts_with_all = ["here", "table", "out", "discard"])]
+    detach: bool,
     #[command(flatten)]
     job: JobOptions,
     #[command(flatten)]
@@ -58,53 +64,42 @@ pub struct Series {
     connection: Connection,
 }
 
-#[derive(Serialize)]
-struct Outcome<'a> {
-    name: &'a str,
-    #[serde(flatten)]
-    job: &'a Job,
-    observed: Vec<f64>,
-    out: Option<PathBuf>,
-    /// Seconds since the command started.
-    wall_s: f64,
-}
-
 impl Series {
     pub async fn run(self, output: Output) -> Result {
         let (started, series) = (Instant::now(), read_json::<freewheel_api::Series>(&self.file)?);
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a series starts from a certified result; give --from-job, not --x0"));
         }
+        if series.keep_only_observed && self.keeping.out.is_some() {
+            return Err(Failure::bad_input("--out needs whole results, and this series keeps only what is observed"));
+        }
         self.keeping.create_folder()?;
-        let usual = Submission { from_job: self.from_job, ..self.job.submission(&self.model)? };
+        let usual = self.job.submission(&self.model)?;
         let (client, usual) = if self.here {
             self.load_here(usual).await?
         } else {
             (ManuallyDrop::new(self.connection.client()?), usual)
         };
-
-        let mut exit = Exit::Done;
-        let hear = async |name: &str, job: &Job| {
-            let (mut observed, mut out) = (Vec::new(), None);
-            if !job.certified {
-                exit = Exit::NotCertified;
-            } else if self.keeping.out.is_some() || !series.observe.is_empty() {
-                let reader = client.reader(job.id, Which::default()).await?;
-                observed = reader.zones(&series.observe).await?;
-                out = self.keeping.save(name, &reader).await?;
-            }
-            let outcome = Outcome { name, job, observed, out, wall_s: started.elapsed().as_secs_f64() };
-            output.result(&outcome, || display::member(name, job, &outcome.observed));
-            Ok::<_, Failure>(())
-        };
-        let origin = client.series(usual, &series, self.keeping.afterwards(self.here), hear).await?;
+        let mut hearer =
+            Hearer::new(&client, &series.observe, Some(&self.keeping), self.table.as_deref(), started, output)?;
+        let from_job = FromJob::find(self.from_job, &client, &usual.model, None).await?;
+        let (origin, usual) = client.prepare_series(Submission { from_job, ..usual }, &series).await?;
         if !origin.certified {
             let why = origin.message.map(|why| format!(": {why}")).unwrap_or_default();
             let failure =
                 Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
             return Err(Failure { exit: Exit::NotCertified, ..failure });
+        } else if self.detach {
+            let batch = client.start_series(usual, &series).await?;
+            let id = batch.id;
+            output.result(&batch, || {
+                display::done(format!("Batch {id} is under way. Follow it with `freewheel batches {id}`."))
+            });
+            return Ok(Exit::Done);
         }
-        Ok(exit)
+        let afterwards = self.keeping.afterwards(self.here);
+        client.series(usual, &series, afterwards, async |name, member| hearer.hear(name, member).await).await?;
+        hearer.finish()
     }
 
     async fn load_here(&self, usual: Submission) -> Result<(ManuallyDrop<Client>, Submission)> {

@@ -6,6 +6,7 @@ use freewheel_api::{Client, Cut, Source, Vectors, json::Which};
 use freewheel_model::{VectorWriter, default_blocks};
 
 use super::{
+    columns::ColumnJobs,
     cores,
     following::{Follower, TimedJob},
     options::{InputOptions, JobOptions, open_vector},
@@ -21,6 +22,7 @@ use crate::{
 Examples:
   freewheel solve my_system/ --out x.npy             The folder has A.npz and b.npy
   freewheel solve A.mtx --rhs b.mtx --rtol 1e-10
+  freewheel solve A.npz --rhs B.npy --out X.npy      One solution for each column of B
   freewheel solve basin:side=500 --max-error 0.001   Every head within a millimetre
   freewheel solve M.npz --rhs c.npy --fixed-point    x = Mx + c
   freewheel solve links.txt --pagerank --out x.npy
@@ -51,6 +53,14 @@ impl Solve {
         let (started, submission) = (Instant::now(), self.job.submission(MODEL)?);
         freewheel_node::try_huge_pages();
         let steps = Steps::new("reading");
+        if let Some((source, columns)) = self.input.open_with_columns().await? {
+            let (client, cut) = (embedded(&source, self.input.cut(), self.workers)?, self.input.cut());
+            let x0 = open_vector(self.job.x0, columns.rows).await?;
+            client.load(MODEL, source, cut, &steps.begin("cutting")).await?;
+            drop(steps);
+            let jobs = ColumnJobs { client: &client, columns, usual: submission, x0, started };
+            return jobs.solve(self.out.as_deref(), output).await;
+        }
         let source = self.input.open(None).await?;
         let (unknowns, cut) = (source.unknowns(), self.input.cut());
         let rhs = self.input.rhs.filter(|_| matches!(source, Source::Gallery(_)));

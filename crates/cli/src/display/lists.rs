@@ -2,7 +2,7 @@
 
 use console::style;
 use freewheel_api::{
-    json::{Cluster, Job, Link, Model, Simulation, SimulationState, Site, Worker},
+    json::{Batch, Cluster, Job, JobState, Link, Model, Simulation, SimulationState, Site, Worker},
     name_bytes,
 };
 
@@ -37,6 +37,22 @@ pub fn jobs(jobs: &[Job], models: &[Model]) -> String {
         ]
     };
     table([">JOB", "MODEL", "STATE", ">RESIDUAL", ">TIME", "METHOD", ""], jobs.iter().map(row))
+}
+
+pub fn batches(batches: &[Batch]) -> String {
+    if batches.is_empty() {
+        return "There are no batches. `freewheel series` starts one.\n".into();
+    }
+    let row = |batch: &Batch| {
+        let outcomes = Vec::from_iter(batch.members.iter().flatten().filter_map(|member| member.outcome));
+        let certified = outcomes.iter().filter(|&&outcome| outcome == JobState::Converged).count();
+        let [id, model] = [batch.id, batch.model].map(|number| number.to_string());
+        let [members, failed, certified] =
+            [batch.members.len(), outcomes.len() - certified, certified].map(|it| it.to_string());
+        let obstacle = batch.obstacle.as_ref().map(|error| error.message.clone()).unwrap_or_default();
+        [id, model, format!("{:?}", batch.state).to_lowercase(), members, certified, failed, obstacle]
+    };
+    table([">batch", ">model", "state", ">members", ">certified", ">failed", ""], batches.iter().map(row))
 }
 
 pub fn simulations(simulations: &[Simulation]) -> String {

@@ -15,10 +15,10 @@ use std::{
 
 use console::style;
 pub use inspection::inspection;
-pub use lists::{cluster, jobs, models, simulations};
+pub use lists::{batches, cluster, jobs, models, simulations};
 pub use modflow::modflow;
 pub use progress::{Descent, Steps};
-pub use reports::{ahead, estimate, loss, member, status, verdict, verification};
+pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verification};
 use serde::Serialize;
 pub use water::{budget, heads};
 

@@ -149,3 +149,8 @@ pub fn member(name: &str, job: &Job, observed: &[f64]) -> String {
     let values: Vec<_> = observed.iter().map(|value| format!("{value:.6}")).collect();
     if values.is_empty() { line } else { format!("{line}  {}\n", values.join("  ")) }
 }
+
+/// A member of a series that has no job.
+pub fn refused(name: &str, why: Option<&freewheel_api::Error>) -> String {
+    format!("{} {name}: {}\n", style("✗").red().bold(), why.map_or("it has no job", |why| &why.message))
+}

@@ -1,6 +1,7 @@
 //! The files that systems come in. A format is known by its first bytes, never by its name.
 
 mod aquifer;
+mod columns;
 mod links;
 mod market;
 mod npy;
@@ -16,6 +17,7 @@ mod writer;
 use std::io::{self, Read, Write};
 
 use bytes::Bytes;
+pub use columns::Columns;
 pub(crate) use links::{read as read_links, write as write_links};
 pub(crate) use npz::write as write_npz;
 pub(crate) use numbers::Numbers;

@@ -26,7 +26,12 @@ impl VectorWriter {
     ///
     /// It takes the memory pages too, which is most of the cost of writing, so it is best called beside other work.
     pub fn create(path: impl AsRef<Path>, length: u64) -> Result<Self> {
-        let path = path.as_ref();
+        Self::create_array(path.as_ref(), &[length])
+    }
+
+    /// The same for an array of any shape, whose values are numbered with the last index running fastest.
+    pub fn create_array(path: &Path, shape: &[u64]) -> Result<Self> {
+        let length = shape.iter().product::<u64>();
         // Renaming over a device such as /dev/null would replace it.
         let replaceable = path.metadata().map_or(true, |existing| existing.is_file());
         ensure!(replaceable, "{} is not an ordinary file; name one, such as x.npy", path.display());
@@ -34,7 +39,7 @@ impl VectorWriter {
             let mut builder = tempfile::Builder::new();
             let mut file =
                 builder.suffix(".partial").permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))?;
-            let header = super::npy::header("<f8", &[length]);
+            let header = super::npy::header("<f8", shape);
             file.write_all(&header)?;
             let map =
                 storage::map_for_writing(file.as_file(), length.saturating_mul(8).saturating_add(header.len() as u64))?;

@@ -21,6 +21,8 @@ pub struct ArchivedJob {
     /// Those that are kept for its sake alone.
     pub datasets: Vec<DatasetId>,
     pub result: Option<DatasetId>,
+    /// It was submitted under a [rule](crate::JobOptions::keep_last) that lets later results replace it.
+    pub is_expendable: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

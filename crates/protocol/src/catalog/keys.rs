@@ -1,9 +1,13 @@
 //! Where things are in the store. Numbers have a fixed width, so that no key is a prefix of another.
 
-use crate::{DatasetId, JobId, ModelId, SeriesId, WorkerId};
+use crate::{DatasetId, JobId, Membership, ModelId, SeriesId, WorkerId};
 
 pub const CATALOG: &str = "catalog/";
 pub const JOBS: &str = "catalog/job/";
+/// The plan of a batch is large and never changes, so it is kept apart from its record.
+pub const PLANS: &str = "catalog/plan/";
+/// What is kept of a batch's members in place of their jobs. No coordinator reads these.
+pub const EXTRACTS: &str = "catalog/extract/";
 pub const MODELS: &str = "catalog/model/";
 pub const SERIES: &str = "catalog/series/";
 pub const LAYOUTS: &str = "catalog/layout/";
@@ -14,7 +18,7 @@ pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
 pub const LINEAGE: &str = "catalog/lineage";
 
 /// What a new coordinator reads with its claim. It leaves out the two things that are large: manifests and old records.
-pub(crate) const WORKING_SET: [&str; 6] = [JOBS, SERIES, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
+pub(crate) const WORKING_SET: [&str; 7] = [JOBS, SERIES, PLANS, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -39,6 +43,14 @@ pub(crate) fn archive_page(first: JobId) -> String {
 
 pub fn series(id: SeriesId) -> String {
     format!("{SERIES}{:020}", id.0)
+}
+
+pub fn plan(id: SeriesId) -> String {
+    format!("{PLANS}{:020}", id.0)
+}
+
+pub fn extract(Membership { series, index }: Membership) -> String {
+    format!("{EXTRACTS}{:015}{index:05}", series.0)
 }
 
 pub fn model(id: ModelId) -> String {

@@ -31,6 +31,8 @@ pub struct Catalog {
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
     pub series: BTreeMap<SeriesId, Arc<SeriesRecord>>,
+    /// By their keys, and only as they are read. They are written [past the catalog](Member::has_extract).
+    pub extracts: BTreeMap<String, Bytes>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     pub archive: ArchiveIndex,
     pub lineage: Arc<Lineage>,
@@ -44,7 +46,9 @@ impl Catalog {
     /// The part of the catalog that these entries hold. Entries from outside the catalog are passed over.
     pub fn decode(entries: &[Entry]) -> Result<Self, UnreadableEntry> {
         let mut catalog = Self::default();
-        for entry in entries.iter().filter(|entry| entry.key.starts_with(keys::CATALOG)) {
+        let entries = entries.iter().filter(|entry| entry.key.starts_with(keys::CATALOG));
+        let (plans, others): (Vec<_>, Vec<_>) = entries.partition(|entry| entry.key.starts_with(keys::PLANS));
+        for entry in others.into_iter().chain(plans) {
             catalog.include(entry).ok_or_else(|| UnreadableEntry(entry.key.clone()))?;
         }
         Ok(catalog)
@@ -63,6 +67,11 @@ impl Catalog {
                 drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?))
             }
             keys::SERIES => drop(self.series.insert(SeriesId(number), serde_json::from_slice(value).ok()?)),
+            keys::PLANS => {
+                Arc::make_mut(self.series.get_mut(&SeriesId(number))?).spec.plan =
+                    String::from_utf8(value.to_vec()).ok()?
+            }
+            keys::EXTRACTS => drop(self.extracts.insert(key.clone(), value.clone())),
             keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
             _ => return None,
@@ -86,6 +95,10 @@ impl Catalog {
             || self.archive != before.archive
     }
 
+    fn batches_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<SeriesRecord>> {
+        self.series.values().filter(|series| !series.spec.is_chain && !other.series.contains_key(&series.id))
+    }
+
     /// The writes that turn `before` into this.
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
         fn json(record: &impl Serialize) -> Bytes {
@@ -93,7 +106,9 @@ impl Catalog {
         }
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
-        writes.extend(changes(&before.series, &self.series, keys::series, json));
+        writes.extend(changes(&before.series, &self.series, keys::series, |series| json(&series.as_stored())));
+        writes.extend(self.batches_beyond(before).map(|it| (keys::plan(it.id), Some(it.spec.plan.clone().into()))));
+        writes.extend(before.batches_beyond(self).map(|batch| (keys::plan(batch.id), None)));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
         // A job is archived only once its end is committed, so `before` has its last record.
         let archived = self.archive.beyond(&before.archive);

@@ -50,10 +50,12 @@ pub struct Member {
     /// How its job ended, once it has.
     pub outcome: Option<JobState>,
     pub is_deleted: bool,
+    /// Whether the store has an *extract* for it: a short text from the API, such as the heads at a few wells.
+    pub has_extract: bool,
 }
 
 /// A member as it is stored. A series is written whole at every change, so its members do without the names of their fields.
-type Row = (JobId, Option<JobState>, bool);
+type Row = (JobId, Option<JobState>, bool, bool);
 
 /// A job's place in a series.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,7 +67,8 @@ pub struct Membership {
 impl SeriesSpec {
     /// Keeps the record well within what one write to the store may hold.
     pub const MOST_MEMBERS: u32 = 20_000;
-    pub const MOST_PLAN_BYTES: usize = 256 << 10;
+    pub const MOST_PLAN_BYTES: usize = 768 << 10;
+    pub const MOST_EXTRACT_BYTES: usize = 64 << 10;
 
     /// Whether the two ask for the same members, at whatever attempt.
     pub fn is_same_work(&self, other: &Self) -> bool {
@@ -74,6 +77,14 @@ impl SeriesSpec {
 }
 
 impl SeriesRecord {
+    /// Without the plan, if that is [stored apart](super::keys::PLANS).
+    pub(super) fn as_stored(&self) -> Self {
+        let mut stored = self.clone();
+        if !self.spec.is_chain {
+            stored.spec.plan.clear();
+        }
+        stored
+    }
     pub fn member(&self, index: u32) -> Option<Member> {
         *self.members.get(index as usize)?
     }
@@ -96,19 +107,27 @@ impl SeriesRecord {
 }
 
 impl Member {
+    /// One that could not even be made into a job. No job has the number 0.
+    pub const REFUSED: Self =
+        Self { job: JobId(0), outcome: Some(JobState::NotCertified), is_deleted: true, has_extract: true };
+    /// Whether it was certified, and its result or an extract of it is still there.
+    pub fn has_answer(&self) -> bool {
+        self.is_certified() && (!self.is_deleted || self.has_extract)
+    }
+
     pub fn is_certified(&self) -> bool {
         self.outcome == Some(JobState::Converged)
     }
 }
 
 impl From<Row> for Member {
-    fn from((job, outcome, is_deleted): Row) -> Self {
-        Self { job, outcome, is_deleted }
+    fn from((job, outcome, is_deleted, has_extract): Row) -> Self {
+        Self { job, outcome, is_deleted, has_extract }
     }
 }
 
 impl From<Member> for Row {
-    fn from(Member { job, outcome, is_deleted }: Member) -> Self {
-        (job, outcome, is_deleted)
+    fn from(Member { job, outcome, is_deleted, has_extract }: Member) -> Self {
+        (job, outcome, is_deleted, has_extract)
     }
 }

@@ -32,6 +32,9 @@ impl Coordinator {
         self.report(now, id, &snapshot, Some(result));
         let job = self.edit_running_job(now, id);
         (job.certificate, job.result, job.checkpoint) = (Some(certificate), Some(result), None);
+        if job.options.keep_last.is_some() {
+            self.expiring.insert(id);
+        }
         self.end(now, id, JobState::Converged, None);
         Some(())
     }

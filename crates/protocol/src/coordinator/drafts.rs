@@ -155,7 +155,7 @@ impl Coordinator {
         tracing::debug!(target: "timeline", "admitted");
         self.drafts.uploads.remove(&record.key);
         if let Some(member) = record.member {
-            self.note_member(member, Member { job: id, outcome: None, is_deleted: false });
+            self.note_member(member, Member { job: id, outcome: None, is_deleted: false, has_extract: false });
         }
         self.ledger.edit().jobs.insert(id, Arc::new(record));
         Some(())

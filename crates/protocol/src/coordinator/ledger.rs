@@ -41,6 +41,8 @@ pub(super) struct Ledger {
     writing: Option<(TransactionId, Catalog)>,
     /// Changes to `wanted` since the last write began.
     changes: usize,
+    /// Entries for the next write that are not kept in memory.
+    attachments: BTreeMap<String, Option<Bytes>>,
     pub writes_begun: u64,
     pub writes_confirmed: u64,
     numbers: std::ops::Range<u64>,
@@ -70,6 +72,7 @@ impl Ledger {
             wanted,
             writing: None,
             changes: 0,
+            attachments: BTreeMap::new(),
             writes_begun: 0,
             writes_confirmed: 0,
             numbers,
@@ -135,6 +138,12 @@ impl Ledger {
         &mut self.wanted
     }
 
+    /// Sets or deletes an entry with the next write. It may be as large as a few records.
+    pub fn attach(&mut self, key: String, value: Option<Bytes>) {
+        self.changes += 2;
+        self.attachments.insert(key, value);
+    }
+
     pub fn edit_job(&mut self, id: JobId) -> Option<&mut JobRecord> {
         let job = Arc::make_mut(self.edit().jobs.get_mut(&id)?);
         assert!(!job.state.has_ended(), "a job ends once");
@@ -176,6 +185,7 @@ impl Ledger {
             Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
         }
         let mut writes = self.wanted.changes_since(&self.agreed);
+        writes.extend(std::mem::take(&mut self.attachments));
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
         let guard = Some((keys::RESERVATION.into(), self.revision));
         let reads = std::mem::take(&mut self.to_recall).into_iter().map(keys::archived_job).collect();

@@ -8,9 +8,11 @@
 
 mod admission;
 mod archiving;
+mod batches;
 mod calling;
 mod conclusion;
 mod drafts;
+mod expiry;
 mod fit;
 mod jobs;
 mod ledger;
@@ -29,7 +31,10 @@ mod timing;
 mod tracks;
 mod vigil;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use archiving::Archiving;
 use drafts::Drafts;
@@ -67,6 +72,8 @@ pub(crate) struct Coordinator {
     runs: BTreeMap<JobId, Run>,
     tracks: Tracks,
     crowding: Crowding,
+    /// Jobs that have been certified, and whose rule for older results is yet to be applied.
+    expiring: BTreeSet<JobId>,
 }
 
 impl Coordinator {
@@ -89,6 +96,7 @@ impl Coordinator {
             runs: BTreeMap::new(),
             tracks: Tracks::default(),
             crowding: Crowding::default(),
+            expiring: BTreeSet::new(),
         }
     }
 
@@ -115,6 +123,8 @@ impl Coordinator {
             self.tend_runs(now, &sites);
             self.tend_series();
         }
+        self.expire_results();
+        self.forget_empty_batches();
         self.archive_old_jobs(now, &sites);
         self.ledger.write(out);
         self.give_orders(now, &sites, post);

@@ -11,7 +11,7 @@ use super::{
     requests::{Answer, check_name, invalid},
     sites::Sites,
 };
-use crate::{DatasetId, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, Time};
+use crate::{DatasetId, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time};
 
 impl Coordinator {
     pub(super) fn begin_load(
@@ -97,6 +97,12 @@ impl Coordinator {
         let archived = self.ledger.wanted.archive.jobs().map(|job| (job.id, job.model));
         if let Some((job, _)) = self.jobs().map(|job| (job.id, job.model)).chain(archived).find(|it| it.1 == id) {
             return Err(Refusal::Conflict(format!("job {job} uses this model; delete its jobs first")));
+        }
+        let has_answers =
+            |batch: &SeriesRecord| !batch.is_over() || batch.members.iter().flatten().any(|it| it.has_extract);
+        let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && !it.spec.is_chain);
+        if let Some(batch) = batches.find(|batch| has_answers(batch)) {
+            return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
         self.drafts.loads.remove(&id);
         self.drafts.uploads.retain(|_, uploads| uploads.model != id);

@@ -91,6 +91,10 @@ impl Coordinator {
             Request::Watch { job, after_version } => self.watch(*job, *after_version),
             Request::Cancel(job) => self.cancel(*job),
             Request::DeleteJob(job) => self.delete_job(*job),
+            Request::NoteMember { member, attempt, job, extract } => {
+                self.note_extract(*member, *attempt, *job, extract)
+            }
+            Request::DeleteBatch(series) => self.delete_batch(*series),
             Request::BeginSeries(spec) => self.begin_series(spec),
             Request::UpdateSeries { series, attempt, state, note } => {
                 self.update_series(*series, *attempt, *state, note)

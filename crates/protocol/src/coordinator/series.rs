@@ -29,6 +29,13 @@ impl Coordinator {
                 return Err(Refusal::Conflict(format!("{} has just been begun by somebody else", spec.name)));
             }
             Some(former) if !former.is_over() => return Ok(None),
+            // Its extracts are numbered as the new members' would be.
+            Some(former)
+                if !self
+                    .drop_extracts(former.id, |member| !former.spec.is_same_work(spec) || !member.is_certified()) =>
+            {
+                return Ok(None);
+            }
             Some(former) if former.spec.is_same_work(spec) => (former.id, self.worth_keeping(former)),
             _ => (SeriesId(self.ledger.take_number()), Vec::new()),
         };
@@ -43,7 +50,7 @@ impl Coordinator {
     /// The members that a new attempt need not solve again. A chain can go on only from heads that are still there.
     fn worth_keeping(&self, former: &SeriesRecord) -> Vec<Option<Member>> {
         if !former.spec.is_chain {
-            return former.members.iter().map(|member| member.filter(Member::is_certified)).collect();
+            return former.members.iter().map(|member| member.filter(Member::has_answer)).collect();
         }
         let can_go_on = former.certified().last().is_some_and(|last| self.ledger.wanted.jobs.contains_key(&last.job));
         former.certified().filter(|_| can_go_on).map(Some).collect()
@@ -152,7 +159,7 @@ impl Coordinator {
         };
         if let Some((place, member)) = self.ledger.wanted.series.values().find_map(place_in) {
             let outcome = member.outcome.or(self.job(id).map(|job| job.state));
-            self.note_member(place, Member { job: id, outcome, is_deleted: true });
+            self.note_member(place, Member { job: id, outcome, is_deleted: true, ..member });
         }
     }
 
@@ -183,12 +190,12 @@ impl Coordinator {
         Some(())
     }
 
-    fn series(&self, id: SeriesId) -> Result<&SeriesRecord, Refusal> {
+    pub(super) fn series(&self, id: SeriesId) -> Result<&SeriesRecord, Refusal> {
         let series = self.ledger.wanted.series.get(&id).map(|series| &**series);
         series.ok_or_else(|| Refusal::NotFound(format!("there is no series {id}")))
     }
 
-    fn edit_series(&mut self, id: SeriesId) -> &mut SeriesRecord {
+    pub(super) fn edit_series(&mut self, id: SeriesId) -> &mut SeriesRecord {
         Arc::make_mut(self.ledger.edit().series.get_mut(&id).expect("it has been looked up"))
     }
 

@@ -87,6 +87,7 @@ async fn draw_steps(simulation: &Simulation, client: &Client, dice: &mut Dice) -
             method: None,
             audit: dice.chance(0.3),
             priority: Default::default(),
+            keep_last: None,
         };
         let rhs = Source::File(problem.rhs.iter().map(|b| b * season).collect());
         let guess = if index == 0 { Source::Default } else { Source::Predecessor };

@@ -36,6 +36,7 @@ pub(super) async fn step_through(simulation: &Simulation, until: Duration, mut d
             method: None,
             audit: dice.chance(0.5),
             priority: Default::default(),
+            keep_last: None,
         };
         let order = Rc::new(Order { key: format!("step-{step}"), problem, rhs, guess, options, member: None });
 

@@ -101,6 +101,7 @@ pub(super) fn draw_order(
         method: dice.chance(0.4).then_some(method),
         audit: dice.chance(0.5),
         priority: Default::default(),
+        keep_last: None,
     };
     if fleet.is_varied && !is_zero && relative != HOPELESS {
         options.tolerance = draw_tolerance(relative, problem, &guess, dice);

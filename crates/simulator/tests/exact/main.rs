@@ -127,6 +127,7 @@ impl Examiner {
                 method,
                 audit: dice.chance(0.5),
                 priority: Default::default(),
+                keep_last: None,
             };
             tracing::info!("order {number}: {options:?}");
             let order = Order {

@@ -6,7 +6,7 @@ use std::{
 };
 
 use freewheel_api::{Client, Cut, Layered, ReadBy, Source};
-use freewheel_model::{Gallery, Links, System, Vector, Web};
+use freewheel_model::{Columns, Gallery, Links, System, Vector, Web};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
 
 const USUAL_DAMPING: f64 = 0.85;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct InputOptions {
     /// A folder with A.npz and b.npy; a Matrix Market, SciPy or PETSc file; MODEL.zarr; or a name like basin:side=500
     pub input: PathBuf,
@@ -77,6 +77,16 @@ impl InputOptions {
         }
         let input = self.input.clone();
         self.with_cells(blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await?).await
+    }
+
+    /// The system and its right-hand sides, if `--rhs` has several columns with a value for each unknown.
+    pub async fn open_with_columns(&self) -> Result<Option<(Source, Columns)>> {
+        let columns = self.rhs.as_deref().map(Columns::open).transpose()?.flatten();
+        let is_plain = !(self.pagerank || self.fixed_point);
+        let Some(columns) = columns.filter(|_| is_plain) else { return Ok(None) };
+        // If the matrix cannot be opened alone, the usual way will say why.
+        let source = Self { rhs: None, ..self.clone() }.open_matrix().await.ok();
+        Ok(source.filter(|source| source.unknowns() == columns.rows).map(|source| (source, columns)))
     }
 
     async fn with_cells(&self, source: Source) -> Result<Source> {

@@ -59,6 +59,7 @@ fn order(key: &str, problem: &Rc<Problem>) -> Order {
         method: None,
         audit: false,
         priority: Default::default(),
+        keep_last: None,
     };
     Order {
         key: key.into(),

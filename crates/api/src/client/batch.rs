@@ -1,0 +1,98 @@
+//! Starting a batch, and hearing how each of its members has ended.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use futures::future::try_join_all;
+use tokio::time::sleep;
+
+use super::{Afterwards, Call, Client};
+use crate::{
+    Error, Result,
+    json::{Batch, BatchMember, BatchPlan, Extract, Job, SimulationState},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(30);
+const MOST_READ_AT_ONCE: usize = 32;
+
+impl Client {
+    /// Returns once the cluster has undertaken to solve it.
+    pub async fn start_batch(&self, plan: &BatchPlan) -> Result<Batch> {
+        self.ask(Call::post("/v1/batches", plan)).await
+    }
+
+    pub async fn batches(&self) -> Result<Vec<Batch>> {
+        self.ask(Call::get("/v1/batches")).await
+    }
+
+    pub async fn batch(&self, id: u64) -> Result<Batch> {
+        self.ask(Call::get(format!("/v1/batches/{id}"))).await
+    }
+
+    pub async fn batch_plan(&self, id: u64) -> Result<BatchPlan> {
+        self.ask(Call::get(format!("/v1/batches/{id}/plan"))).await
+    }
+
+    pub async fn cancel_batch(&self, id: u64) -> Result<Batch> {
+        self.ask(Call::new(Method::POST, format!("/v1/batches/{id}/cancel"))).await
+    }
+
+    pub async fn delete_batch(&self, id: u64) -> Result<Batch> {
+        let batch = self.batch(id).await?;
+        self.delete(format!("/v1/batches/{id}")).await.map(|()| batch)
+    }
+
+    /// Tells `hear` of every member, in order, as each has ended or is known never to.
+    pub async fn follow_batch<E: From<Error>>(
+        &self,
+        mut batch: Batch,
+        plan: &BatchPlan,
+        afterwards: Afterwards,
+        mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let mut heard = 0;
+        loop {
+            let is_settled = |member: &&Option<BatchMember>| {
+                let is_final = |it: BatchMember| it.outcome.is_some() && (plan.keep_only.is_empty() || it.has_extract);
+                batch.state != SimulationState::Running || member.is_some_and(is_final)
+            };
+            let settled = batch.members[heard..].iter().take_while(is_settled).take(MOST_READ_AT_ONCE);
+            let reads = Vec::from_iter((heard..).zip(settled).map(|(index, &it)| self.extract(batch.id, index, it)));
+            let is_waiting = reads.is_empty();
+            for extract in try_join_all(reads).await? {
+                let (member, later) = (&plan.members[heard], &plan.members[heard + 1..]);
+                hear(&member.name(heard), &extract).await?;
+                if let Some(job) = extract.job.filter(|_| afterwards == Afterwards::Discard) {
+                    self.discard_member(&job, batch.model, later.iter().any(|other| other.has_matrix_of(member)))
+                        .await?;
+                }
+                heard += 1;
+            }
+            if heard == batch.members.len() {
+                return Ok(());
+            } else if is_waiting {
+                sleep(POLL_INTERVAL).await;
+                batch = self.batch(batch.id).await?;
+            }
+        }
+    }
+
+    async fn extract(&self, batch: u64, index: usize, member: Option<BatchMember>) -> Result<Extract> {
+        let lacking = |why: &str| Ok(Extract { refusal: Some(Error::not_found(why)), ..Extract::default() });
+        match member {
+            Some(BatchMember { has_extract: true, .. }) => {
+                self.ask(Call::get(format!("/v1/batches/{batch}/extracts/{index}"))).await
+            }
+            Some(BatchMember { job: Some(job), is_deleted: false, .. }) => {
+                Ok(Extract { job: Some(self.status(job).await?), ..Extract::default() })
+            }
+            Some(_) => lacking("its job has been deleted; run the batch again once it has ended"),
+            None => lacking("the batch was ended before its turn"),
+        }
+    }
+
+    /// Deletes a member's job, and with it any model that was made for it, unless that is needed again.
+    pub(crate) async fn discard_member(&self, job: &Job, original: u64, is_model_needed: bool) -> Result<()> {
+        self.discard(job, job.model != original && !is_model_needed).await
+    }
+}

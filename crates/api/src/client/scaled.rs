@@ -1,0 +1,56 @@
+//! A job with other conductivities. The workers assemble its rows anew from the model's store, so it may be nonlinear.
+
+use freewheel_model::{Layout, Multiplier, Origin};
+use serde_json::json;
+
+use super::{Client, Progress, ReadBy, assembly::origin, edited::derived_name};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{Conductivity, Job, Model, Submission},
+};
+
+impl Client {
+    /// Returns once the job is acknowledged, on a model of its own. The submission has a key.
+    pub(crate) async fn submit_scaled(&self, original: &Model, mut submission: Submission) -> Result<Job> {
+        let layout = self.layout(original.id).await?;
+        let mut multipliers = multipliers(&layout, &std::mem::take(&mut submission.conductivity))?;
+        for (path, hash) in multipliers.iter_mut().flat_map(|multiplier| &mut multiplier.field) {
+            *hash = self.compare_copies(&layout, path).await?.remove("multiplier");
+        }
+        let (name, origin) = (derived_name(original, &json!(multipliers)), origin(&layout)?.clone());
+        let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
+        let layout = Layout { origin: Some(origin), ..(*layout).clone() };
+        let submit = async |model: Model| {
+            self.submit_stored(&Submission { model: model.id.to_string(), ..submission.clone() }).await
+        };
+        match self.model(&name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => {}
+            found => match submit(found?).await {
+                // Making it again restores any blocks that were lost.
+                Ok(job) if !job.missing_blocks.is_empty() => {}
+                Err(Error { kind: ErrorKind::Storage | ErrorKind::NotFound, .. }) => {}
+                outcome => return outcome,
+            },
+        }
+        submit(self.store_layered(&name, layout, ReadBy::Workers, &Progress::default()).await?).await
+    }
+}
+
+/// Checks them against the model.
+pub(crate) fn multipliers(layout: &Layout, conductivity: &[Conductivity]) -> Result<Vec<Multiplier>> {
+    let multiplier = |&Conductivity { row, column, layer, factor, ref field }: &Conductivity| {
+        if layout.origin.as_ref().is_none_or(|origin| origin.step.is_some()) {
+            return Err(Error::invalid(
+                "only a steady model from Zarr has a `conductivity`; for others, use `scale_couplings`",
+            ));
+        }
+        let factor = factor.unwrap_or(1.0);
+        if !(factor > 0.0 && factor.is_finite()) {
+            return Err(Error::invalid(format!("a conductivity's factor must be a positive number, not {factor}")));
+        }
+        let bounds = freewheel_model::Zone { row, column, layer, unknown: None }.within(layout)?;
+        let (_, tile, layers) = bounds.cells.ok_or(Error::invalid("this model is not a grid"))?;
+        Ok(Multiplier { tile, layers, factor, field: field.clone().map(|path| (path, None)) })
+    };
+    conductivity.iter().map(multiplier).collect()
+}

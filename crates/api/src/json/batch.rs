@@ -1,0 +1,145 @@
+//! A batch: many scenarios on one model, which the cluster sees to its end by itself.
+
+use freewheel_model::{Edit, Editor, Layout, Zone};
+use freewheel_protocol::{self as protocol, SeriesRecord, SeriesSpec};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use utoipa::ToSchema;
+
+use super::{Conductivity, Job, JobState, SimulationState, Submission};
+use crate::{Error, Result, client::multipliers};
+
+/// What is asked for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct BatchPlan {
+    /// The model, the tolerances and other options of every member, and the job from whose result they all start.
+    pub each: Submission,
+    /// Each has any of `name`, `edits`, `conductivity`, `night` and `stresses`, as a submission does.
+    #[schema(value_type = Vec<Object>)]
+    pub members: Vec<Scenario>,
+    /// If there are any, only the values in these zones are kept of each result, with its certificate.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub keep_only: Vec<Zone>,
+}
+
+/// One member of a batch, or one time step. Its changes are to the model as it was stored, and not to the member before.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Scenario {
+    /// The default is its position, from 0.
+    pub name: Option<String>,
+    pub edits: Vec<Edit>,
+    pub conductivity: Vec<Conductivity>,
+    pub night: Option<u32>,
+    pub stresses: Option<String>,
+    /// The length of a time step. A member of a batch has none.
+    pub duration: Option<f64>,
+}
+
+/// A batch as it was committed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Batch {
+    pub id: u64,
+    pub model: u64,
+    /// It is `finished` once every member has ended, with a certificate or without.
+    pub state: SimulationState,
+    /// Rises whenever the same plan is posted again and some member has to be solved anew.
+    pub attempt: u32,
+    /// What stands in its way. It is being tried again.
+    pub obstacle: Option<Error>,
+    /// `null` for a member that has yet to be submitted.
+    pub members: Vec<Option<BatchMember>>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BatchMember {
+    /// Absent if it was refused. Its extract then says why.
+    pub job: Option<u64>,
+    /// How it ended, once it has.
+    pub outcome: Option<JobState>,
+    pub is_deleted: bool,
+    pub has_extract: bool,
+}
+
+/// What is known of a member that has ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct Extract {
+    /// Its job's last record, with the certificate of the whole vector.
+    pub job: Option<Job>,
+    /// The values in each zone of `keep_only` in turn. Present if the job was certified, and is not kept.
+    pub values: Option<Vec<f64>>,
+    /// Why it has no job, or no values.
+    pub refusal: Option<Error>,
+}
+
+impl Scenario {
+    pub fn name(&self, index: usize) -> String {
+        self.name.clone().unwrap_or_else(|| index.to_string())
+    }
+
+    pub(crate) fn submission(&self, usual: &Submission) -> Submission {
+        let Self { edits, conductivity, night, stresses, .. } = self.clone();
+        Submission { edits, conductivity, night, stresses, ..usual.clone() }
+    }
+
+    /// Whether the two are solved on the same rows.
+    pub(crate) fn has_matrix_of(&self, other: &Self) -> bool {
+        let [own, theirs] = [self, other].map(|member| member.edits.iter().filter(|edit| edit.changes_matrix()));
+        own.eq(theirs) && self.conductivity == other.conductivity
+    }
+
+    /// A slip in the last member must not show only after hours of work.
+    pub(crate) fn check_all(members: &[Self], layout: &Layout) -> Result<()> {
+        let mut names = std::collections::BTreeSet::new();
+        for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
+            let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
+            if name.is_empty() || name.contains(['/', '\0']) || !names.insert(name.clone()) {
+                return Err(flaw(&"each needs a name of its own that could be a file's"));
+            }
+            Editor::new(layout, &member.edits, None).map_err(|error| flaw(&error))?;
+            multipliers(layout, &member.conductivity).map_err(|error| flaw(&error))?;
+        }
+        Ok(())
+    }
+}
+
+impl BatchPlan {
+    /// So that an extract fits in one entry of the store.
+    const MOST_VALUES_KEPT: usize = SeriesSpec::MOST_EXTRACT_BYTES / 32;
+
+    pub(crate) fn check(&self, layout: &Layout) -> Result<()> {
+        self.each.tolerance().map_err(Error::invalid)?;
+        let zones = self.keep_only.iter().map(|zone| Ok(zone.within(layout)?.unknowns().take(1 << 16).count()));
+        if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
+            Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
+        } else if self.members.iter().any(|member| member.duration.is_some()) {
+            Err(Error::invalid("no member of a batch has a `duration`"))
+        } else if zones.sum::<Result<usize>>()? > Self::MOST_VALUES_KEPT {
+            let most = Self::MOST_VALUES_KEPT;
+            Err(Error::invalid(format!("at most {most} values of each member can be kept; keep the whole results")))
+        } else {
+            Scenario::check_all(&self.members, layout)
+        }
+    }
+}
+
+impl From<&SeriesRecord> for Batch {
+    fn from(series: &SeriesRecord) -> Self {
+        let member = |protocol::Member { job, outcome, is_deleted, has_extract }| BatchMember {
+            job: Some(job.0).filter(|_| job != protocol::Member::REFUSED.job),
+            outcome: outcome.map(Into::into),
+            is_deleted,
+            has_extract,
+        };
+        Self {
+            id: series.id.0,
+            model: series.spec.model.0,
+            state: series.state.into(),
+            attempt: series.spec.attempt,
+            obstacle: series.note.as_ref().and_then(|note| serde_json::from_str(note).ok()),
+            members: series.members.iter().map(|place| place.map(member)).collect(),
+        }
+    }
+}

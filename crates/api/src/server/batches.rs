@@ -1,0 +1,164 @@
+//! Routes that start, report on, cancel and delete batches.
+//!
+//! A batch is a [series](SeriesRecord) whose members stand alone. The [feeder](super::feeder) submits them, and has their
+//! extracts kept.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json,
+    extract::{Path, State},
+};
+use freewheel_model::Hash;
+use freewheel_protocol::{
+    JobId, Member, Membership, Reply, Request, SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys,
+};
+use serde_json::json;
+use utoipa_axum::routes;
+
+use super::{Gateway, Routes, Worker, gateway::ask};
+use crate::{
+    Client, Error, Result,
+    json::{Batch, BatchPlan, Extract, Job, SeriesPlan, Which},
+};
+
+pub(super) fn routes() -> Routes {
+    Routes::new()
+        .routes(routes!(batches, start_batch))
+        .routes(routes!(batch, delete_batch))
+        .routes(routes!(batch_plan))
+        .routes(routes!(extract))
+        .routes(routes!(cancel_batch))
+}
+
+/// Every batch, in order of number.
+#[utoipa::path(get, path = "/v1/batches", tag = "jobs", responses((status = 200, body = Vec<Batch>)))]
+async fn batches(State(gateway): Worker) -> Result<Json<Vec<Batch>>> {
+    let series = gateway.read(keys::SERIES).await?.series;
+    Ok(Json(series.values().filter(|series| !series.spec.is_chain).map(|series| Batch::from(&**series)).collect()))
+}
+
+/// Has the cluster solve a batch. The same plan again is the same batch, and solves only the members that have no answer.
+#[utoipa::path(post, path = "/v1/batches", tag = "jobs", responses((status = 200, body = Batch)))]
+async fn start_batch(State(gateway): Worker, Json(mut plan): Json<BatchPlan>) -> Result<Json<Batch>> {
+    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), gateway.read(keys::SERIES))?;
+    plan.each.model = model.id.to_string();
+    plan.check(&*gateway.layout(model.id).await?)?;
+    let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
+    let name = format!("batch {:.32}", Hash::of(plan.as_bytes()));
+    let old = catalog.series.values().find(|series| series.spec.name == name);
+    let has_all = |old: &SeriesRecord| old.members.iter().all(|member| member.is_some_and(|it| it.has_answer()));
+    if let Some(old) = old.filter(|old| old.state == SeriesState::Running || has_all(old)) {
+        let is_ending =
+            old.vacancies(usize::MAX).count() == 0 && old.members.iter().flatten().all(|it| it.outcome.is_some());
+        return match is_ending && !has_all(old) {
+            true => Err(Error::unavailable(format!("batch {} is just ending, and can then be run again", old.id))),
+            false => Ok(Json(Batch::from(&**old))),
+        };
+    }
+    let attempt = old.map_or(0, |old| old.spec.attempt + 1);
+    let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false };
+    Ok(Json(Batch::from(&*gateway.begin_series(spec).await?)))
+}
+
+/// How far a batch has come, read linearizably.
+#[utoipa::path(get, path = "/v1/batches/{batch}", tag = "jobs", params(("batch" = u64, Path)),
+    responses((status = 200, body = Batch)))]
+async fn batch(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Batch>> {
+    Ok(Json(Batch::from(&*gateway.batch(id, &[keys::series]).await?)))
+}
+
+/// What a batch was asked to do.
+#[utoipa::path(get, path = "/v1/batches/{batch}/plan", tag = "jobs", params(("batch" = u64, Path)),
+    responses((status = 200, body = BatchPlan)))]
+async fn batch_plan(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<BatchPlan>> {
+    match SeriesPlan::of(&*gateway.batch(id, &[keys::series, keys::plan]).await?)? {
+        SeriesPlan::Batch(plan) => Ok(Json(plan)),
+        SeriesPlan::Simulation(_) => Err(no_such_batch(id)),
+    }
+}
+
+/// What is kept of a member in place of its job.
+#[utoipa::path(get, path = "/v1/batches/{batch}/extracts/{member}", tag = "jobs",
+    params(("batch" = u64, Path), ("member" = u32, Path)), responses((status = 200, body = Extract)))]
+async fn extract(State(gateway): Worker, Path((id, index)): Path<(u64, u32)>) -> Result<Json<Extract>> {
+    let key = keys::extract(Membership { series: SeriesId(id), index });
+    let text = gateway.read(key.clone()).await?.extracts.remove(&key);
+    let text = text.ok_or_else(|| Error::not_found(format!("member {index} of batch {id} has no extract")))?;
+    serde_json::from_slice(&text).map(Json).map_err(|why| Error::conflict(format!("{key} cannot be read: {why}")))
+}
+
+/// Ends a batch, and the jobs of its unfinished members. What has been certified stays.
+#[utoipa::path(post, path = "/v1/batches/{batch}/cancel", tag = "jobs", params(("batch" = u64, Path)),
+    responses((status = 200, body = Batch)))]
+async fn cancel_batch(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Batch>> {
+    let batch = gateway.batch(id, &[keys::series]).await?;
+    Ok(Json(Batch::from(&*gateway.update_series(&batch, SeriesState::Cancelled, None).await?)))
+}
+
+/// Deletes a batch that has ended, with its extracts, its jobs and the models that were made for them.
+#[utoipa::path(delete, path = "/v1/batches/{batch}", tag = "jobs", params(("batch" = u64, Path)),
+    responses((status = 200, description = "Deleted")))]
+async fn delete_batch(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Path(id): Path<u64>,
+) -> Result<Json<()>> {
+    let batch = gateway.batch(id, &[keys::series]).await?;
+    let kept = batch.members.iter().flatten().filter(|member| batch.is_over() && !member.is_deleted);
+    for members in Vec::from_iter(kept).chunks(16) {
+        let discard = async |member: &Member| {
+            client.discard_member(&client.status(member.job.0).await?, batch.spec.model.0, false).await
+        };
+        futures::future::try_join_all(Vec::from_iter(members.iter().map(|&member| discard(member)))).await?;
+    }
+    ask!(gateway, Request::DeleteBatch(batch.id), Reply::Done => Json(()))
+}
+
+fn no_such_batch(id: u64) -> Error {
+    Error::not_found(format!("there is no batch {id}"))
+}
+
+impl Gateway {
+    async fn batch(&self, id: u64, keys: &[fn(SeriesId) -> String]) -> Result<Arc<SeriesRecord>> {
+        let mut catalog = self.read_together(keys.iter().map(|key| key(SeriesId(id))).collect()).await?;
+        catalog.series.remove(&SeriesId(id)).filter(|series| !series.spec.is_chain).ok_or_else(|| no_such_batch(id))
+    }
+
+    pub(super) async fn note_refusal(
+        self: Arc<Self>,
+        batch: Arc<SeriesRecord>,
+        index: u32,
+        refusal: Error,
+    ) -> Result<()> {
+        self.note_extract(&batch, index, &Extract { refusal: Some(refusal), ..Extract::default() }).await
+    }
+
+    /// Stores a member's extract, and only then deletes its job.
+    pub(super) async fn keep_extract(
+        self: Arc<Self>,
+        client: Client,
+        batch: Arc<SeriesRecord>,
+        plan: Arc<SeriesPlan>,
+        index: u32,
+        member: Member,
+    ) -> Result<()> {
+        let SeriesPlan::Batch(plan) = &*plan else { return Ok(()) };
+        let job = Job { history: Vec::new(), events: Vec::new(), ..client.status(member.job.0).await? };
+        if !member.has_extract {
+            let read = async { client.reader(job.id, Which::default()).await?.zones(&plan.keep_only).await };
+            let values = if job.certified { Some(read.await?) } else { None };
+            self.note_extract(&batch, index, &Extract { job: Some(job.clone()), values, refusal: None }).await?;
+        }
+        let mut unended =
+            plan.members.iter().zip(&batch.members).filter(|(_, it)| it.is_none_or(|it| it.outcome.is_none()));
+        let is_model_needed = unended.any(|(other, _)| other.has_matrix_of(&plan.members[index as usize]));
+        client.discard_member(&job, batch.spec.model.0, is_model_needed).await
+    }
+
+    async fn note_extract(&self, batch: &SeriesRecord, index: u32, extract: &Extract) -> Result<()> {
+        let (member, attempt) = (Membership { series: batch.id, index }, batch.spec.attempt);
+        let (job, extract) = (extract.job.as_ref().map(|job| JobId(job.id)), json!(extract).to_string());
+        ask!(self, Request::NoteMember { member, attempt, job, extract }, Reply::Done => ())
+    }
+}

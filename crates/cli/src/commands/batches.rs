@@ -1,0 +1,62 @@
+//! Looking after the batches that a cluster is solving, or has solved.
+
+use std::time::Instant;
+
+use freewheel_api::Afterwards;
+
+use super::hearer::Hearer;
+use crate::{
+    connection::Connection,
+    display::{self, Output},
+    exit::{Exit, Result},
+};
+
+/// List batches of scenarios, or follow one to its end
+#[derive(clap::Args)]
+#[command(after_help = "\
+Examples:
+  freewheel batches
+  freewheel batches 412 --table heads.csv    Waits for batch 412, and writes what it has kept
+  freewheel batches 412 --cancel
+
+`freewheel series` starts one.")]
+pub struct Batches {
+    /// The batch's number
+    batch: Option<u64>,
+    /// Write a row for each member, with its outcome and the values that were kept
+    #[arg(long, value_name = "FILE.CSV", requires = "batch")]
+    table: Option<std::path::PathBuf>,
+    /// End it. What has been certified stays, and the same `series` goes on from there
+    #[arg(long, requires = "batch", conflicts_with_all = ["table", "delete"])]
+    cancel: bool,
+    /// Delete it once it has ended, with its jobs and all that it has kept
+    #[arg(long, requires = "batch", conflicts_with = "table")]
+    delete: bool,
+    #[command(flatten)]
+    connection: Connection,
+}
+
+impl Batches {
+    pub async fn run(self, output: Output) -> Result {
+        let client = self.connection.client()?;
+        let batches = match self.batch {
+            None => client.batches().await?,
+            Some(id) if self.cancel => vec![client.cancel_batch(id).await?],
+            Some(id) if self.delete => {
+                output.result(&client.delete_batch(id).await?, || display::done(format!("Deleted batch {id}.")));
+                return Ok(Exit::Done);
+            }
+            Some(id) => {
+                let (batch, plan) = tokio::try_join!(client.batch(id), client.batch_plan(id))?;
+                let mut hearer =
+                    Hearer::new(&client, &plan.keep_only, None, self.table.as_deref(), Instant::now(), output)?;
+                client
+                    .follow_batch(batch, &plan, Afterwards::Keep, async |name, it| hearer.hear(name, it).await)
+                    .await?;
+                return hearer.finish();
+            }
+        };
+        output.result(&batches, || display::batches(&batches));
+        Ok(Exit::Done)
+    }
+}

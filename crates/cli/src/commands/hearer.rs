@@ -1,0 +1,113 @@
+//! Telling of each member of a series as it ends: a line for each, and perhaps its result in a file and its row in a table.
+
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    time::Instant,
+};
+
+use freewheel_api::{
+    Client, Error,
+    json::{Extract, Job, Which},
+};
+use freewheel_model::Zone;
+use serde::Serialize;
+
+use super::options::Keeping;
+use crate::{
+    display::{self, Output},
+    exit::{Context, Exit, Result},
+};
+
+pub struct Hearer<'a> {
+    client: &'a Client,
+    observe: &'a [Zone],
+    keeping: Option<&'a Keeping>,
+    table: Option<(File, Vec<Vec<String>>)>,
+    started: Instant,
+    output: Output,
+    exit: Exit,
+}
+
+#[derive(Serialize)]
+struct Outcome<'a> {
+    name: &'a str,
+    #[serde(flatten)]
+    job: Option<&'a Job>,
+    /// Why it has no job.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refusal: Option<&'a Error>,
+    observed: Vec<f64>,
+    out: Option<PathBuf>,
+    /// Seconds since the command started.
+    wall_s: f64,
+}
+
+const HEADINGS: [&str; 5] = ["name", "job", "certified", "relative_residual", "message"];
+
+impl<'a> Hearer<'a> {
+    /// The table's file is made at once, so that a wrong path costs no work.
+    pub fn new(
+        client: &'a Client,
+        observe: &'a [Zone],
+        keeping: Option<&'a Keeping>,
+        table: Option<&Path>,
+        started: Instant,
+        output: Output,
+    ) -> Result<Self> {
+        let create = |path: &Path| File::create(path).trying_to(format_args!("create {}", path.display()));
+        let table = table.map(create).transpose()?.map(|file| (file, Vec::new()));
+        Ok(Self { client, observe, keeping, table, started, output, exit: Exit::Done })
+    }
+
+    pub async fn hear(&mut self, name: &str, Extract { job, values, refusal }: &Extract) -> Result<()> {
+        let (mut observed, mut out) = (values.clone().unwrap_or_default(), None);
+        let saving = self.keeping.filter(|keeping| keeping.out.is_some());
+        match job.as_ref().filter(|job| job.certified) {
+            None => self.exit = Exit::NotCertified,
+            Some(job) if values.is_none() && (saving.is_some() || !self.observe.is_empty()) => {
+                let reader = self.client.reader(job.id, Which::default()).await?;
+                observed = reader.zones(self.observe).await?;
+                if let Some(keeping) = saving {
+                    out = keeping.save(name, &reader).await?;
+                }
+            }
+            Some(_) => {}
+        }
+        let wall_s = self.started.elapsed().as_secs_f64();
+        let outcome = Outcome { name, job: job.as_ref(), refusal: refusal.as_ref(), observed, out, wall_s };
+        self.output.result(&outcome, || match job {
+            Some(job) => display::member(name, job, &outcome.observed),
+            None => display::refused(name, refusal.as_ref()),
+        });
+        self.table.iter_mut().for_each(|(_, rows)| rows.push(outcome.row()));
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result {
+        let Some((file, rows)) = self.table else { return Ok(self.exit) };
+        let width = rows.iter().map(Vec::len).max().unwrap_or(HEADINGS.len());
+        let values = (0..width - HEADINGS.len()).map(|index| format!("value_{index}"));
+        let headings = Vec::from_iter(HEADINGS.map(String::from).into_iter().chain(values));
+        let mut writer = csv::Writer::from_writer(file);
+        for mut row in [headings].into_iter().chain(rows) {
+            row.resize(width, String::new());
+            writer.write_record(row).trying_to("write the table")?;
+        }
+        writer.flush().trying_to("write the table").map(|()| self.exit)
+    }
+}
+
+impl Outcome<'_> {
+    fn row(&self) -> Vec<String> {
+        let report = self.job.and_then(|job| job.report);
+        let facts = [
+            Some(self.name.into()),
+            self.job.map(|job| job.id.to_string()),
+            Some(self.job.is_some_and(|job| job.certified).to_string()),
+            report.map(|report| format!("{:e}", report.residual.relative_residual)),
+            self.refusal.map(Error::to_string).or(self.job.and_then(|job| job.message.clone())),
+        ];
+        facts.map(Option::unwrap_or_default).into_iter().chain(self.observed.iter().map(f64::to_string)).collect()
+    }
+}

@@ -1,0 +1,44 @@
+//! Deleting the results that later ones have replaced. Only jobs that were submitted with `keep_last` are ever deleted unasked.
+//!
+//! The rule counts results and not days, so a model whose jobs have stopped coming keeps its last heads for good.
+
+use std::cmp::Reverse;
+
+use super::Coordinator;
+use crate::{JobId, JobState};
+
+impl Coordinator {
+    /// Applies the rule of each job that has been certified since it last looked, once that is committed.
+    pub(super) fn expire_results(&mut self) {
+        for id in Vec::from_iter(self.expiring.iter().copied()) {
+            let is_committed = self.ledger.agreed.jobs.get(&id).is_none_or(|job| job.state.has_ended());
+            let mut replaced = self.replaced_by(id).into_iter().filter(|_| is_committed);
+            // A job that cannot be deleted now is left to the next one's rule.
+            if is_committed
+                && replaced.all(|old| {
+                    self.ledger.has_room() && {
+                        _ = self.delete_job(old);
+                        true
+                    }
+                })
+            {
+                self.expiring.remove(&id);
+            }
+        }
+    }
+
+    /// The expendable jobs on this one's model that have ended, and are older than the results that it wants kept.
+    fn replaced_by(&self, id: JobId) -> Vec<JobId> {
+        let catalog = &self.ledger.agreed;
+        let Some((model, Some(kept))) = catalog.jobs.get(&id).map(|job| (job.model, job.options.keep_last)) else {
+            return Vec::new();
+        };
+        let recent = catalog.jobs.values().filter(|job| job.options.keep_last.is_some() && job.state.has_ended());
+        let archived = catalog.archive.jobs().filter(|job| job.is_expendable).map(|job| (job.id, job.model, job.state));
+        let mut jobs = Vec::from_iter(recent.map(|job| (job.id, job.model, job.state)).chain(archived));
+        jobs.retain(|&(other, its_model, _)| its_model == model && other <= id);
+        jobs.sort_by_key(|&(id, ..)| Reverse(id));
+        let oldest_kept = jobs.iter().filter(|(.., state)| *state == JobState::Converged).nth(kept.get() as usize - 1);
+        jobs.iter().map(|job| job.0).filter(|&other| oldest_kept.is_some_and(|oldest| other < oldest.0)).collect()
+    }
+}
