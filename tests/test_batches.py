@@ -1,7 +1,9 @@
 """Batches, which a cluster sees to their end, and the other ways to ask for many answers at once."""
 
 import csv
+import glob
 import json
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -69,6 +71,14 @@ def test_other_conductivities_give_the_very_equations_of_a_store_that_has_them(c
         series.batch(name, {"none": {"conductivity": [{"factor": 0}]}}, observe=[{"unknown": 0}], cluster=connected)
 
 
+def kill(cluster, machines):
+    """A process keeps its ports until its last thread has gone."""
+    threads = [Path(f"/proc/{cluster.pid(machine)}/task") for machine in machines]
+    for machine in machines:
+        cluster.kill(machine)
+    wait_until(lambda: all(len(glob.glob(f"{it}/*")) <= 1 for it in threads), "the processes to end")
+
+
 def test_a_batch_outlives_its_client_its_coordinator_and_every_process(tmp_path):
     (a, b), rows = aquifer(60), range(0, 3600, 60)
     scenarios = [{"edits": [{"unknown": row, "add_diagonal" if row % 180 else "add": 3}]} for row in rows]
@@ -77,7 +87,7 @@ def test_a_batch_outlives_its_client_its_coordinator_and_every_process(tmp_path)
     with LocalCluster(tmp_path / "cluster", "--workers=9") as cluster:
         freewheel.connect(cluster.apis, cluster.authority.parent).load("aquifer", a, b, blocks=6)
         batch, seen = (
-            cluster.run("series", "aquifer", tmp_path / "plan.json", "--detach", "--rtol", 1e-11).json()["id"],
+            cluster.run("series", "aquifer", tmp_path / "plan.json", "--detach", "--rtol", 1e-10).json()["id"],
             {},
         )
 
@@ -89,12 +99,11 @@ def test_a_batch_outlives_its_client_its_coordinator_and_every_process(tmp_path)
             return len(seen) > before
 
         wait_until(has_gone_on, "a first member")
-        cluster.kill(cluster.run("workers").json()["coordinator_machine"])
+        kill(cluster, [cluster.run("workers").json()["coordinator_machine"]])
         cluster.run("cluster", "up").json()
         wait_until(has_gone_on, "another member")
         assert len(seen) < len(rows), "the batch ended before it could be tried"
-        for worker in range(9):
-            cluster.kill(f"worker{worker}")
+        kill(cluster, [f"worker{worker}" for worker in range(9)])
         cluster.run("cluster", "down").json()
         cluster.run("cluster", "up").json()
         assert cluster.run("batches", batch, "--table", tmp_path / "table.csv").status == 0

@@ -75,12 +75,12 @@ fn and_so_do_nights_with_switches() {
     assert_clean(simulate_switches, (0..24).collect(), &having);
 }
 
-/// In the last two, a job that had next to no time beside others was taken for stuck.
+/// In the last three, a job was charged for a pause, one that yielded was taken for stuck, and two paused ones fought for a track.
 #[test]
 fn and_so_do_jobs_side_by_side() {
     let having =
         ["jobs certified beside another", "jobs that gave way to another", "jobs paused", "reports recomputed"];
-    assert_clean(simulate_crowd, (0..30).chain([765, 779]).collect(), &having);
+    assert_clean(simulate_crowd, (0..30).chain([765, 779, 828]).collect(), &having);
 }
 
 #[test]

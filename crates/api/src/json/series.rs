@@ -28,8 +28,10 @@ impl SeriesPlan {
         match self {
             // The one that is being solved, and two more, since making a step may take longer than solving one.
             Self::Simulation(_) => 3,
-            // As many as may run at once on one model, and as many again whose data is being made.
-            Self::Batch(_) => 12,
+            // Each of these has rows of its own on the disks, a dozen times the size of a result.
+            Self::Batch(plan) if plan.members.iter().any(|member| !member.conductivity.is_empty()) => 4,
+            // Six run at once and tend to end together, so as many again must be ready, and more be in the making.
+            Self::Batch(_) => 16,
         }
     }
 

@@ -12,14 +12,14 @@ use freewheel_model::Layout;
 use super::{Coordinator, sites::Sites, tracks::Track};
 use crate::{JobId, JobRecord, JobState, Priority, RunId, SetupId, Time, TrackId, notice::RunOrder};
 
-/// So many jobs on one model fill each other's waits. More would only take memory, and tracks that other models need.
+/// So many jobs on one model, or of one batch, fill each other's waits. More would only take memory, and tracks that other models need.
 const MOST_PER_MODEL: usize = 6;
 /// Units are placed by speed and not by size, so jobs run side by side only if they would fit at this many times theirs.
 const HEADROOM: f64 = 1.25;
 /// A new set-up replaces one that is idle, unless all would fit at this many times their size.
 const AMPLE_ROOM: f64 = 4.0;
 /// How long an idle set-up is kept, unless it is the last that was used.
-const KEEPING: Duration = Duration::from_secs(30);
+const KEEPING: Duration = Duration::from_secs(600);
 /// How long a new coordinator waits to hear whether a run is under way, before it starts one.
 const HEARING: Duration = Duration::from_millis(1500);
 
@@ -97,31 +97,27 @@ impl Coordinator {
         next.map(|job| job.id)
     }
 
+    /// It must not depend on whether the job is running, or two paused jobs would take a track from each other for ever.
     fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
         let catalog = &self.ledger.wanted;
-        let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows.id);
-        let lacks_blocks = || {
-            sites.unreachable(layout).is_some()
-                || !sites
-                    .missing(
-                        layout,
-                        &Vec::from_iter([rows, job.rhs.id].into_iter().chain(job.past().map(|past| past.id))),
-                    )
-                    .is_empty()
-        };
-        let is_paused = job.state == JobState::Paused && (self.runs.contains_key(&job.id) || lacks_blocks());
-        (!is_paused).then_some(job.options.priority)
+        let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows);
+        let guess = job.guess.filter(|_| job.options.tolerance.reduction > 0.0 && job.start.is_none());
+        let needs = Vec::from_iter([rows, job.rhs].into_iter().chain(job.past()).chain(guess).map(|it| it.id));
+        let lacks_blocks = || sites.unreachable(layout).is_some() || !sites.missing(layout, &needs).is_empty();
+        (job.state != JobState::Paused || !lacks_blocks()).then_some(job.options.priority)
     }
 
     fn turn(&self, (id, claim): (JobId, Claim)) -> impl Ord {
         (claim, Reverse(self.runs_beside(id, claim)), Reverse(id))
     }
 
-    /// How many jobs are running on this one's model, with as good a claim.
+    /// How many jobs are running on this one's model or in its series, with as good a claim.
     fn runs_beside(&self, id: JobId, claim: Claim) -> usize {
-        let model = self.job(id).map(|job| job.model);
+        let Some(own) = self.job(id) else { return 0 };
+        let series = |job: &JobRecord| job.member.map(|member| member.series);
+        let is_akin = |job: &JobRecord| job.model == own.model || series(own).is_some() && series(job) == series(own);
         let running = self.runs.keys().filter_map(|&other| self.job(other));
-        let rivals = running.filter(|job| Some(job.model) == model && job.state != JobState::Paused);
+        let rivals = running.filter(|job| is_akin(job) && job.state != JobState::Paused);
         rivals.filter(|job| Some(job.options.priority) >= claim).count()
     }
 
