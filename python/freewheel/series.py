@@ -127,7 +127,7 @@ def steps(
 
 
 def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> list[Any]:
-    """A line of JSON for each member."""
+    """A line of JSON for each member, with its result as `x` if that was fetched."""
     kind = "steps" if "steps" in series else "scenarios"
     if unknown := set(options) - Options.__optional_keys__:
         raise TypeError(f"there is no option {unknown.pop()!r}")
@@ -151,11 +151,11 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> lis
             priority=options.get("priority"),
             hear=count.collector(lines),
         )
-        return lines
+        return [line | {"x": np.load(line["out"]) if line["out"] else None} for line in lines]
 
 
 def _outcome(line: dict[str, Any]) -> Outcome:
     if "refusal" in line:
         raise BadInput(f"member {line['name']!r}: {line['refusal']['message']}")
     job = Job.from_json(line)
-    return Outcome(job.certified(), job, np.array(line["observed"]), np.load(line["out"]) if line["out"] else None)
+    return Outcome(job.certified(), job, np.array(line["observed"]), line["x"])

@@ -226,7 +226,7 @@ pub enum Refusal {
 pub struct ClusterView {
     pub coordinator: WorkerId,
     pub sites: Vec<SiteView>,
-    /// Of each running job, by priority and then the oldest first.
+    /// Of each running job, by priority and then the largest first.
     pub activities: Vec<Activity>,
 }
 

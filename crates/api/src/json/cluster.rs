@@ -13,7 +13,7 @@ pub struct Cluster {
     pub coordinator_machine: Option<String>,
     /// The first of the `estimates`.
     pub estimate: Option<Estimate>,
-    /// Of each running job, by priority and then the oldest first.
+    /// Of each running job, by priority and then the largest first.
     pub estimates: Vec<Estimate>,
     pub sites: Vec<Site>,
     /// Every worker that has not been drained or forgotten, unless its site is in reach and was slow to answer.

@@ -145,7 +145,14 @@ impl Ledger {
     }
 
     pub fn edit_job(&mut self, id: JobId) -> Option<&mut JobRecord> {
-        let job = Arc::make_mut(self.edit().jobs.get_mut(&id)?);
+        // A record is one entry of the next write, however often it is edited.
+        let is_unedited = self
+            .base()
+            .jobs
+            .get(&id)
+            .is_some_and(|old| self.wanted.jobs.get(&id).is_some_and(|new| Arc::ptr_eq(old, new)));
+        self.changes = (self.changes + usize::from(is_unedited)).max(1);
+        let job = Arc::make_mut(self.wanted.jobs.get_mut(&id)?);
         assert!(!job.state.has_ended(), "a job ends once");
         job.version += 1;
         Some(job)
@@ -153,14 +160,20 @@ impl Ledger {
 
     /// Manifests are large, so a write adds those of many small jobs, but of only one large one.
     pub fn has_room_for_manifests(&self) -> bool {
-        let base = self.writing.as_ref().map_or(&self.agreed, |(_, catalog)| catalog);
+        let base = self.base();
         let new = self.wanted.manifests.iter().filter(|(dataset, _)| !base.manifests.contains_key(dataset));
         self.has_room() && new.map(|(_, manifest)| manifest.len()).sum::<usize>() < MOST_HASHES
     }
 
     pub fn pin(&mut self, id: DatasetId, manifest: Manifest) -> Dataset {
-        let manifest = self.edit().manifests.entry(id).or_insert(manifest);
+        self.changes += usize::from(!self.wanted.manifests.contains_key(&id));
+        let manifest = self.wanted.manifests.entry(id).or_insert(manifest);
         Dataset { id, hash: freewheel_model::Hash::of_list(manifest.iter()) }
+    }
+
+    /// What the next write will start from.
+    fn base(&self) -> &Catalog {
+        self.writing.as_ref().map_or(&self.agreed, |(_, catalog)| catalog)
     }
 
     /// Asks for a write even if nothing has changed, whose success proves that this coordinator is still the one.

@@ -100,8 +100,10 @@ impl Coordinator {
                 self.update_series(*series, *attempt, *state, note)
             }
             Request::Cluster => {
-                let activities =
-                    self.running_by_claim(sites).iter().map(|(_, id)| self.runs[id].activity(now)).collect();
+                // The first is the one whose blocks the leads tell of.
+                let mut running = self.running_by_claim(sites);
+                running.sort_by_key(|(claim, id)| std::cmp::Reverse((*claim, self.runs[id].layout.active())));
+                let activities = running.iter().map(|(_, id)| self.runs[id].activity(now)).collect();
                 Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activities })))
             }
             Request::Losses => Ok(Some(Reply::Losses(self.losses(sites)))),
