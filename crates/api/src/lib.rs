@@ -11,8 +11,7 @@ pub mod json;
 mod server;
 
 pub use client::{
-    Access, Afterwards, Client, Cut, Destination, Layered, Progress, ReadBy, Reader, Series, Source, TimeSlot,
-    Vectors,
+    Access, Afterwards, Client, Cut, Destination, Layered, Progress, ReadBy, Reader, Series, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 pub use server::{Server, openapi};

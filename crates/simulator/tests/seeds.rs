@@ -75,12 +75,12 @@ fn and_so_do_nights_with_switches() {
     assert_clean(simulate_switches, (0..24).collect(), &having);
 }
 
-/// In the last three, a job was charged for a pause, one that yielded was taken for stuck, and two paused ones fought for a track.
+/// In the last four, jobs with little time to themselves were taken for stuck, one was charged for a pause, and two paused ones fought for a track.
 #[test]
 fn and_so_do_jobs_side_by_side() {
     let having =
         ["jobs certified beside another", "jobs that gave way to another", "jobs paused", "reports recomputed"];
-    assert_clean(simulate_crowd, (0..30).chain([765, 779, 828]).collect(), &having);
+    assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828]).collect(), &having);
 }
 
 #[test]

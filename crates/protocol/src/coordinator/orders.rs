@@ -53,8 +53,8 @@ impl Coordinator {
 
     fn track_order(&self, latest: RunOrder) -> TrackOrder {
         let run = self.runs.get(&latest.job).filter(|run| run.order == latest);
-        // A paused job goes on iterating where it can, but not at the others' expense.
-        let job = self.job(latest.job).filter(|job| job.state != JobState::Paused);
+        // A job that is paused, or whose end is being committed, goes on iterating, but not at the others' expense.
+        let job = self.job(latest.job).filter(|job| job.state != JobState::Paused && !job.state.has_ended());
         let work = Work {
             run: latest,
             // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.

@@ -52,6 +52,9 @@ impl Host {
         }
         for lowest in [Rank::OutOfCredit, Rank::Stale] {
             for &(clock, track) in &queue {
+                // A job that is finishing sweeps only when no other has anything to do.
+                let is_finishing = lowest != Rank::Stale && self.troupes[&track].is_finishing(now);
+                let lowest = if is_finishing { Rank::Owed } else { lowest };
                 let duty = (!jumpers.contains(&track)).then(|| self.duty(track, now, library, mailboxes, out));
                 if let Some(choice) = duty.flatten().or_else(|| self.step(track, lowest, now, mailboxes)) {
                     self.level = clock;

@@ -12,6 +12,9 @@ use crate::{
     worker::Outputs,
 };
 
+/// A snapshot that takes longer than this is held up, and its job should not stand still for it.
+const LONGEST_FINISH: Duration = Duration::from_secs(2);
+
 pub(super) struct Troupe {
     /// Its run is the sequel of the one that was ordered, while it is `ahead`.
     pub work: Work,
@@ -78,6 +81,16 @@ impl Troupe {
     /// How long it takes to sweep each of its blocks once, when it has the processor to itself.
     pub fn sweep(&self) -> Duration {
         Duration::from_secs_f64(self.residents.values().map(|resident| resident.progress.sweep_s).sum())
+    }
+
+    /// Whether its blocks have lately frozen for a snapshot that should end the job. More sweeps would most likely be wasted.
+    pub fn is_finishing(&self, now: Time) -> bool {
+        let Some(number) = self.work.snapshot.filter(|order| order.is_pressing).map(|order| order.number) else {
+            return false;
+        };
+        let mut blocks = self.residents.values().filter(|resident| resident.id.block().is_some());
+        self.snapshot_heard.is_some_and(|(heard, at)| heard == number && now < at + LONGEST_FINISH)
+            && blocks.all(|block| block.cut.as_ref().is_some_and(|cut| cut.snapshot == number))
     }
 
     pub fn age(&mut self, now: Time) {

@@ -3,11 +3,11 @@
 mod input;
 mod job;
 mod keeping;
-mod zarr_output;
 mod origin;
+mod zarr_output;
 
 pub use input::*;
 pub use job::JobOptions;
 pub use keeping::Keeping;
-pub use zarr_output::ZarrOutput;
 pub use origin::FromJob;
+pub use zarr_output::ZarrOutput;

@@ -2,7 +2,11 @@
 
 use crate::{
     JobId, JobRecord, JobState, Time,
-    coordinator::{Coordinator, sites::Sites, vigil::HoldUp},
+    coordinator::{
+        Coordinator,
+        sites::Sites,
+        vigil::{HoldUp, STUCK},
+    },
     name_blocks,
 };
 
@@ -11,7 +15,10 @@ impl Coordinator {
         if let Some(why) = self.starvation(now, id, sites) {
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
+        let sharers = self.runs.len() as u32;
         let Some(run) = self.runs.get_mut(&id) else { return };
+        // Whatever a job does takes as many times longer as there are jobs to share the workers.
+        run.job.stuck_after = run.job.stuck_after.max(STUCK * sharers);
         let job = &self.ledger.wanted.jobs[&run.order.job];
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
             return self.steer(now, id, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
