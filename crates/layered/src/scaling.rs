@@ -36,7 +36,7 @@ impl<'a> Scaling<'a> {
 
 /// A chunk that is lost reads as NaN, and the conductivity that it would give is refused.
 fn read_field(aquifer: &Aquifer, path: &str, window: &Tile) -> Result<Field<3>> {
-    let (store, grid) = (Store::open(path)?, aquifer.grid());
+    let (store, grid) = (Store::open(path, None)?, aquifer.grid());
     let variable = store.require("multiplier")?;
     variable.check_axes(&["y", "x", "layer"])?;
     for (axis, centres) in [("y", &aquifer.y.centres), ("x", &aquifer.x.centres), ("layer", &aquifer.layers)] {
