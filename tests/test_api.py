@@ -47,11 +47,15 @@ def test_answers_have_the_shapes_that_the_description_gives(cluster, job, tmp_pa
     years = plain(24).assign_coords(time=[1.0]).assign(initial_head=25.0, specific_storage=1e-4)
     assert cluster.run("simulate", write(years, tmp_path / "years.zarr")).status == 0
     assert cluster.ask("GET", "/v1/openapi.json") == DESCRIPTION
+    plan = {"each": {"model": str(job["model"])}, "members": [{"night": 1}], "keep_only": [{"unknown": 0}]}
+    batch = cluster.ask("POST", "/v1/batches", plan)["id"]
+    assert cluster.run("batches", batch).status == 0
     checked = []
     for path, operations in DESCRIPTION["paths"].items():
         model = "years" if path.startswith("/v1/simulations") else str(job["model"])
         url = path.replace("{job}", str(job["id"])).replace("{model}", model)
         url = url.replace("{dataset}", str(job["snapshot"])).replace("{site}", "site1")
+        url = url.replace("{batch}", str(batch)).replace("{member}", "0")
         method = "post" if path.endswith(("verify", "cancel")) else "get"
         content = operations.get(method, {}).get("responses", {}).get("200", {}).get("content", {})
         if "application/json" in content:

@@ -48,7 +48,9 @@ async fn start_batch(State(gateway): Worker, Json(mut plan): Json<BatchPlan>) ->
     let name = format!("batch {:.32}", Hash::of(plan.as_bytes()));
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let has_all = |old: &SeriesRecord| old.members.iter().all(|member| member.is_some_and(|it| it.has_answer()));
-    if let Some(old) = old.filter(|old| old.state == SeriesState::Running || has_all(old)) {
+    // One that was cancelled may have every answer, and yet have extracts to make.
+    let is_done = |old: &SeriesRecord| old.state == SeriesState::Finished && has_all(old);
+    if let Some(old) = old.filter(|old| old.state == SeriesState::Running || is_done(old)) {
         let is_ending =
             old.vacancies(usize::MAX).count() == 0 && old.members.iter().flatten().all(|it| it.outcome.is_some());
         return match is_ending && !has_all(old) {
