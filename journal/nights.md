@@ -23,7 +23,7 @@ The right-hand side is made through the API, and on the first night each worker 
 first night takes 1.5 s more than its solve, where the gallery's nights, which the protocol makes itself, take none.
 
 Most of those trips read things that never change: a layout, a manifest, a model by its number. Those are now asked of the nearest member of etcd, and of a majority only if that
-lacks them. From the request to the run's order, a first night then took 0.8 s and a second 0.65 s (side 400, 9 workers, at a load of 140). Four trips are left, and two more
+lacks them. From the request to the run's order, a first night then took 0.8 s and a second 0.65 s (side 400, 9 workers, at a load of 140). At side 2340 on a quiet machine a first night took 0.8 s too. Four trips are left, and two more
 to open connections. The rest is reading the recharge and storing `b` twice.
 
 ## Wells in a water table

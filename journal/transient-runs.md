@@ -57,7 +57,28 @@ past, and a block that has lost it just starts from the last heads. From the fif
 
 ## Measured
 
-RESULTS
+`bench/months` and `bench/nightly --model province`, with a water table at side 2340 on Riverbend's fleet, **on a quiet machine**, at `d68074f` with a switch for the sequel. Each is one run, and every step was checked against the one before.
+
+| Seed | Twelve steps | Sweeps of a later step | One steady solve | Its sweeps | Ratio |
+| --- | --- | --- | --- | --- | --- |
+| 9411 | 49.3 s | 15 to 19 | 7.8 s | 32 | **6.3** |
+| 9412 | 48.2 s | 15 to 20 | 6.8 s | 33 | **7.1** |
+| 9411, with no sequels | 46.4 s | 15 to 18 | | | 5.9 |
+
+**The mark of 5 is missed.** A later step takes 3.7 s, and is now bound by the processors. Of the 61 processor seconds in one of them, 42 were sweeps, 6 its start, 5 its tally, 4 gauging the flows and 3 the tops.
+A step must gain seven digits where a steady solve gains eight or nine, so it needs half of the sweeps, and the mark allows it 40% of the time. A better start cannot close that gap, as the table above shows.
+A cycle that gains more where storage holds the top layer could, and so could a cheaper start, tally and gauge.
+
+**We have not shown that the sequel pays.** At full size it shortened the time from a call to the next step's first sweep from 1.4 s to about 0.75 s. But the tally then takes the processor from those sweeps, and the whole was no quicker.
+With one block for each worker, where a step waits more and computes less, it was a draw too. These are twelve steps at side 640 on 9 workers, at loads of 50 to 160, so the differences of a second mean nothing:
+
+| Seed | The old stepper | Changes 1 and 2 | And the prediction | And the sequel |
+| --- | --- | --- | --- | --- |
+| 21 | 147 s, with two slow steps | 74 s, with one | 18.9 s | 17.7 s |
+| 22 | 41.9 s | 21.2 s | 18.3 s | 19.7 s, with two misses |
+
+It stays for now, because it is what lets a step be stored while the next is solved, and at full size on separate machines storing has taken seconds. Time it there with and without. If it gains nothing,
+remove the two files called `sequel.rs`.
 
 ## Wrong guesses
 
