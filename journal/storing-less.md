@@ -26,7 +26,7 @@ not shrink by 30% stays plain, since a successor should not have to unpack its r
 
 How coarsely to round follows from the matrix: an error in `xⱼ` reaches the residual through column `j`. Each group of 64 values gets
 the quantum that adds 0.45 of the expected residual, which in squares costs a tenth. No value keeps fewer than 32 bits. It is
-done only for symmetric linear systems in the 2-norm, where that reasoning holds, and is given up after three failed snapshots.
+done only for symmetric systems in the 2-norm, where that reasoning holds, and is given up after three failed snapshots.
 At first the column norms were found at every freeze, which took it from 9 ms a block to 13. They are now kept.
 
 ## Who gets the processor
