@@ -20,7 +20,7 @@ coarse energy was 16,000 times the true one, and a *single link* held 99% of it.
    Now all columns off the corners are solved together with their neighbours, at each of the W-cycle's eight visits to that level.
 3. **Slanting links were shared out too softly.** Giving half of a diagonal to each side of its square can halve the stiffness, and one lens overshot until the province diverged. A quarter of the difference between the two diagonals is now added.
 4. **The kept residual did not see `x` being rounded**, while the flows through the border did. The difference was [water from nowhere](the-floor.md), and the joined residual stayed near 2e-9 of `b`. Each correction is now taken back from `x` after it
-   is added, and the same run ends at 2e-12.
+   is added, and the same run ends at 2e-12. We first did so for the flow to ground too. The rounding of a lake with a conductance of 1e15 then filled the estimate, and its job was taken to have stalled.
 
 Sweeps in step to 1e-9, one run each, at most 50. The variants are in `220a6cb`, "Try cures for thin channels on the grid's frames, with their constants read from the environment".
 

@@ -82,7 +82,10 @@ vectorised! {
                 x[i] = array::from_fn(|layer| old[layer] + f64::from(z[i & mask].0[layer]));
                 // The residual follows what `x` has really gained. The flows through the border are taken from `x`, so any
                 // rounding that the residual missed would be water from nowhere.
-                z[i & mask] = Column::by_layer(|layer| (x[i][layer] - old[layer]) as f32);
+                let gained = Column::by_layer(|layer| (x[i][layer] - old[layer]) as f32);
+                // But a cell's ground takes up its own rounding. Left in the residual, that of a lake which is held fast
+                // would hide how far the other cells have come.
+                r[i] -= smoother.a.ground[i] * (std::mem::replace(&mut z[i & mask], gained) - gained);
             }
             let Some(band) = bands.get(front.wrapping_sub(LAG)) else { continue };
             for i in band.free() {
