@@ -99,7 +99,8 @@ def test_bad_input_stops_a_simulation_at_its_step_and_it_goes_on_once_that_is_me
 
 
 def test_a_simulation_outlives_its_client_a_cancellation_its_coordinator_and_a_worker(tmp_path):
-    province, months = Province(90, seed=4), 12
+    # A smaller one would lie at one site, and the worker that is killed last would hold nothing.
+    province, months = Province(180, seed=4), 12
     write_province(province, store := tmp_path / "year.zarr", months)
     with Lab(Fleet(workers=9, slow_quarter=False), keep=tmp_path / "logs") as lab:
         cluster = Cluster(lab)

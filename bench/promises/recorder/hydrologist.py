@@ -9,6 +9,8 @@ from province import PHYSICS, Province
 from province_store import write
 
 MONTHS = 8
+LEAST_SIDE = 180
+"""A smaller province would lie at one site."""
 RTOL = 1e-8
 
 
@@ -29,7 +31,7 @@ class Hydrologist:
         self._seat, self._leaving, self._random = seat, leaving, random.Random(seed)
         self._heads_are_gone = threading.Event()
         seat.record.listeners.append(lambda line: line["kind"] == "destroyed" and self._heads_are_gone.set())
-        side = self._random.randint(largest_side // 2, largest_side)
+        side = max(LEAST_SIDE, self._random.randint(largest_side // 2, largest_side))
         self._province = {"side": side, "seed": self._random.randrange(10**6), "physics": self._random.choice(PHYSICS)}
         self._store = f"sent/{uuid.uuid4().hex[:8]}.zarr"
         write(Province(**self._province), seat.record.folder / self._store, MONTHS)
