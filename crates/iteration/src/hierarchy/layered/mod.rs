@@ -66,6 +66,8 @@ impl Layered {
         };
         let points = Vec::from_iter(frame.coarse_points().iter().map(point));
         let part = CoarsePart { entries: frame.matrix().entries(points.len()), points };
+        // Single precision has not the range for every choice of units, and the tier above would wait for ever for a sound revision.
+        (sites.is_none() || part.entries.iter().all(|entry| entry.2.is_finite())).then_some(())?;
         let linear = Self { frame, cells, rhs: Vec::new().into() };
         Some((if let Some(sites) = sites { Box::new(Nonlinear::new(linear, sites)) } else { Box::new(linear) }, part))
     }

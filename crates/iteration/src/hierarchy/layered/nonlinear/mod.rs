@@ -54,8 +54,10 @@ impl Nonlinear {
     fn note_links(&mut self) {
         let (matrix, points) = (self.linear.frame.matrix(), self.linear.frame.coarse_points().len());
         let present = Told::new(matrix, points);
-        if self.told.is_outdated_by(&present) {
-            (self.revised, self.told) = (Some(Revised::Links(matrix.entries(points))), present);
+        let entries = self.told.is_outdated_by(&present).then(|| matrix.entries(points));
+        // The tier above would refuse links that have overflowed, and with them every later share.
+        if let Some(entries) = entries.filter(|entries| entries.iter().all(|entry| entry.2.is_finite())) {
+            (self.revised, self.told) = (Some(Revised::Links(entries)), present);
         }
     }
 
