@@ -34,7 +34,7 @@ was made as long as one, both took over 180.
 Revisions remain for links, and are kept from run to run. At 2 billion cells they still kept the tops building for 18 s, since among 8,000 blocks some
 cell is always drying. But set-up has every cell wet, and links that are too stiff only shorten a step. So a block now tells of new links only if the old are too soft
 somewhere, or far too stiff. It also follows its ground whenever it takes its residual afresh, so that none stays nearly stale for good. A warm night at that size had
-swung ever more widely, and that is our guess at the cause.
+stalled, and so had one in 2,000 blocks, three times of three. With these two changes the latter converged three times of three. We do not know which of them did it.
 
 In 2,000 tiny blocks, under upper units that are slow beside them, `table` reached the end of its switching in 57 sweeps with that rule and in 94 without. It needed 119 in all.
 

@@ -45,3 +45,9 @@ Newton's steps also used to go on while they gained a tenth in twenty steps, and
 That is **99.4%, and misses the mark**. Upstream weighting meets it. A miss counts unless the water provably cannot balance, so some may have no solution. We have not found
 why perched water misses so often here: it missed once in seeds 0 to 2,000, before Newton's steps had to gain a half. The code before this page missed eight of these nine too, and certified seed 10075. After that earlier run we also widened the excuse of the floor, to
 an aquifer with next to no flow whose job names an absolute or a very loose tolerance and then certifies it.
+
+## With the nonlinear tiers first
+
+Once grids of one block [began with `nonlinear-tiers`](several-solutions.md), about one aquifer in a hundred ran until its time limit. Those that we looked at never made a sweep, and several were in units of 1e50. That overflows a frame's single precision, and
+the top waited for ever for a sound revision. Such a frame is now refused at set-up. Seeds 20,000 to 22,000 then gave 1,984 certified, 10 with no solution and none false. Five were missed, and one more was stopped at a limit of 30 s, though
+it had ended by itself under one of 60. That is **99.7%, and still misses the mark**: four are under the standard formulation and two are perched. Nothing was aimed at them, so the gain may be chance.

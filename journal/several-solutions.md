@@ -38,6 +38,4 @@ in half of the runs at 1.5 and 4 times the most, and never in one block. Each bl
 A run from a stored vector gives every block the owner's value. So a run that stands still now starts again from its best vector, twice at most, before the job steps down to Newton's steps.
 Of 100 such jobs in 4 and 9 blocks, 20 needed no second start, 58 were cured by one or two, and 20 stepped down. Two were still standing at their limit of 15 s. We believe that blocks with no residual
 sweep so seldom that the rounds, by which a method is judged, hardly pass. The real cure is for the owner of a doubtful cell to tell its neighbours which root it holds, and is not built.
-
-A warm night of the province in 2,000 blocks stood still in the same way, with a few pairs of neighbours busy. We have not shown that it had this cause.
 Upstream weighting has one solution, and none of this.

@@ -94,8 +94,11 @@ def test_no_certificate_of_a_random_badly_scaled_problem_is_false(make):
 
 
 def test_random_aquifers_are_certified_unless_their_water_cannot_balance():
-    """A slice of `bench/aquifers`. Newton's steps alone go round in circles on those from 107 on."""
-    endings = {seed: aquifer_trials.trial(seed).ending for seed in (*range(20), 107, 149, 163, 196, 292)}
+    """A slice of `bench/aquifers`. Newton's steps alone go round in circles on those from 107 to 292.
+
+    The last is in units that overflow single precision.
+    """
+    endings = {seed: aquifer_trials.trial(seed).ending for seed in (*range(20), 107, 149, 163, 196, 292, 20437)}
     good = Ending.CERTIFIED, Ending.AT_THE_FLOOR, Ending.NO_SOLUTION
     assert {seed: ending for seed, ending in endings.items() if ending not in good} == {}
 
