@@ -33,9 +33,7 @@ fn no_sickness_holds_a_job_up_for_long() {
             let second = night(&basin, 2);
             let (struck, _) = futures::join!(time_a_job(simulation, client, &second), strike);
             let (struck, next) = (struck?, time_a_job(simulation, client, &night(&basin, 3)).await?);
-            // So small a job is all crossings of the slow links, and the way round a cut between sites has two of them.
-            let at_best = if sickness == Sickness::SitesCut { 2 * calm } else { calm };
-            assert!(struck.max(next) < at_best + MOST_DELAY, "{sickness:?}: {struck:?} and {next:?}, against {calm:?}");
+            assert!(struck.max(next) < calm + MOST_DELAY, "{sickness:?}: {struck:?} and {next:?}, against {calm:?}");
             Ok(())
         });
     }
