@@ -54,7 +54,7 @@ def test_in_the_wetland_some_ditches_run_and_some_are_dry_and_the_water_table_is
     assert (heads > bottom).all() and np.mean(heads < bottom + thickness) > 0.9
 
 
-@pytest.mark.parametrize("model", ["wetland:side=160", "fishery:side=300,horizon=300"])
+@pytest.mark.parametrize("model", ["wetland:side=480", "fishery:side=300,horizon=300"])
 def test_a_job_survives_a_killed_worker(tmp_path, model):
     with LocalCluster(tmp_path, "--workers", 9) as cluster:
         connected = package.connect(cluster.apis, cluster.authority.parent)

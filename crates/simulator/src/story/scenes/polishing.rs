@@ -1,25 +1,26 @@
 //! Polishing the worst rows at float64's floor is a part of the job's own method, and no way down from it.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_protocol::{JobOptions, JobRecord};
 
 use super::{order, play, problem, see_certified, submit, tells_of};
-use crate::{Breach, Client, Node, Order, Simulation};
+use crate::{Breach, Client, Node, Order, Problem, Simulation};
 
 const POLISHED: &str = "began to polish";
 const TAKEN_UP: &str = "took it up again";
 
-/// Where the floor lies depends on the method's rounding, so each scene is played with both of these bounds on the error.
-const MAX_ERRORS: [f64; 2] = [0.04, 0.004];
+/// How the basin is cut, and the bound on the error. Its tiles reach the limit of float64 by themselves, and so are never
+/// polished. Strips with so much overlap take the algebraic tiers, whose floor is higher.
+type Trial = (Option<u32>, f64);
 
 #[test]
 fn a_job_that_is_polished_keeps_its_method() {
-    let statistics = MAX_ERRORS.map(|max_error| {
+    let statistics = [(None, 0.04), (None, 0.004), (Some(3), 0.004)].map(|trial| {
         play(0..4, &[2, 2], async move |simulation, client, _| {
-            let job = submit_at_the_floor(simulation, client, max_error).await?;
+            let job = submit_at_the_floor(simulation, client, trial).await?;
             see_certified_and_count(simulation, client, job, POLISHED).await
         })
     });
@@ -32,9 +33,9 @@ fn a_job_that_is_polished_keeps_its_method() {
 /// Gauss-Seidel alone would take hours from there.
 #[test]
 fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
-    let statistics = MAX_ERRORS.map(|max_error| {
+    let statistics = [(None, 0.04), (None, 0.004), (Some(2), 0.001)].map(|trial| {
         play(0..4, &[2, 2], async move |simulation, client, _| {
-            let job = submit_at_the_floor(simulation, client, max_error).await?;
+            let job = submit_at_the_floor(simulation, client, trial).await?;
             let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
             while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
                 for node in (0..4).map(Node) {
@@ -54,8 +55,17 @@ fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_met
 }
 
 /// An earlier job has left a witness.
-async fn submit_at_the_floor(simulation: &Simulation, client: &Client, max_error: f64) -> Result<JobRecord, Breach> {
-    let basin = problem(simulation, "basin:side=8,seed=688820,climate=wet", 4);
+async fn submit_at_the_floor(
+    simulation: &Simulation,
+    client: &Client,
+    (overlap, max_error): Trial,
+) -> Result<JobRecord, Breach> {
+    let tiled = problem(simulation, "basin:side=8,seed=688820,climate=wet", 4);
+    let in_strips = |overlap| {
+        let system = tiled.gallery.as_ref().and_then(|gallery| gallery.system(1).ok()).expect("it is of the gallery");
+        Rc::new(Problem::in_strips("strips", &system, 4, overlap, &simulation.world().fleet.shares()))
+    };
+    let basin = overlap.map_or(tiled.clone(), in_strips);
     let bounded = |key, max_error, method| {
         let (order, tolerance) = (order(key, &basin), Tolerance { max_error: Some(max_error), ..Tolerance::default() });
         Order { options: JobOptions { tolerance, method, ..order.options }, ..order }
