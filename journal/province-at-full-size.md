@@ -54,7 +54,17 @@ That answer was not recomputed: the check read strips, a coast's sites are not s
 
 From the last heads it stopped at 1.4e-4, and was still there after 60 s. We suspected one cell that kept switching, but a window of 700 cells round the worst one converged. At an eighth in 2,000 blocks it stalled in four jobs of four,
 at 2e-4 or 4e-6, and so did the third month of a simulation. We then suspected the trust region, and a share that waited for a lost revision. Before our probes for those had run, the ground was
-made to follow every fresh residual, and a run that stands still to start again. The night then converged in three jobs of three, and the probes showed nothing. **We have no small case that shows the stall**, so its cause is inferred, and no test holds the mend.
+made to follow every fresh residual. That night then converged in three jobs of three, twelve months ran through, and the probes showed nothing. We took it for mended.
+
+**It was not.** At full size on a new seed, the first night stood at 6.390e-4 and then 6.389e-4, and the next at 8.085e-4 twice. Each went on at once when it was [started again from its best vector](several-solutions.md),
+a remedy that had been added for overlapping blocks that disagree on a dry cell. So some state outside the vector is stuck. We have no small case that shows it, and the probes have not yet met a stall. They should be run at full size:
+they print whether a block's coarse values were clamped, whether a share waits for a revision, and each unit's residual. The first night was standing by 38 s at the latest, and ended at 64.5.
+
+## 6. The basin has become slower
+
+It took 20.6 and 20.9 s in 56 sweeps, where [the stencils](full-size.md) took 12.5 to 16.0 s in 34 to 40, on another fleet. At an eighth, with three tiers, it took 25 to 33 sweeps.
+The first five digits come in 3 s, and then each takes a second or more. The median block makes 47 sweeps and the busiest 769. The live estimate was 230 times too low at the end, so the first snapshot failed, which cost 2.4 s.
+It was 70 to 280 times too low on the province too, against 2 to 7 at an eighth. That points to an error that the blocks do not see, and so to the fourth tier, but we have not looked further.
 
 ## What is left
 
