@@ -80,7 +80,7 @@ fn and_so_do_nights_with_switches() {
 fn and_so_do_jobs_side_by_side() {
     let having =
         ["jobs certified beside another", "jobs that gave way to another", "jobs paused", "reports recomputed"];
-    assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828]).collect(), &having);
+    assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828, 52705005, 52706004]).collect(), &having);
 }
 
 #[test]

@@ -126,6 +126,10 @@ impl Coordinator {
             Vec::from_iter(self.runs.keys().copied().filter(|&id| self.job(id).is_none_or(|it| it.state.has_ended())));
         ended.iter().for_each(|id| drop(self.runs.remove(id)));
         self.tracks.hear(now, sites);
+        // An earlier coordinator may have put a job's track to another use. The job then queues again, since two jobs on one
+        // track would outrank each other for ever.
+        let is_held_by = |id: JobId, latest: RunOrder| latest.job == id && !latest.is_vacant;
+        self.runs.retain(|&id, run| is_held_by(id, self.tracks[run.order.track].latest));
         self.tend_queue(now, sites);
         let jobs = Vec::from_iter(self.runs.keys().copied());
         for &id in &jobs {
