@@ -33,7 +33,8 @@ def test_every_link_leads_somewhere():
 @pytest.mark.parametrize("folder", ["docs", "journal"])
 def test_the_index_lists_every_page(folder):
     index = ROOT / folder / "README.md"
-    assert not set((ROOT / folder).rglob("*.md")) - {index} - {file for file, _ in links(index)}
+    bugs = set(ROOT.glob("journal/bugs/[A-Z][0-9]*-*.md"))  # found by their IDs
+    assert not set((ROOT / folder).rglob("*.md")) - {index} - bugs - {file for file, _ in links(index)}
 
 
 def test_every_planted_bug_still_has_its_place():
