@@ -2,6 +2,8 @@
 
 use std::{fmt::Display, path::PathBuf};
 
+use freewheel_protocol::UnreadableEntry;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -14,6 +16,14 @@ pub enum Error {
     FolderInUse(PathBuf),
     #[error("{} belongs to a cluster with other credentials; use those, or an empty folder", .0.display())]
     ForeignFolder(PathBuf),
+    #[error("{} has other files in it, and is no worker's data folder; give a worker an empty folder of its own", .0.display())]
+    OccupiedFolder(PathBuf),
+    #[error(
+        "{} holds data of site {home}, but this worker was told that it is at {site}; a site cannot be renamed, so start it \
+         at {home}. To move a machine, drain it there and then empty its folders",
+        folder.display()
+    )]
+    OtherSite { folder: PathBuf, home: String, site: String },
     #[error(
         "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
          check the etcd addresses and the prefix, or start etcd from its own folders, or empty the data folder to start afresh"
@@ -24,6 +34,11 @@ pub enum Error {
          their data; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh"
     )]
     StoreRolledBack,
+    #[error(
+        "etcd's entry {} is not in a format that this build reads; nothing was deleted, so use the build that wrote it",
+        .0.0
+    )]
+    StoreUnreadable(UnreadableEntry),
 }
 
 pub(crate) trait Context<T> {

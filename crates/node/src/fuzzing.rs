@@ -6,10 +6,25 @@ use freewheel_model::Hash;
 use freewheel_protocol::WorkerId;
 use tokio::sync::mpsc;
 
-use crate::{Credentials, etcd, storage::Shelf, transport::Transport};
+use crate::{
+    Credentials, etcd,
+    storage::Shelf,
+    transport::{
+        Transport,
+        wire::{self, Hello, Purpose},
+    },
+};
 
 /// The identity that a hello must carry.
-pub const CLUSTER: Hash = Hash([0; 32]);
+const CLUSTER: Hash = Hash([0; 32]);
+
+/// What a sound peer of this build sends first, which the fuzzer would be slow to find.
+pub fn hello(for_blobs: bool) -> Vec<u8> {
+    let (purpose, mut bytes) = (if for_blobs { Purpose::Blobs } else { Purpose::Frames }, Vec::new());
+    let hello = Hello { cluster: CLUSTER, from: WorkerId(([127, 0, 0, 1], 80).into()), purpose };
+    wire::append_packet(&mut bytes, &hello.packet());
+    bytes
+}
 
 /// Serves a connection on which a certified peer sends these bytes. Returns how many frames and blobs were taken in.
 pub fn connection(bytes: &[u8]) -> usize {
@@ -33,4 +48,15 @@ pub fn etcd_answer(bytes: &[u8]) {
     serde_json::from_slice::<TxnResponse>(bytes).map(|response| response.entries("/").count()).ok();
     serde_json::from_slice::<Status>(bytes).ok();
     serde_json::from_slice::<MemberList>(bytes).ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_fuzzers_hello_is_welcomed() {
+        let an_empty_frame = [0; 4];
+        assert_eq!(connection(&[&hello(false)[..], &an_empty_frame].concat()), 1);
+    }
 }

@@ -7,7 +7,8 @@ mod checkup;
 mod credentials;
 mod error;
 pub mod etcd;
-#[cfg(feature = "fuzzing")]
+mod format;
+#[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
 mod runtime;
 mod storage;

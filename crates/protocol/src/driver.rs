@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId, WorkerId,
+    BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
+    UnreadableEntry, WorkerId,
 };
 
 #[derive(Clone, Debug)]
@@ -126,6 +127,8 @@ pub enum Output {
     Drained,
     /// The store has forgotten something that it confirmed. End the worker, and leave its disk as it is.
     StoreRolledBack,
+    /// Nobody of this build can coordinate. End the worker, so that the operator hears why.
+    StoreUnreadable(UnreadableEntry),
 }
 
 /// An atomic, linearizable step of the store that holds what must be agreed.

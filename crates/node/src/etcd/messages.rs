@@ -34,7 +34,7 @@ impl Compare {
 #[derive(Serialize)]
 pub enum Operation {
     #[serde(rename = "request_range")]
-    Range { key: Base64, range_end: Base64, serializable: bool },
+    Range { key: Base64, range_end: Base64, serializable: bool, limit: u32 },
     #[serde(rename = "request_put")]
     Put { key: Base64, value: Base64 },
     #[serde(rename = "request_delete_range")]
@@ -43,17 +43,17 @@ pub enum Operation {
 
 impl Operation {
     pub fn get(key: &str) -> Self {
-        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false }
+        Self::Range { key: key.into(), range_end: Base64::default(), serializable: false, limit: 0 }
     }
 
     /// A transaction whose reads are all `serializable` is answered without a word to the other members.
     pub fn get_prefix(prefix: &str, serializable: bool) -> Self {
-        // Keys are UTF-8, in which this byte never occurs.
-        Self::Range {
-            key: prefix.into(),
-            range_end: Base64([prefix.as_bytes(), &[0xff]].concat().into()),
-            serializable,
-        }
+        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit: 0 }
+    }
+
+    /// The first `limit` entries with this prefix, beginning at the key `from`.
+    pub fn get_page(prefix: &str, from: &str, limit: u32) -> Self {
+        Self::Range { key: from.into(), range_end: Base64::beyond(prefix), serializable: false, limit }
     }
 
     pub fn put(key: &str, value: Bytes) -> Self {
@@ -139,6 +139,13 @@ fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
 
 #[derive(Default)]
 pub struct Base64(Bytes);
+
+impl Base64 {
+    /// Comes after every key with this prefix. Keys are UTF-8, in which the added byte never occurs.
+    fn beyond(prefix: &str) -> Self {
+        Self([prefix.as_bytes(), &[0xff]].concat().into())
+    }
+}
 
 impl From<&str> for Base64 {
     fn from(text: &str) -> Self {

@@ -5,6 +5,8 @@
 //! never taken for a cluster with nothing in it.
 
 mod gateway;
+mod identity;
+mod joining;
 mod leadership;
 mod member;
 pub(crate) mod messages;
@@ -23,19 +25,18 @@ use std::{
 use freewheel_model::Hash;
 use freewheel_protocol::{Outcome, Transaction, keys};
 use gateway::{Gateway, Repeat};
+use identity::Identity;
+pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
 pub use member::{Member, replace_member};
 use messages::{Compare, Operation, Txn, TxnResponse};
 
-use crate::{Credentials, Error, Result, credentials::random};
-
-const IDENTITY: &str = "identity";
-const JOIN_GAP: Duration = Duration::from_millis(200);
+use crate::{Credentials, Error, Result, format};
 
 /// A linearizable read through one member, on a new connection.
 pub(crate) async fn time_a_read(credentials: Credentials, member: SocketAddr) -> Result<Duration, String> {
     let (gateway, started) = (Gateway::new(&credentials, &[member]), std::time::Instant::now());
-    let txn = Txn { success: vec![Operation::get(IDENTITY)], ..Txn::default() };
+    let txn = Txn { success: vec![Operation::get(identity::KEY)], ..Txn::default() };
     match gateway.call::<TxnResponse>("kv/txn", &txn, Repeat::Harmless).await {
         Ok(_) => Ok(started.elapsed()),
         Err(gateway::Failure::Unsent(_, why) | gateway::Failure::Unknown(_, why)) => Err(why),
@@ -45,54 +46,15 @@ pub(crate) async fn time_a_read(credentials: Credentials, member: SocketAddr) ->
 pub(crate) struct Etcd {
     gateway: Arc<Gateway>,
     prefix: String,
-    identity: Hash,
+    identity: Identity,
     /// The latest that an answer has shown.
     revision: AtomicU64,
     leadership: Leadership,
 }
 
 impl Etcd {
-    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none and none is expected.
-    pub async fn join(
-        credentials: &Credentials,
-        members: &[SocketAddr],
-        prefix: &str,
-        expected: Option<Hash>,
-    ) -> Result<Self> {
-        let gateway = Arc::new(Gateway::new(credentials, members));
-        let prefix = format!("{}/", prefix.trim_end_matches('/'));
-        let key = format!("{prefix}{IDENTITY}");
-        let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
-        if expected.is_none() {
-            txn.compare.push(Compare::written_at(&key, 0));
-            txn.success.insert(0, Operation::put(&key, random().to_string().into()));
-            txn.failure.push(Operation::get(&key));
-        }
-
-        let mut failures = 0_u64;
-        let response: TxnResponse = loop {
-            match gateway.call("kv/txn", &txn, Repeat::Harmless).await {
-                Ok(response) => break response,
-                Err(error) if failures % 50 == 5 => tracing::warn!("waiting for etcd: {error}"),
-                Err(_) => {}
-            }
-            failures += 1;
-            tokio::time::sleep(JOIN_GAP).await;
-        };
-        let revision = response.header.revision.into();
-        let found = response.entries(&prefix).next().and_then(|entry| str::from_utf8(&entry.value).ok()?.parse().ok());
-        let identity = found.filter(|&found| expected.is_none_or(|expected| expected == found));
-        Ok(Self {
-            gateway,
-            prefix,
-            identity: identity.ok_or(Error::StoreReplaced)?,
-            revision,
-            leadership: Leadership::default(),
-        })
-    }
-
     pub fn identity(&self) -> Hash {
-        self.identity
+        self.identity.cluster
     }
 
     /// `None` if the outcome is unknown.
@@ -110,10 +72,15 @@ impl Etcd {
         };
         let (held, revision) = (response.succeeded, response.header.revision);
         let mut entries = response.entries(&self.prefix);
-        let is_ours =
-            |entry: freewheel_protocol::Entry| entry.key == IDENTITY && entry.value == self.identity.to_string();
-        if !held && !entries.next().is_some_and(is_ours) {
-            return Err(Error::StoreReplaced);
+        if !held {
+            let found = entries.next().filter(|entry| entry.key == identity::KEY);
+            let found = found.and_then(|entry| Identity::parse(&entry.value));
+            if let Some(found) = found.filter(|found| found.cluster == self.identity.cluster) {
+                format::check(found.format, "etcd")?;
+            }
+            if found != Some(self.identity) {
+                return Err(Error::StoreReplaced);
+            }
         }
         if revision < known {
             // A member that was paused can do this for a moment. One restored from a backup does it for long.
@@ -135,12 +102,12 @@ impl Etcd {
             Some(value) => Operation::put(&full(key), value),
             None => Operation::delete(&full(key)),
         };
-        let ours = Compare::holds(&full(IDENTITY), self.identity.to_string().into());
+        let ours = Compare::holds(&full(identity::KEY), self.identity.to_string().into());
         let guard = guard.iter().map(|(key, revision)| Compare::written_at(&full(key), *revision));
         Txn {
             compare: [ours].into_iter().chain(guard).collect(),
             success: writes.iter().map(write).chain(reads.iter().map(read)).collect(),
-            failure: [Operation::get_prefix(&full(IDENTITY), *may_lag)]
+            failure: [Operation::get_prefix(&full(identity::KEY), *may_lag)]
                 .into_iter()
                 .chain(otherwise.iter().map(read))
                 .collect(),

@@ -6,7 +6,7 @@ use freewheel_protocol::{Config, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
-    Handle,
+    Handle, belonging,
     compute::ComputeThread,
     driver::{Inbox, launch},
     handle::ProtocolThread,
@@ -101,13 +101,14 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
 }
 
 async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbox)> {
-    let NodeOptions { listen, advertise, folder, credentials, etcd, prefix, .. } = options;
-    let folder = Folder::open(&folder, credentials.authority())?;
+    let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options;
+    let folder = Folder::open(&folder, credentials.authority(), &site)?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
     let socket = transport::bind(listen).trying_to(format_args!("listen on {listen}"))?;
     let id = WorkerId(advertise.unwrap_or(socket.local_addr().trying_to("find the worker's own address")?));
 
     let etcd = Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?;
+    belonging::check(&folder, &site, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);

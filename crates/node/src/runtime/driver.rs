@@ -222,6 +222,7 @@ impl Driver {
             }
             Output::Drained => drop(self.life.send_replace(Life::Drained)),
             Output::StoreRolledBack => self.obey(Command::Fail(Error::StoreRolledBack)),
+            Output::StoreUnreadable(entry) => self.obey(Command::Fail(Error::StoreUnreadable(entry))),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! A running worker: a thread for the protocol and all sockets, a thread for numerics, and a few for the disk while it
 //! is in use.
 
+mod belonging;
 mod cluster;
 mod compute;
 mod driver;

@@ -12,7 +12,7 @@ use std::{
 use freewheel_model::{BlockId, Hash, Packed};
 use freewheel_protocol::{BlobName, DatasetId};
 
-use super::{Folder, parcel, queue::Queue};
+use super::{Folder, folder::BLOBS, parcel, queue::Queue};
 use crate::{Result, error::Context};
 
 pub struct Disk {
@@ -24,9 +24,8 @@ pub struct Disk {
 
 impl Disk {
     pub fn open(folder: Folder) -> Result<Self> {
-        let blobs = folder.path().join("blobs");
-        let created = fs::create_dir_all(&blobs).and_then(|()| File::open(folder.path())?.sync_all());
-        let directory = created.and_then(|()| File::open(&blobs)).trying_to(format_args!("use {}", blobs.display()))?;
+        let blobs = folder.path().join(BLOBS);
+        let directory = File::open(&blobs).trying_to(format_args!("use {}", blobs.display()))?;
         Ok(Self { blobs, directory, folder, queue: Queue::new() })
     }
 
@@ -132,6 +131,18 @@ impl Disk {
 /// Any other error, such as a file that belongs to another user, is no reason to delete anything.
 fn is_damage(error: &io::Error) -> bool {
     error.kind() == ErrorKind::InvalidData || error.raw_os_error() == Some(libc::EIO)
+}
+
+/// The names in a data folder, whatever their files hold.
+pub fn blobs_in(folder: &Path) -> Result<Vec<BlobName>> {
+    let blobs = folder.join(BLOBS);
+    let names = match fs::read_dir(&blobs) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        listing => {
+            listing.and_then(|it| it.filter_map(|entry| entry.map(|it| name_of(&it.path())).transpose()).collect())
+        }
+    };
+    names.trying_to(format_args!("list {}", blobs.display()))
 }
 
 fn name_of(path: &Path) -> Option<BlobName> {

@@ -1,11 +1,13 @@
-//! A worker's data folder: locked, and labelled with the cluster that it belongs to.
+//! A worker's data folder: private, locked, and labelled with the cluster and the site that it belongs to.
 //!
 //! A worker deletes the blobs that the catalog does not name. So it must never obey the wrong catalog, an empty one or
-//! an old one. The label tells the first two, and the [`Lineage`] the last.
+//! an old one. The label tells the first two, and the [`Lineage`] the last. Nor may it take its blobs to another site,
+//! whose lead would not look after them.
 
 use std::{
-    fs::{self, File, TryLockError},
+    fs::{self, File, Permissions, TryLockError},
     io::{self, Write},
+    os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -13,28 +15,24 @@ use freewheel_model::Hash;
 use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Result, error::Context};
+use super::{blobs_in, label::Label};
+use crate::{
+    Error, Result,
+    error::Context,
+    format::{self, FORMAT},
+};
 
-const FORMAT: u32 = 2;
+pub const BLOBS: &str = "blobs";
+const LOCK: &str = "lock";
 const LABEL: &str = "cluster.json";
 const LINEAGE: &str = "lineage.json";
 
 pub struct Folder {
     path: PathBuf,
     authority: Hash,
-    store: Option<Hash>,
+    site: String,
+    label: Option<Label>,
     _lock: File,
-}
-
-#[derive(PartialEq, Serialize, Deserialize)]
-struct Label {
-    format: u32,
-    /// The hash of the certificate of the cluster's authority.
-    authority: Hash,
-    /// The identity that the cluster's first worker wrote in etcd.
-    store: Hash,
-    /// The hash of the three above. Without it a flipped bit would read as another cluster's label.
-    seal: Hash,
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -44,18 +42,30 @@ struct SealedLineage {
 }
 
 impl Folder {
-    pub fn open(path: &Path, authority: Hash) -> Result<Self> {
+    /// A folder that is refused is left as it was.
+    pub fn open(path: &Path, authority: Hash, site: &str) -> Result<Self> {
         let opening = format!("use {} as a data folder", path.display());
-        let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join("lock"))).trying_to(&opening)?;
+        fs::create_dir_all(path).trying_to(&opening)?;
+        if read_label(path, authority, site)?.is_none() && !is_a_workers(path).trying_to(&opening)? {
+            return Err(Error::OccupiedFolder(path.into()));
+        }
+        // Whoever can enter it can read every model and result, and hold the lock. It may be another user's to change.
+        if let Err(error) = fs::set_permissions(path, Permissions::from_mode(0o700)) {
+            tracing::warn!("cannot make {} private: {error}; give it to the worker's user", path.display());
+        }
+        let lock = File::options().write(true).create(true).truncate(false).mode(0o600).open(path.join(LOCK));
+        let lock = lock.trying_to(&opening)?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => return Err(Error::FolderInUse(path.into())),
             locked => locked.trying_to(&opening)?,
         }
-        let label = Label::read(&path.join(LABEL))?;
-        if label.as_ref().is_some_and(|label| label.authority != authority) {
-            return Err(Error::ForeignFolder(path.into()));
+        // By these two it is known again, whatever else a crash or a bad disk leaves of it.
+        fs::create_dir_all(path.join(BLOBS)).and_then(|()| File::open(path)?.sync_all()).trying_to(&opening)?;
+        let label = read_label(path, authority, site)?;
+        if label.is_none() && path.join(LABEL).exists() {
+            tracing::warn!("{} is damaged, and will be written anew", path.join(LABEL).display());
         }
-        Ok(Self { path: path.into(), authority, store: label.map(|label| label.store), _lock: lock })
+        Ok(Self { path: path.into(), authority, site: site.into(), label, _lock: lock })
     }
 
     pub fn path(&self) -> &Path {
@@ -64,16 +74,25 @@ impl Folder {
 
     /// `None` if the folder is new.
     pub fn store_identity(&self) -> Option<Hash> {
-        self.store
+        self.label.as_ref().map(|label| label.store)
     }
 
-    /// Labels a new folder as belonging with this store.
+    /// Whether its label is in this build's format, and names this worker's site.
+    pub fn has_current_label(&self) -> bool {
+        self.label.as_ref().is_some_and(|label| *label == self.label_for(label.store))
+    }
+
+    /// Labels the folder as belonging with this store.
     pub fn adopt(self, store: Hash) -> Result<Self> {
-        if self.store.is_none() {
-            let label = Label::sealed(FORMAT, self.authority, store);
-            label.write(&self.path).trying_to(format_args!("write to {}", self.path.display()))?;
+        let label = self.label_for(store);
+        if !self.has_current_label() {
+            write_label(&self.path, &label).trying_to(format_args!("write to {}", self.path.display()))?;
         }
-        Ok(Self { store: Some(store), ..self })
+        Ok(Self { label: Some(label), ..self })
+    }
+
+    fn label_for(&self, store: Hash) -> Label {
+        Label::new(FORMAT, self.authority, store, Some(&self.site))
     }
 
     /// The last that was remembered. Like a label, one that is damaged counts as none.
@@ -95,37 +114,43 @@ impl SealedLineage {
     }
 }
 
-impl Label {
-    fn sealed(format: u32, authority: Hash, store: Hash) -> Self {
-        Self { format, authority, store, seal: Hash::of_list([&Hash::of(&format.to_le_bytes()), &authority, &store]) }
+/// Whether a folder without a label is empty, or has been a worker's. Any other has files that are not ours to replace.
+fn is_a_workers(folder: &Path) -> io::Result<bool> {
+    if folder.join(BLOBS).is_dir() && folder.join(LOCK).is_file() {
+        return Ok(true);
     }
-
-    /// A damaged label counts as none: a worker must be able to return from a corrupt disk unaided.
-    fn read(path: &Path) -> Result<Option<Self>> {
-        let Some(text) = read(path)? else { return Ok(None) };
-        let label = serde_json::from_slice::<Self>(&text).ok();
-        match label.filter(|label| *label == Self::sealed(label.format, label.authority, label.store)) {
-            Some(Self { format, .. }) if format != FORMAT => Err(Error::Invalid(format!(
-                "{} has format {format}, but this build reads {FORMAT}; use the build that wrote it",
-                path.display()
-            ))),
-            Some(label) => Ok(Some(label)),
-            None => {
-                tracing::warn!("{} is damaged, and will be written anew", path.display());
-                Ok(None)
-            }
+    for entry in fs::read_dir(folder)? {
+        if ![BLOBS, LOCK, "lost+found"].iter().any(|&ours| entry.as_ref().is_ok_and(|it| it.file_name() == ours)) {
+            return entry.map(|_| false);
         }
     }
+    Ok(true)
+}
 
-    fn write(&self, folder: &Path) -> io::Result<()> {
-        replace(&folder.join(LABEL), self)?;
-        // The folder may be new, and its parents too, and then their own names are not yet durable.
-        let folder = folder.canonicalize()?;
-        for parent in folder.ancestors().skip(1) {
-            File::open(parent).and_then(|parent| parent.sync_all()).ok();
-        }
-        File::open(folder)?.sync_all()
+/// A label that this worker may not serve is an error. A damaged one counts as none: a worker must be able to return
+/// from a corrupt disk unaided.
+fn read_label(folder: &Path, authority: Hash, site: &str) -> Result<Option<Label>> {
+    let path = folder.join(LABEL);
+    let Some(label) = read(&path)?.and_then(|text| Label::parse(&text)) else { return Ok(None) };
+    format::check(label.format, path.display())?;
+    if label.authority != authority {
+        return Err(Error::ForeignFolder(folder.into()));
     }
+    match label.site.clone() {
+        Some(home) if home != site && !blobs_in(folder)?.is_empty() => {
+            Err(Error::OtherSite { folder: folder.into(), home, site: site.into() })
+        }
+        _ => Ok(Some(label)),
+    }
+}
+
+fn write_label(folder: &Path, label: &Label) -> io::Result<()> {
+    replace(&folder.join(LABEL), label)?;
+    // The folder may be new, and its parents too, and then their own names are not yet durable.
+    for parent in folder.canonicalize()?.ancestors().skip(1) {
+        File::open(parent).and_then(|parent| parent.sync_all()).ok();
+    }
+    Ok(())
 }
 
 fn read(path: &Path) -> Result<Option<Vec<u8>>> {
@@ -135,13 +160,14 @@ fn read(path: &Path) -> Result<Option<Vec<u8>>> {
     }
 }
 
-/// A crash leaves the old file or the new one.
+/// A crash leaves the old file or the new one, and the new one once this has returned.
 fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
     let draft = path.with_extension("part");
     let mut file = File::create(&draft)?;
     writeln!(file, "{}", serde_json::to_string_pretty(contents)?)?;
     file.sync_all()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    File::open(path.parent().expect("it is in a folder"))?.sync_all()
 }
 
 #[cfg(test)]
@@ -149,10 +175,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn the_label_that_9350df9_wrote_is_read_and_brought_up_to_date() {
+        let [authority, store] = [
+            "3dd5b305dbf07cff039d51155cf1ab5c18703047da3c8defb730f1c86e21d306",
+            "d7fdedff6f912595a1013684eb5492b0498fd3d9d89aa9fd148d4aa95dfebd06",
+        ];
+        let seal = "343fdfd38dbe3c84e7bcc0b461f3ccd9c794afea6fa0efee089b9a4182db34e7";
+        let (path, label) = (
+            tempfile::tempdir().unwrap(),
+            serde_json::json!({ "format": 2, "authority": authority, "store": store, "seal": seal }),
+        );
+        replace(&path.path().join(LABEL), &label).unwrap();
+
+        let (authority, store) = (authority.parse().unwrap(), store.parse().unwrap());
+        let folder = Folder::open(path.path(), authority, "north").unwrap();
+        assert!(folder.store_identity() == Some(store) && !folder.has_current_label());
+        folder.adopt(store).unwrap();
+        let written = read_label(path.path(), authority, "north").unwrap().unwrap();
+        assert_eq!((written.format, written.site.as_deref()), (FORMAT, Some("north")));
+    }
+
+    #[test]
     fn a_folder_of_another_format_is_refused_with_both_versions() {
         let (folder, authority) = (tempfile::tempdir().unwrap(), Hash([1; 32]));
-        Label::sealed(FORMAT + 1, authority, Hash([2; 32])).write(folder.path()).unwrap();
-        let refusal = Folder::open(folder.path(), authority).err().unwrap().to_string();
+        write_label(folder.path(), &Label::new(FORMAT + 1, authority, Hash([2; 32]), None)).unwrap();
+        let refusal = Folder::open(folder.path(), authority, "north").err().unwrap().to_string();
         assert!(refusal.contains(&format!("has format {}, but this build reads {FORMAT}", FORMAT + 1)), "{refusal}");
     }
 }

@@ -7,6 +7,7 @@ mod contents;
 mod direct;
 mod disk;
 mod folder;
+mod label;
 mod parcel;
 mod queue;
 #[cfg(test)]
@@ -21,6 +22,7 @@ use std::{
 use bytes::Bytes;
 use contents::Contents;
 use disk::Disk;
+pub use disk::blobs_in;
 pub use folder::Folder;
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;

@@ -14,11 +14,12 @@ use super::*;
 use crate::Error;
 
 const AUTHORITY: Hash = Hash([1; 32]);
+const SITE: &str = "north";
 const STORE: Hash = Hash([2; 32]);
 
 fn open(path: &Path) -> (Arc<Shelf>, UnboundedReceiver<Input>) {
     let (worker, news) = unbounded_channel();
-    let folder = Folder::open(path, AUTHORITY).unwrap().adopt(STORE).unwrap();
+    let folder = Folder::open(path, AUTHORITY, SITE).unwrap().adopt(STORE).unwrap();
     (Arc::new(Shelf::on_disk(folder, worker).unwrap()), news)
 }
 
@@ -173,15 +174,27 @@ fn any_flipped_bit_or_cut_in_a_parcel_is_noticed_and_gives_no_wrong_blob() {
 fn a_folder_serves_one_worker_of_one_cluster() {
     let folder = tempdir().unwrap();
     let first = open(folder.path());
-    assert!(matches!(Folder::open(folder.path(), AUTHORITY), Err(Error::FolderInUse(_))));
+    assert!(matches!(Folder::open(folder.path(), AUTHORITY, SITE), Err(Error::FolderInUse(_))));
     drop(first);
     // A process that another test is starting holds a copy of every descriptor for a moment, and so the lock too.
     let reopen = |authority| {
-        let attempts = std::iter::repeat_with(|| Folder::open(folder.path(), authority));
+        let attempts = std::iter::repeat_with(|| Folder::open(folder.path(), authority, SITE));
         attempts.take(100_000).find(|opened| !matches!(opened, Err(Error::FolderInUse(_)))).unwrap()
     };
     assert!(matches!(reopen(Hash([9; 32])), Err(Error::ForeignFolder(_))));
     assert_eq!(reopen(AUTHORITY).unwrap().store_identity(), Some(STORE));
+}
+
+#[test]
+fn a_folder_is_closed_to_other_users_even_if_it_was_open() {
+    use std::os::unix::fs::PermissionsExt;
+    let parent = tempdir().unwrap();
+    let (new, old) = (parent.path().join("new"), parent.path().join("old"));
+    fs::create_dir(&old).and_then(|()| fs::set_permissions(&old, fs::Permissions::from_mode(0o755))).unwrap();
+    for folder in [new, old] {
+        open(&folder);
+        assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+    }
 }
 
 #[test]
@@ -192,8 +205,9 @@ fn a_damaged_label_does_not_keep_a_worker_out() {
     for place in 0..label.len() {
         let (folder, mut damaged) = (tempdir().unwrap(), label.clone());
         damaged[place] ^= 2;
+        fs::create_dir(folder.path().join("blobs")).and_then(|()| fs::write(folder.path().join("lock"), "")).unwrap();
         std::fs::write(folder.path().join("cluster.json"), damaged).unwrap();
-        assert_eq!(Folder::open(folder.path(), AUTHORITY).unwrap().store_identity(), None);
+        assert_eq!(Folder::open(folder.path(), AUTHORITY, SITE).unwrap().store_identity(), None);
     }
 }
 

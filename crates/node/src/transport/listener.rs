@@ -76,7 +76,7 @@ impl Transport {
         }
     }
 
-    #[cfg(feature = "fuzzing")]
+    #[cfg(any(test, feature = "fuzzing"))]
     pub async fn serve_unencrypted(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         self.serve(&Hello::answer(&mut stream, self.cluster).await?, stream).await
     }

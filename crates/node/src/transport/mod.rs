@@ -12,7 +12,7 @@ mod socket;
 #[cfg(test)]
 mod tests;
 mod turns;
-mod wire;
+pub mod wire;
 
 use std::{
     collections::HashMap,

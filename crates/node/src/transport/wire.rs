@@ -12,7 +12,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: &[u8; 9] = b"FREEWHEEL";
 /// Covers the frames' contents as well. Raise it with any change to a message.
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 const MAX_MESSAGE_BYTES: usize = 1024;
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -30,8 +30,11 @@ pub enum Purpose {
 
 impl Hello {
     pub async fn write(&self, stream: &mut (impl AsyncWrite + Unpin)) -> io::Result<()> {
-        let packet = [MAGIC, &VERSION.to_le_bytes()[..], &encode(self)].concat();
-        write_packet(stream, &packet).await
+        write_packet(stream, &self.packet()).await
+    }
+
+    pub fn packet(&self) -> Vec<u8> {
+        [MAGIC, &VERSION.to_le_bytes()[..], &encode(self)].concat()
     }
 
     /// Reads a hello, and welcomes or refuses it.

@@ -17,6 +17,9 @@ pub const ARCHIVED_JOBS: &str = "catalog/archive/job/";
 pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
 pub const LINEAGE: &str = "catalog/lineage";
 
+/// The entries that can each be decoded alone. The rest are text.
+pub const RECORDS: [&str; 8] = [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS];
+
 /// What a new coordinator reads with its claim. It leaves out the two things that are large: manifests and old records.
 pub(crate) const WORKING_SET: [&str; 7] = [JOBS, SERIES, PLANS, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
 

@@ -7,6 +7,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Catalog, DatasetId, Outcome, coordinator::reserved_by};
+
 /// A lineage travels in every briefing, so only the latest reigns are named.
 const MOST_REIGNS: usize = 32;
 
@@ -31,6 +33,15 @@ impl Lineage {
         let Some(last) = earlier.reigns.last() else { return true };
         let is_forgotten = self.reigns.first().is_some_and(|first| last.to <= first.from);
         is_forgotten || self.reigns.iter().any(|reign| reign.token == last.token && reign.to >= last.to)
+    }
+
+    /// Whether a disk with this lineage knows of something that a store does not, whose own lineage has just been read.
+    pub fn is_ahead_of(&self, store: &Outcome, newest_on_disk: Option<DatasetId>) -> bool {
+        if self.reigns.is_empty() {
+            // It may have been lost. Numbers that the store has yet to give out still tell.
+            return newest_on_disk.is_some_and(|dataset| dataset.0 >= reserved_by(store.revision).end);
+        }
+        Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self))
     }
 
     pub(crate) fn add_confirmation(&mut self, token: u64) {

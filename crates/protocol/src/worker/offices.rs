@@ -180,7 +180,7 @@ impl Running {
                     tracing::info!(%term, "coordinating");
                     self.coordinator = Some(Coordinator::new(now, &self.config, term, catalog));
                 }
-                Some((_, Err(error))) => tracing::error!("cannot coordinate: {error}"),
+                Some((_, Err(entry))) => self.out.push(Output::StoreUnreadable(entry)),
                 None => {}
             }
         } else if self.coordinator.take_if(|coordinator| !coordinator.survives(id, held)).is_some() {

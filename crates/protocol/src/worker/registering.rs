@@ -2,8 +2,8 @@
 
 use super::{Outputs, beat::IDLE_BEAT};
 use crate::{
-    Catalog, Config, Lineage, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction,
-    TransactionId, coordinator::reserved_by, host::Host, keys,
+    Config, Outcome, Output, Refusal, Registration, Request, RequestId, Time, Transaction, TransactionId, host::Host,
+    keys,
 };
 
 pub(super) struct Registering {
@@ -28,11 +28,7 @@ impl Registering {
 
     /// Whether its disk knows of something that the store does not.
     pub fn is_ahead_of(&self, store: &Outcome) -> bool {
-        if **self.host.lineage() == Lineage::default() {
-            // It may have been lost. Numbers that the store has yet to give out still tell.
-            return self.host.newest_dataset().is_some_and(|dataset| dataset.0 >= reserved_by(store.revision).end);
-        }
-        Catalog::decode(&store.entries).is_ok_and(|catalog| !catalog.lineage.includes(self.host.lineage()))
+        self.host.lineage().is_ahead_of(store, self.host.newest_dataset())
     }
 
     pub fn poll(&mut self, now: Time) -> Vec<Output> {

@@ -257,6 +257,7 @@ impl World {
                 self.story_can_go_on = true; // its callers are disconnected
                 self.sightings.push(Sighting::Drained { node, asked_at });
             }
+            Output::StoreUnreadable(entry) => panic!("{entry}"),
             Output::StoreRolledBack => {
                 tracing::info!("stopped, since the store was rolled back");
                 self.crash(node, Death::Killed);

@@ -1,0 +1,39 @@
+//! Which cluster a store belongs to, and in which [format](crate::format) it is written.
+//!
+//! The two are one entry, which every transaction compares. So a worker of an earlier build can make no write once the
+//! format has been raised, even if it is running then, or knows nothing of formats.
+
+use std::fmt;
+
+use freewheel_model::Hash;
+
+use crate::format::OLDEST_FORMAT;
+
+pub const KEY: &str = "identity";
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Identity {
+    /// A random number that the cluster's first worker drew.
+    pub cluster: Hash,
+    pub format: u32,
+}
+
+impl Identity {
+    pub fn parse(value: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(value).ok()?;
+        let (cluster, format) = match text.split_once(" format ") {
+            Some((cluster, format)) => (cluster, format.parse().ok()?),
+            None => (text, OLDEST_FORMAT),
+        };
+        Some(Self { cluster: cluster.parse().ok()?, format })
+    }
+}
+
+impl fmt::Display for Identity {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match *self {
+            Self { cluster, format: OLDEST_FORMAT } => write!(f, "{cluster}"),
+            Self { cluster, format } => write!(f, "{cluster} format {format}"),
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! A worker's first dealings with etcd: whether it is the right one, and whether this build can read it.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use freewheel_model::Hash;
+use freewheel_protocol::{Catalog, Entry, keys};
+
+use super::{
+    Etcd,
+    gateway::{Gateway, Repeat},
+    identity::{self, Identity},
+    leadership::Leadership,
+    messages::{Compare, Operation, Txn, TxnResponse},
+};
+use crate::{
+    Credentials, Error, Result,
+    credentials::random,
+    format::{self, FORMAT},
+};
+
+pub const JOIN_GAP: Duration = Duration::from_millis(200);
+/// A layout may have megabytes, so an answer holds only this many records.
+const PAGE: u32 = 32;
+
+impl Etcd {
+    /// Waits until etcd answers. It must have the `expected` identity, or is given one if it has none and none is expected.
+    pub async fn join(
+        credentials: &Credentials,
+        members: &[SocketAddr],
+        prefix: &str,
+        expected: Option<Hash>,
+    ) -> Result<Self> {
+        let gateway = Arc::new(Gateway::new(credentials, members));
+        let prefix = format!("{}/", prefix.trim_end_matches('/'));
+        let key = format!("{prefix}{}", identity::KEY);
+        let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
+        if expected.is_none() {
+            txn = swap(&key, Compare::written_at(&key, 0), random());
+        }
+        let (mut identity, mut revision) = identity_after(&gateway, &prefix, &txn, expected).await?;
+        if identity.format < FORMAT {
+            check_records(&gateway, &prefix).await?;
+            let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity.cluster);
+            (identity, revision) = identity_after(&gateway, &prefix, &raise, Some(identity.cluster)).await?;
+        }
+        Ok(Self { gateway, prefix, identity, revision: revision.into(), leadership: Leadership::default() })
+    }
+}
+
+/// Gives the store this build's format if `condition` holds, and reads its identity either way.
+fn swap(key: &str, condition: Compare, cluster: Hash) -> Txn {
+    let put = Operation::put(key, Identity { cluster, format: FORMAT }.to_string().into());
+    Txn { compare: vec![condition], success: vec![put, Operation::get(key)], failure: vec![Operation::get(key)] }
+}
+
+/// The identity that a transaction reads, if this worker can serve it, and the store's revision.
+async fn identity_after(gateway: &Gateway, prefix: &str, txn: &Txn, expected: Option<Hash>) -> Result<(Identity, u64)> {
+    let response = insist(gateway, txn).await;
+    let revision = response.header.revision;
+    let found = response.entries(prefix).next().and_then(|entry| Identity::parse(&entry.value));
+    let found = found.filter(|found| expected.is_none_or(|expected| expected == found.cluster));
+    let found = found.ok_or(Error::StoreReplaced)?;
+    format::check(found.format, "etcd").map(|()| (found, revision))
+}
+
+/// Several builds wrote the oldest format, each in its own way, so its number alone does not show that it can be read.
+async fn check_records(gateway: &Gateway, prefix: &str) -> Result<()> {
+    for kind in keys::RECORDS.map(|kind| format!("{prefix}{kind}")) {
+        let mut from = kind.clone();
+        loop {
+            let txn = Txn { success: vec![Operation::get_page(&kind, &from, PAGE)], ..Txn::default() };
+            let page: Vec<Entry> = insist(gateway, &txn).await.entries(prefix).collect();
+            Catalog::decode(&page).map_err(Error::StoreUnreadable)?;
+            let Some(last) = page.get(PAGE as usize - 1) else { break };
+            from = format!("{prefix}{}\0", last.key);
+        }
+    }
+    Ok(())
+}
+
+async fn insist(gateway: &Gateway, txn: &Txn) -> TxnResponse {
+    let mut failures = 0_u64;
+    loop {
+        match gateway.call("kv/txn", txn, Repeat::Harmless).await {
+            Ok(response) => return response,
+            Err(error) if failures % 50 == 5 => tracing::warn!("waiting for etcd: {error}"),
+            Err(_) => {}
+        }
+        failures += 1;
+        tokio::time::sleep(JOIN_GAP).await;
+    }
+}

@@ -1,0 +1,55 @@
+//! Whether the data in a folder belongs with this store and this site, where its label does not say.
+//!
+//! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
+//! would keep the folder out of its own cluster.
+
+use freewheel_protocol::{Catalog, Outcome, Transaction, keys};
+
+use crate::{
+    Error, Result,
+    etcd::{Etcd, JOIN_GAP},
+    storage::{Folder, blobs_in},
+};
+
+pub async fn check(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
+    if folder.has_current_label() {
+        return Ok(());
+    }
+    let (lineage, blobs) = (folder.lineage()?, blobs_in(folder.path())?);
+    let newest = blobs.iter().map(|blob| blob.dataset).max();
+    if lineage.is_ahead_of(&read(etcd, keys::LINEAGE.into()).await?, newest) {
+        return Err(Error::StoreRolledBack);
+    }
+    if blobs.is_empty() {
+        return Ok(());
+    }
+    // Copies never cross sites, so a model's layout says at which site a block of its rows is kept.
+    let decode = |outcome: Outcome| Catalog::decode(&outcome.entries).map_err(Error::StoreUnreadable);
+    let mut elsewhere = None;
+    for model in decode(read(etcd, keys::MODELS.into()).await?)?.models.values() {
+        let rows = Vec::from_iter(blobs.iter().filter(|blob| blob.dataset == model.rows.id));
+        if rows.is_empty() {
+            continue;
+        }
+        let Some(layout) = decode(read(etcd, keys::layout(model.id)).await?)?.layouts.remove(&model.id) else {
+            continue;
+        };
+        for block in rows.iter().filter_map(|blob| layout.blocks.get(blob.block.index())) {
+            match &layout.sites[usize::from(block.site)] {
+                home if home == site => return Ok(()),
+                home => elsewhere = Some(home.clone()),
+            }
+        }
+    }
+    elsewhere.map_or(Ok(()), |home| Err(Error::OtherSite { folder: folder.path().into(), home, site: site.into() }))
+}
+
+async fn read(etcd: &Etcd, prefix: String) -> Result<Outcome> {
+    let read = Transaction { reads: vec![prefix], ..Transaction::default() };
+    loop {
+        match etcd.transact(&read).await? {
+            Some(outcome) => return Ok(outcome),
+            None => tokio::time::sleep(JOIN_GAP).await,
+        }
+    }
+}

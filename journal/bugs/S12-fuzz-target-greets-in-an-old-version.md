@@ -1,0 +1,15 @@
+# S12 The fuzz target `connection` failed at once
+
+Status: fixed
+
+Tests: `crates/node/src/fuzzing.rs::the_fuzzers_hello_is_welcomed`
+
+**How it showed.** It panicked with "the hello above is out of date", and `fuzz/run` never reached the other targets.
+
+**Cause.** The target spelt out a hello of version 1, and nothing in CI ran it.
+
+**Fix.** The crate makes the hello, with the code that workers use, and a test in CI sees it welcomed. The review's reproduction finds the bug gone.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

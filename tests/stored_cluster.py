@@ -1,0 +1,81 @@
+"""What an earlier build really stored: etcd's records and two workers' folders, with one of each kind of thing in them.
+
+Before the format is raised, record the build that is about to be left behind:
+
+    PYTHONPATH=bench:python .venv/bin/python tests/stored_cluster.py tests/data/format-3.zip
+"""
+
+import json
+import shutil
+import sys
+import tempfile
+import zipfile
+from pathlib import Path
+
+from lab import wait_until
+from operated_cluster import PREFIX, OperatedCluster, contents, encoded
+from support import aquifer, save_system
+
+SIZE = "--sites=1", "--workers=2"
+SCENARIOS = {
+    "scenarios": [{"name": "well", "edits": [{"row": 3, "column": 3, "add": -5}]}, {"name": "none", "edits": []}],
+    "observe": [{"row": 4, "column": 3}],
+}
+STEPS = {"storage": [{"capacity": 2}], "steps": [{"duration": 30}, {"duration": 30}]}
+
+
+def fill(cluster, scratch):
+    from test_simulations import transient
+    from test_zarr import write
+
+    models = {"matrix": save_system(scratch / "matrix", *aquifer(8)), "basin": "basin:side=8", "wet": "wetland:side=8"}
+    for name, source in models.items():
+        cluster.run("load", source, "--name", name, "--blocks", 2).json()
+        cluster.run("submit", name, "--wait").json()
+    for plan in (SCENARIOS, SCENARIOS | {"keep_only_observed": True}, STEPS):
+        (scratch / "plan.json").write_text(json.dumps(plan))
+        cluster.run("series", "basin", scratch / "plan.json").json()
+    months = transient([5, 10]).isel(x=slice(9), y=slice(-8, None), well=[0])
+    store = write(months, scratch / "months.zarr")
+    cluster.run("simulate", store).json()
+    wait_until(lambda: any("archive/job" in key for key in cluster.records()), "a job to be archived", 120)
+
+
+def record(path):
+    with tempfile.TemporaryDirectory() as scratch, OperatedCluster(Path(scratch), *SIZE) as cluster:
+        fill(cluster, Path(scratch))
+        said = {command: cluster.run(command).json() for command in ("models", "jobs", "batches", "simulations")}
+        cluster.stop(*cluster.workers)
+        with zipfile.ZipFile(path, "w", zipfile.ZIP_LZMA) as archive:
+            archive.writestr("said.json", json.dumps(said | {"revision": cluster.revision()}))
+            for key, value in cluster.records().items():
+                archive.writestr(f"etcd/{key}", value)
+            for name in cluster.workers:
+                for file, content in contents(cluster.data(name)).items():
+                    archive.writestr(f"{name}/{file}", content)
+
+
+def put_back(cluster, path):
+    """Stops the workers, and gives them and etcd what was recorded. Returns what that build said of it.
+
+    The seats and the roster are left out, since they name other ports, and the labels, which name other credentials.
+    """
+    cluster.stop(*cluster.workers)
+    cluster.etcd("kv/deleterange", key=encoded(PREFIX), range_end=encoded(PREFIX + "~"))
+    for name in cluster.workers:
+        shutil.rmtree(cluster.data(name))
+    with zipfile.ZipFile(path) as archive:
+        said = json.loads(archive.read("said.json"))
+        cluster.raise_revision(said.pop("revision"))
+        for entry in archive.namelist():
+            owner, _, name = entry.partition("/")
+            if owner == "etcd" and not name.startswith(("seat/", "worker/")):
+                cluster.put(name, archive.read(entry))
+            elif owner in cluster.workers and name != "cluster.json":
+                (file := cluster.data(owner) / name).parent.mkdir(parents=True, exist_ok=True)
+                file.write_bytes(archive.read(entry))
+    return said
+
+
+if __name__ == "__main__":
+    record(sys.argv[1])

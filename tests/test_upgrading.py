@@ -1,0 +1,82 @@
+"""Starting this build on what another has stored. It reads it all, or stops with the reason and changes nothing."""
+
+import base64
+import json
+import re
+
+import numpy as np
+import pytest
+
+from lab import wait_until
+from lab.build import ROOT
+from operated_cluster import OperatedCluster, contents
+from stored_cluster import SIZE, put_back
+from support import aquifer, relative_residual
+
+FORMAT_2 = ROOT / "tests/data/format-2.zip"
+"""Written by 9350df9."""
+LAYOUT_OF_55860E6 = base64.b64decode("oDiY9AIBAAAAAAABHh4IAAAIAQVzaXRlMAEAoDgAoDgBAB4AHg==")
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with OperatedCluster(tmp_path, *SIZE) as cluster:
+        yield cluster
+
+
+def includes(now, then):
+    """Whether all that was said then is said now, whatever has been added to it."""
+    if isinstance(then, dict):
+        return all(includes(now[key], value) for key, value in then.items())
+    return len(now) == len(then) and all(map(includes, now, then)) if isinstance(then, list) else now == then
+
+
+def assert_refuses_and_changes_nothing(cluster, complaint):
+    def state():
+        return cluster.records(), {path: it for path, it in contents(cluster.data("worker0")).items() if it}
+
+    before = state()
+    assert complaint in cluster.refusal("worker0")
+    assert state() == before
+
+
+def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(cluster, tmp_path):
+    said = put_back(cluster, FORMAT_2)
+    identity = cluster.records()["identity"]
+    cluster.up().json()
+
+    for command, then in said.items():
+        assert includes(cluster.run(command).json(), then), command
+    for job in said["jobs"]:
+        assert cluster.run("verify", job["id"]).json()["verified"], job
+    cluster.run("fetch", said["jobs"][0]["id"], "--out", tmp_path / "x.npy").json()
+    assert relative_residual(*aquifer(8), np.load(tmp_path / "x.npy")) <= 1e-8
+    for model in ("matrix", "basin", "wet", "months"):
+        assert cluster.run("submit", model, "--wait").json()["certified"]
+
+    # That build takes nothing but a bare hash for the identity, and nothing but its own number on a label.
+    label = json.loads((cluster.data("worker0") / "cluster.json").read_text())
+    assert label["format"] > 2 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
+
+
+def test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read(cluster):
+    model = put_back(cluster, FORMAT_2)["models"][-1]["id"]
+    # Past the first page of records.
+    for number in range(40):
+        cluster.put(f"catalog/layout/{number:020}", cluster.records()[f"catalog/layout/{model:020}"])
+    cluster.put(key := f"catalog/layout/{model:020}", LAYOUT_OF_55860E6)
+    assert_refuses_and_changes_nothing(cluster, f"{key} is not in a format that this build reads")
+
+
+def test_a_later_format_in_etcd_stops_running_and_starting_workers(cluster):
+    cluster.put("identity", re.sub(rb"( format \d+)?$", b" format 99", cluster.records()["identity"], count=1))
+    wait_until(lambda: any("etcd has format 99" in cluster.log(name) for name in cluster.workers), "a lead to stop", 30)
+    cluster.stop(*cluster.workers)
+    assert_refuses_and_changes_nothing(cluster, "etcd has format 99")
+
+
+def test_a_worker_that_cannot_read_the_catalog_stops_and_says_so(cluster):
+    model = cluster.run("load", "basin:side=8").json()["id"]
+    cluster.stop(*cluster.workers)
+    cluster.put(f"catalog/layout/{model:020}", LAYOUT_OF_55860E6)
+    assert "use the build that wrote it" in cluster.refusal("worker0")
