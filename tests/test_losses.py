@@ -4,6 +4,7 @@ import numpy as np
 
 from lab import wait_until
 from local_cluster import LocalCluster
+from one_site import OneSite
 from support import BAD_INPUT, aquifer, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -86,3 +87,28 @@ def test_a_job_pauses_for_a_site_that_is_gone_and_ends_at_the_others_once_its_da
         cluster.run("cluster", "up").json()
         assert_fetches(done, B)
         assert_fetches(behind, 2 * B)
+
+
+def test_loading_a_model_again_is_not_confirmed_without_receipts(tmp_path):
+    with OneSite(tmp_path, "ab") as site:
+        model = site.run("load", "basin:side=40", "--blocks", 4).json()["id"]
+        load = {"name": "basin", "gallery": "basin:side=40", "layout": site.ask("GET", f"/v1/models/{model}/layout")}
+        keeper, gone = site.workers
+        gone.kill()
+
+        def finish():
+            return site.call("POST", f"/v1/loads/{model}/finish", {})[0]
+
+        def verdict():
+            return wait_until(lambda: (status := finish()) != 503 and status, "the load to end")
+
+        # The refusal may have gone to a try that had given up, so the next is told it too.
+        assert site.ask("POST", "/v1/loads", load)["model"] == model
+        assert [verdict(), verdict()] == [507, 507]
+        # A load is forgotten with its coordinator.
+        site.ask("POST", "/v1/loads", load)
+        keeper.kill(), site.start(keeper)
+        assert verdict() == 410
+        site.start(gone)
+        site.ask("POST", "/v1/loads", load)
+        assert [verdict(), verdict()] == [200, 200]

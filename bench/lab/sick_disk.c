@@ -1,6 +1,7 @@
 // Preloaded into a worker, this makes its disk sick at a moment's notice.
 //
 // $SICK_DISK names a symbolic link, which says what is wrong for as long as it exists: "hung", "full" or "read-only".
+// Or it is of the blobs alone: "unreadable", "dead" if they cannot be written either, and "stuck" if reading one hangs.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -26,6 +27,13 @@ int open64(const char *path, int flags, ...) {
     va_start(rest, flags);
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
+    if (strstr(path, "/blobs/")) {
+        while (is("stuck")) usleep(10000);
+        if (is("dead") || ((flags & O_ACCMODE) == O_RDONLY && is("unreadable"))) {
+            errno = EIO;
+            return -1;
+        }
+    }
     if ((flags & O_ACCMODE) != O_RDONLY && (is("full") || is("read-only"))) {
         errno = is("full") ? ENOSPC : EROFS;
         return -1;

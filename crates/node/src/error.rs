@@ -39,6 +39,8 @@ pub enum Error {
         .0.0
     )]
     StoreUnreadable(UnreadableEntry),
+    #[error("stopped before everything was handed over, so keep the data folder: {0}")]
+    NotDrained(String),
 }
 
 pub(crate) trait Context<T> {

@@ -18,4 +18,4 @@ pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
 pub use runtime::{Handle, NodeOptions, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly};
-pub use storage::MAX_BLOB_BYTES;
+pub use storage::{MAX_BLOB_BYTES, blobs_in};

@@ -8,6 +8,7 @@ mod census;
 mod commission;
 mod copies;
 mod cutting;
+mod drain;
 mod edited;
 mod export;
 mod failover;
@@ -196,17 +197,6 @@ impl Client {
     pub async fn delete_job(&self, job: u64) -> Result<Job> {
         let job = self.status(job).await?;
         self.delete(format!("/v1/jobs/{}", job.id)).await.map(|()| job)
-    }
-
-    /// Waits until the worker at this address has handed over its work and data.
-    pub async fn drain(&self, api: &str) -> Result<()> {
-        let (call, mut patience) = (Call::new(Method::POST, "/v1/drain"), self.patience());
-        loop {
-            match self.json_from(api, &call).await {
-                Err(error) => patience.endure(error).await?,
-                drained => return drained,
-            }
-        }
     }
 
     /// Takes a worker that is gone for good off the roster.

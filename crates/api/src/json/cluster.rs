@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use freewheel_protocol::{Activity, BlockView, ClusterView, Freshness, LinkView, Registration, SiteView, WorkerView};
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Cluster {
@@ -66,6 +66,22 @@ pub struct Worker {
     pub detours: Vec<String>,
     /// Of those of its blocks that have swept in the running job.
     pub progress: Vec<BlockProgress>,
+}
+
+/// A worker on the roster.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Enrolled {
+    pub id: String,
+    pub site: String,
+    pub machine: String,
+    pub api: String,
+}
+
+#[derive(Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(crate) struct Leaver {
+    /// The id of the worker that is meant. Any other refuses.
+    pub worker: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -156,6 +172,12 @@ impl Cluster {
         };
         self.workers.extend(Vec::from_iter(silent.map(worker)));
         self.workers.sort_by(|one, other| one.site.cmp(&other.site));
+    }
+}
+
+impl From<Registration> for Enrolled {
+    fn from(Registration { id, site, machine, api }: Registration) -> Self {
+        Self { id: id.to_string(), site, machine, api }
     }
 }
 

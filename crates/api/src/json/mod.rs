@@ -19,7 +19,8 @@ mod transfer;
 
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
-pub use cluster::{BlockProgress, Cluster, Estimate, Link, Site, Worker};
+pub(crate) use cluster::Leaver;
+pub use cluster::{BlockProgress, Cluster, Enrolled, Estimate, Link, Site, Worker};
 pub(crate) use export::{ExportOrder, ExportPart, GetPieces, Piece, Written};
 pub use freewheel_model::groundwater::Budget;
 pub use inspection::{Dominance, Finding, Inspection};

@@ -7,7 +7,7 @@ use axum::{
     extract::{Path, Query, State},
 };
 use freewheel_node::NodeOptions;
-use freewheel_protocol::{Reply, Request, SiteView, WorkerId};
+use freewheel_protocol::{Refusal, Reply, Request, SiteView, WorkerId};
 use futures::future::join_all;
 use tokio::time::timeout;
 use utoipa_axum::routes;
@@ -17,8 +17,8 @@ use super::{
     gateway::{PATIENCE, ask},
 };
 use crate::{
-    Error, Result,
-    json::{Checkup, Cluster, Examination, Link, Loss},
+    Error, ErrorKind, Result,
+    json::{Checkup, Cluster, Enrolled, Examination, Leaver, Link, Loss},
 };
 
 /// A site that takes longer is shown without its workers.
@@ -35,6 +35,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(health))
         .routes(routes!(checkup))
         .routes(routes!(drain))
+        .routes(routes!(roster))
         .routes(routes!(forget))
         .routes(routes!(description))
 }
@@ -52,7 +53,7 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
         gateway.handle.request(Request::Workers { site: site.name.clone() }, patience)
     };
     let replies = join_all(view.sites.iter().map(ask).collect::<Vec<_>>());
-    let (replies, roster) = tokio::join!(replies, timeout(ROSTER_PATIENCE, gateway.handle.roster()));
+    let (replies, roster) = tokio::join!(replies, timeout(ROSTER_PATIENCE, gateway.handle.roster_nearby()));
     let (mut workers, mut links) = (Vec::new(), Vec::new());
     for (site, reply) in view.sites.iter().zip(replies) {
         if let Ok(Reply::Workers(its_workers, its_links)) = reply {
@@ -91,17 +92,27 @@ async fn checkup(
 }
 
 /// Has this worker hand over its work and data, and then exit.
-#[utoipa::path(post, path = "/v1/drain", tag = "cluster", responses((status = 200, description = "Drained")))]
-async fn drain(State(gateway): Worker) -> Result<Json<()>> {
+///
+/// It succeeds only once all that the worker holds is on two other machines.
+#[utoipa::path(post, path = "/v1/drain", tag = "cluster", params(Leaver), responses((status = 200, description = "Drained")))]
+async fn drain(State(gateway): Worker, Query(Leaver { worker }): Query<Leaver>) -> Result<Json<()>> {
+    let own = gateway.handle.config().id.to_string();
+    if let Some(other) = worker.filter(|worker| *worker != own) {
+        return Err(Error::conflict(format!("worker {own} answers where {other} did")));
+    }
     // In a task of its own, so that it finishes whether or not anybody waits.
-    let drained = tokio::spawn(async move {
-        gateway.handle.drain().await;
-        gateway.drained.notify_one();
-    });
+    let drained = tokio::spawn(async move { gateway.handle.drain().await.inspect(|()| gateway.drained.notify_one()) });
     match timeout(PATIENCE, drained).await {
-        Ok(Ok(())) => Ok(Json(())),
+        Ok(Ok(drained)) => drained.map(Json).map_err(|error| Error::new(ErrorKind::Storage, error)),
         _ => Err(Error::unavailable("still draining; its site needs two other machines to take its data")),
     }
+}
+
+/// Every worker that has not been drained or forgotten, whether or not it is running. A linearizable read.
+#[utoipa::path(get, path = "/v1/workers", tag = "cluster", responses((status = 200, body = Vec<Enrolled>)))]
+async fn roster(State(gateway): Worker) -> Result<Json<Vec<Enrolled>>> {
+    let roster = timeout(PATIENCE, gateway.handle.roster()).await.unwrap_or(Err(Refusal::Unavailable))?;
+    Ok(Json(roster.into_iter().map(Enrolled::from).collect()))
 }
 
 /// Takes a worker that is gone for good off the roster, so that it is no longer shown as silent.

@@ -95,7 +95,13 @@ impl Page {
 
 /// Have a machine's workers hand over their work and data, and exit
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  freewheel drain node17\n  freewheel drain 10.1.0.5:7700 --patience 600")]
+#[command(after_help = "\
+Examples:
+  freewheel drain node17
+  freewheel drain 10.1.0.5:7700 --patience 600
+
+It ends with 0 only once all that those workers hold is on two other machines. So it waits for any
+that is down.")]
 pub struct Drain {
     /// A machine's name, or one worker's address
     worker: String,
@@ -106,15 +112,9 @@ pub struct Drain {
 impl Drain {
     pub async fn run(self, output: Output) -> Result {
         let client = self.connection.client()?;
-        let mut workers = client.cluster().await?.workers;
-        workers.retain(|worker| worker.alive && [&worker.machine, &worker.id, &worker.api].contains(&&self.worker));
-        if workers.is_empty() {
-            return Err(Failure::bad_input(format!("no live worker is {}; see `freewheel workers`", self.worker)));
-        }
         let steps = Steps::new("draining");
-        futures::future::try_join_all(workers.iter().map(|worker| client.drain(&worker.api))).await?;
+        let drained = client.drain(&self.worker).await?;
         drop(steps);
-        let drained: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
         output.result(&json!({ "drained": drained }), || display::done(format!("Drained {}.", self.worker)));
         Ok(Exit::Done)
     }
@@ -143,12 +143,17 @@ impl Forget {
         if workers.is_empty() {
             return Err(Failure::bad_input(format!("no silent worker is {}; see `freewheel workers`", self.workers)));
         }
+        let is_any_missing = client.losses().await.is_ok_and(|losses| losses.iter().any(|loss| !loss.for_good));
+        let warning = is_any_missing.then_some(
+            "some blocks have no copy in reach, and these workers may have the last; keep their disks, and see `freewheel doctor`",
+        );
+        warning.into_iter().for_each(display::warn);
         let forgotten: Vec<_> = workers.iter().map(|worker| &worker.id).collect();
         for batch in forgotten.chunks(FORGOTTEN_AT_ONCE) {
             futures::future::try_join_all(batch.iter().map(|worker| client.forget(worker))).await?;
         }
         let text = || display::done(format!("Forgot {}.", display::many(forgotten.len() as u64, "worker")));
-        output.result(&json!({ "forgotten": forgotten }), text);
+        output.result(&json!({ "forgotten": forgotten, "warning": warning }), text);
         Ok(Exit::Done)
     }
 }

@@ -2,18 +2,21 @@
 
 use std::{
     fs,
+    mem::ManuallyDrop,
     net::{SocketAddr, ToSocketAddrs},
     path::PathBuf,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use freewheel_api::Server;
-use freewheel_node::{Credentials, NodeOptions};
+use freewheel_node::{Credentials, Error, NodeOptions, blobs_in};
+use futures::FutureExt;
 use serde_json::json;
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
-    time::timeout,
+    task::spawn_blocking,
+    time::sleep,
 };
 use tracing::level_filters::LevelFilter;
 
@@ -34,8 +37,8 @@ Examples:
       --listen 10.1.0.5:7700 --api-listen 10.1.0.5:7701 \\
       --etcd 10.1.0.2:2379,10.2.0.2:2379,10.3.0.2:2379
 
-On SIGTERM it hands over its work and data before it exits. On SIGINT it stops at once, which is
-safe too. FREEWHEEL_LOG=debug makes it say more.")]
+On SIGTERM it hands over its work and data before it exits, and only status 0 says that it has.
+On SIGINT it stops at once, which is safe too. FREEWHEEL_LOG=debug makes it say more.")]
 pub struct Worker {
     /// The file that describes the sites
     #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE", required_unless_present = "data")]
@@ -164,10 +167,26 @@ impl Worker {
             one_job_at_a_time: self.one_job_at_a_time,
             memory_bytes: self.memory_mb.map(|mb| u64::from(mb) * 1_000_000),
         };
+        let (drain_limit, folder) = (self.drain_limit, options.folder.clone());
+        let terminated = async move {
+            terminate.recv().await;
+            tracing::info!("draining, on SIGTERM");
+            Instant::now()
+        };
+        let terminated = terminated.shared();
+        let out_of_time = terminated.clone().then(|at| sleep(drain_limit.saturating_sub(at.elapsed()))).shared();
+        let too_late = || Failure::from(Error::NotDrained("--drain-limit has passed".into()));
+        // One that has not joined may still have the last copy of something, and must then go on starting.
+        let has_nothing_to_hand_over = async {
+            terminated.clone().await;
+            matches!(spawn_blocking(move || blobs_in(&folder)).await, Ok(Ok(blobs)) if blobs.is_empty())
+        };
+        // Dropping either would wait for the disk.
+        let mut starting = ManuallyDrop::new(Box::pin(freewheel_node::start(options.clone())));
         let worker = tokio::select! {
-            worker = freewheel_node::start(options.clone()) => std::mem::ManuallyDrop::new(worker?),
-            // It has not joined, so nobody counts on it and it has nothing to hand over.
-            _ = terminate.recv() => return Ok(Exit::Done),
+            worker = starting.as_mut() => ManuallyDrop::new(worker?),
+            true = has_nothing_to_hand_over => return Ok(Exit::Done),
+            () = out_of_time.clone() => return Err(too_late()),
         };
 
         // This thread serves the API, and a submitted job should not wait for a sweep to end.
@@ -177,18 +196,12 @@ impl Worker {
         output.result(&ready, || {
             format!("Worker {} is ready at {}, with its API at {}\n", config.id, config.site, config.api)
         });
-        let drain = async {
-            terminate.recv().await;
-            tracing::info!("draining, on SIGTERM");
-            timeout(self.drain_limit, worker.drain()).await
-        };
         tokio::select! {
             biased;
             error = worker.failed() => Err(error.into()),
+            drained = terminated.then(|_| worker.drain()) => Ok(drained.map(|()| Exit::Done)?),
             () = server.serve(listener) => Ok(Exit::Done),
-            drained = drain => drained.map(|()| Exit::Done).map_err(|_| {
-                Failure::failed("stopped before everything was handed over; keep the data folder until copies are whole")
-            }),
+            () = out_of_time => Err(too_late()),
         }
     }
 }

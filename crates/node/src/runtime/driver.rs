@@ -220,6 +220,8 @@ impl Driver {
                     client.send(reply).ok();
                 }
             }
+            // A release that comes with the news of a false store is worth nothing.
+            Output::Drained if matches!(*self.life.borrow(), Life::Failed(_)) => {}
             Output::Drained => drop(self.life.send_replace(Life::Drained)),
             Output::StoreRolledBack => self.obey(Command::Fail(Error::StoreRolledBack)),
             Output::StoreUnreadable(entry) => self.obey(Command::Fail(Error::StoreUnreadable(entry))),

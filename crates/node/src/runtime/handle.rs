@@ -68,9 +68,18 @@ impl Handle {
         Catalog::decode(&outcome.entries).map_err(|error| Refusal::Storage(error.to_string()))
     }
 
-    /// The workers that belong to the cluster. The nearest member of etcd answers alone, so this needs no majority.
+    /// The workers that belong to the cluster, read linearizably.
     pub async fn roster(&self) -> Result<Vec<Registration>, Refusal> {
-        let read = Transaction { reads: vec![keys::WORKERS.into()], may_lag: true, ..Transaction::default() };
+        self.read_roster(false).await
+    }
+
+    /// The same as the nearest member of etcd has them, which needs no majority.
+    pub async fn roster_nearby(&self) -> Result<Vec<Registration>, Refusal> {
+        self.read_roster(true).await
+    }
+
+    async fn read_roster(&self, may_lag: bool) -> Result<Vec<Registration>, Refusal> {
+        let read = Transaction { reads: vec![keys::WORKERS.into()], may_lag, ..Transaction::default() };
         let entries = self.transact(read).await?.entries;
         Ok(entries.iter().filter_map(|entry| serde_json::from_slice(&entry.value).ok()).collect())
     }
@@ -119,13 +128,17 @@ impl Handle {
         self.with_services(|services| async move { services.network.fetch(from, name).await }).await
     }
 
-    /// Hands over all work and data, and returns once the worker can be stopped without loss.
-    pub async fn drain(&self) {
+    /// Hands over all work and data. Succeeds only once its lead has seen all that it holds on two other machines.
+    pub async fn drain(&self) -> Result<()> {
         self.0.commands.send(Command::Drain).ok();
-        self.0.life.clone().wait_for(|life| !matches!(life, Life::Working)).await.ok();
-        if matches!(*self.0.life.borrow(), Life::Drained) {
-            self.forget(self.config().id).await.ok();
+        let mut life = self.0.life.clone();
+        let is_drained =
+            matches!(life.wait_for(|life| !matches!(life, Life::Working)).await.as_deref(), Ok(Life::Drained));
+        if !is_drained {
+            return Err(Error::NotDrained(self.failed().await.to_string()));
         }
+        self.forget(self.config().id).await.ok();
+        Ok(())
     }
 
     /// Returns only if the worker has had to stop, and says why.

@@ -19,6 +19,9 @@ const OBSTACLE_PATIENCE: Duration = Duration::from_secs(8);
 #[derive(Default)]
 pub(super) struct Drafts {
     pub loads: BTreeMap<ModelId, Load>,
+    /// How each model's latest load ended, and when it was last asked about. A model's record cannot tell: one that is
+    /// loaded again has it all along.
+    pub ended_loads: BTreeMap<ModelId, (Result<(), Refusal>, Time)>,
     /// The datasets that are reserved for a job's vectors, by the job's key.
     pub uploads: BTreeMap<String, Uploads>,
     pub jobs: BTreeMap<JobId, JobDraft>,
@@ -92,6 +95,7 @@ impl Coordinator {
     /// Moves into the catalog each draft that is stored, and forgets those that nobody is waiting for.
     pub(super) fn admit_drafts(&mut self, now: Time, sites: &Sites) {
         self.drafts.loads.retain(|_, load| now < load.wait.asked_at + UPLOAD_LIFETIME);
+        self.drafts.ended_loads.retain(|_, (_, asked_at)| now < *asked_at + UPLOAD_LIFETIME);
         self.drafts.uploads.retain(|_, uploads| now < uploads.asked_at + UPLOAD_LIFETIME);
         self.drafts.jobs.retain(|_, job| now < job.wait.asked_at + JOB_LIFETIME);
         for model in Vec::from_iter(self.drafts.loads.keys().copied()) {
@@ -111,7 +115,8 @@ impl Coordinator {
         let [rows, rhs] =
             [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
         let (rows, rhs) = (rows?, rhs?);
-        let Load { name, layout, gallery, rows: rows_id, rhs: rhs_id, .. } = self.drafts.loads.remove(&id)?;
+        let Load { name, layout, gallery, rows: rows_id, rhs: rhs_id, wait, .. } = self.drafts.loads.remove(&id)?;
+        self.drafts.ended_loads.insert(id, (Ok(()), wait.asked_at));
         if !self.ledger.wanted.models.contains_key(&id) {
             let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
             let (unknowns, nonzeros, blocks) = (layout.unknowns, layout.nonzeros, layout.blocks.len() as u32);

@@ -58,6 +58,7 @@ impl Coordinator {
         self.drafts.loads.retain(|_, load| load.name != name);
         let (name, layout, gallery, wait) =
             (name.into(), layout.clone(), gallery.clone(), Wait::new(now, self.ledger.take_number()));
+        self.drafts.ended_loads.remove(&model);
         self.drafts.loads.insert(model, Load { name, layout, gallery, rows, rhs, manifests: Default::default(), wait });
         Ok(Some(Reply::Loading { model, rows, rhs }))
     }
@@ -69,6 +70,11 @@ impl Coordinator {
         uploaded: &Option<(Manifest, Manifest)>,
         sites: &Sites,
     ) -> Answer {
+        match self.drafts.ended_loads.get(&id) {
+            Some((outcome, _)) => outcome.clone()?,
+            None if self.drafts.loads.contains_key(&id) => {}
+            None => return Err(Refusal::UploadExpired),
+        }
         let (name, datasets, blocks) = match (self.drafts.loads.get(&id), self.ledger.wanted.models.get(&id)) {
             (Some(load), _) => (load.name.clone(), [load.rows, load.rhs], load.layout.blocks.len()),
             (None, Some(model)) => (model.name.clone(), [model.rows.id, model.rhs.id], model.blocks as usize),
@@ -90,7 +96,11 @@ impl Coordinator {
         sites.check_presence(&load.layout)?;
         load.manifests.extend(sent);
         let verdict = load.wait.check(now, sites, &load.layout, &datasets, self.copies);
-        verdict.map(|()| None).inspect_err(|_| drop(self.drafts.loads.remove(&id)))
+        if verdict.is_err() {
+            self.drafts.loads.remove(&id);
+            self.drafts.ended_loads.insert(id, (verdict.clone(), now));
+        }
+        verdict.map(|()| None)
     }
 
     pub(super) fn delete_model(&mut self, id: ModelId) -> Answer {

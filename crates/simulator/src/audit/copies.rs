@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use freewheel_model::{BlockId, Hash};
-use freewheel_protocol::{BlobName, Dataset, DatasetId, keys};
+use freewheel_protocol::{BlobName, Dataset, DatasetId, ModelId, keys};
 
 use super::{Auditor, Breach, require};
 use crate::{Node, world::World};
@@ -20,6 +20,12 @@ impl Auditor {
             require!(Durable, machines >= 2, "{name:?} was confirmed when synced on {machines} machines");
         }
         Ok(())
+    }
+
+    /// A model that was there already is held to its receipts like a new one.
+    pub fn judge_load(&self, model: ModelId, asked_at: Duration, world: &World) -> Result<(), Breach> {
+        let mut datasets = self.catalog.models.get(&model).into_iter().flat_map(|model| [model.rows, model.rhs]);
+        datasets.try_for_each(|dataset| self.judge_stored(dataset, asked_at, world))
     }
 
     /// A manifest that has just been `removed` from the store must be of no more use, or else be on the workers' disks.

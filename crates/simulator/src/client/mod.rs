@@ -79,7 +79,7 @@ impl Client {
 
     pub async fn load(&self, problem: &Rc<Problem>) -> Result<ModelId, Breach> {
         self.simulation.auditor().expect_model(problem, self.simulation.now());
-        let Problem { name, layout, gallery, .. } = &**problem;
+        let (Problem { name, layout, gallery, .. }, asked_at) = (&**problem, self.simulation.now());
         loop {
             let begin = Request::BeginLoad { name: name.clone(), layout: layout.clone(), gallery: gallery.clone() };
             let (model, rows, rhs) = match self.ask(begin).await? {
@@ -92,7 +92,10 @@ impl Client {
                 uploaded = Some((rows, self.upload(problem, rhs, problem.vector_blobs(&problem.rhs, true)).await?));
             }
             match self.ask_once(Request::FinishLoad { model, uploaded }).await? {
-                Ok(Reply::Model(record)) => return Ok(record.id),
+                Ok(Reply::Model(record)) => {
+                    let world = self.simulation.world();
+                    return self.simulation.auditor().judge_load(record.id, asked_at, &world).map(|()| record.id);
+                }
                 Err(Refusal::Unavailable | Refusal::UploadExpired | Refusal::Storage(_)) => {}
                 other => return Err(unexpected("the end of a load", other)),
             }

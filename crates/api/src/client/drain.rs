@@ -1,0 +1,72 @@
+//! Retiring a machine.
+//!
+//! Its workers are taken from the roster, and not from those that are seen alive: one that is down or still starting may
+//! have the last copy of something.
+
+use axum::http::Method;
+use futures::future::join_all;
+
+use super::{Call, Client};
+use crate::{
+    Error, Result,
+    json::{Enrolled, Leaver},
+};
+
+impl Client {
+    /// Waits until every worker that has this machine's name, id or API has handed over its work and data. Gives their ids.
+    pub async fn drain(&self, name: &str) -> Result<Vec<String>> {
+        let (mut roster, mut drained) = (self.ask::<Vec<Enrolled>>(roster_call()).await?, Vec::new());
+        loop {
+            roster.retain(|worker| !drained.contains(&worker.id));
+            let is_meant = |worker: &Enrolled| [&worker.machine, &worker.id, &worker.api].iter().any(|it| *it == name);
+            let (leavers, others): (Vec<_>, Vec<_>) = roster.into_iter().partition(is_meant);
+            match (leavers.is_empty(), drained.is_empty()) {
+                (true, true) => return Err(Error::invalid(format!("no worker is {name}; see `freewheel workers`"))),
+                (true, false) => return Ok(drained),
+                (false, _) => self.drain_all(name, &leavers).await?,
+            }
+            drained.extend(leavers.into_iter().map(|worker| worker.id));
+            // Another may have started there meanwhile.
+            roster = self.roster_from(&others).await?;
+        }
+    }
+
+    async fn drain_all(&self, name: &str, leavers: &[Enrolled]) -> Result<()> {
+        let outcomes = join_all(leavers.iter().map(|worker| self.drain_worker(worker))).await;
+        let failures = leavers.iter().zip(outcomes).filter_map(|(worker, it)| Some((worker.id.as_str(), it.err()?)));
+        let (left, errors): (Vec<_>, Vec<_>) = failures.unzip();
+        let Some(error) = errors.first() else { return Ok(()) };
+        Err(Error::unavailable(format!(
+            "{name} is not drained, so keep its disks. Still to hand over: {} ({error}). Start any worker that is down \
+             and drain again, or give up what it holds with `freewheel forget`",
+            left.join(", ")
+        )))
+    }
+
+    async fn drain_worker(&self, Enrolled { id, api, .. }: &Enrolled) -> Result<()> {
+        let call = Call::new(Method::POST, "/v1/drain").query(Leaver { worker: Some(id.clone()) });
+        let mut patience = self.patience();
+        loop {
+            match self.json_from(api, &call).await {
+                Err(error) => patience.endure(error).await?,
+                drained => return drained,
+            }
+        }
+    }
+
+    /// The workers that this client was told of may be the very ones that have left.
+    async fn roster_from(&self, workers: &[Enrolled]) -> Result<Vec<Enrolled>> {
+        let (call, mut patience) = (roster_call(), self.patience());
+        for worker in workers.iter().cycle() {
+            match self.json_from(&worker.api, &call).await {
+                Err(error) => patience.endure(error).await?,
+                roster => return roster,
+            }
+        }
+        Ok(Vec::new())
+    }
+}
+
+fn roster_call() -> Call {
+    Call::get("/v1/workers")
+}

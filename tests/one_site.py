@@ -1,0 +1,125 @@
+"""One site whose workers are started by hand, so that a test sees their statuses and their folders, and can sicken their disks."""
+
+import collections
+import json
+import os
+import shutil
+import subprocess
+from pathlib import Path
+
+from lab import wait_until
+from lab.build import ROOT, program
+from local_cluster import LocalCluster
+
+
+class Worker:
+    def __init__(self, site, planned, machine):
+        self.id, self.api, self.machine, self.process = planned["listen"], planned["api"], machine, None
+        self.home, self._site = site.folder / planned["machine"], site
+        self.data = self.home / "by-hand"
+
+    def start(self, *options):
+        site = self._site
+        command = [program("freewheel"), "worker", "--site=site0", "--machine", self.machine, "--data", self.data]
+        command += ["--listen", self.id, "--api-listen", self.api, "--credentials", site.authority.parent]
+        command += ["--etcd", ",".join(member["client"] for member in site.plan["members"]), *map(str, options)]
+        shim = {"LD_PRELOAD": site.home / "sick_disk.so", "SICK_DISK": self.home / "ailment"}
+        with open(self.home / "log", "a") as log:
+            self.process = subprocess.Popen(command, env=os.environ | shim, stdout=log, stderr=log)
+
+    def kill(self):
+        if self.process:
+            self.process.kill()
+            self.process.wait()
+
+    def wipe(self):
+        self.kill()
+        shutil.rmtree(self.data)
+
+    def sicken_disk(self, ailment):
+        """With one that `sick_disk.c` knows, or with None to make it well."""
+        (self.home / "ailment").unlink(missing_ok=True)
+        if ailment:
+            (self.home / "ailment").symlink_to(ailment)
+
+    def blobs(self, *datasets):
+        """Of these datasets, or of all."""
+        return {path.name for dataset in datasets or ["*"] for path in self.data.glob(f"blobs/{dataset}-*")}
+
+    def log(self):
+        return (self.home / "log").read_text(errors="replace")
+
+
+class OneSite(LocalCluster):
+    """It has a worker for each letter of `machines`, on the machine of that name."""
+
+    def __init__(self, home, machines):
+        super().__init__(home, "--sites=1", f"--workers={len(machines)}")
+        self._machines, self.workers = machines, []
+
+    def __enter__(self):
+        shim = ["cc", "-shared", "-fPIC", "-o", self.home / "sick_disk.so", ROOT / "bench/lab/sick_disk.c", "-ldl"]
+        subprocess.run(shim, check=True)
+        super().__enter__()
+        try:
+            self.plan = json.loads((self.folder / "cluster.json").read_text())
+            self.workers = [Worker(self, *each) for each in zip(self.plan["workers"], self._machines)]
+            for planned in self.plan["workers"]:
+                self.kill(planned["machine"])
+                wait_until(lambda name=planned["machine"]: not self.is_running(name), "a worker to end")
+            self.start(*self.workers)
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        for worker in self.workers:
+            worker.kill()
+        super().__exit__()
+
+    def start(self, *workers):
+        """Returns once they have joined."""
+        starts = [worker.log().count("is ready at") for worker in workers]
+        for worker in workers:
+            worker.start()
+
+        def have_joined():
+            if any(worker.log().count("is ready at") == before for worker, before in zip(workers, starts)):
+                return False
+            alive = {(it["id"], it["machine"]) for it in self.view().get("workers", []) if it["alive"]}
+            return all((it.id, it.machine) in alive for it in workers)
+
+        wait_until(have_joined, "the workers to join")
+
+    def is_running(self, name):
+        """Of a process that `cluster up` started. Its ports are free only once its last thread has gone."""
+        try:
+            threads = os.listdir(f"/proc/{self.pid(name)}/task")
+            return len(threads) > 1 or bool(Path(f"/proc/{self.pid(name)}/cmdline").read_bytes())
+        except OSError:
+            return False
+
+    def view(self):
+        return self.run("workers", "--patience", 2).lines[-1]
+
+    def solve(self, blocks=12):
+        self.run("load", "basin:side=40", "--blocks", blocks).json()
+        return self.run("submit", "basin", "--wait").json()
+
+    def closest_pair(self, job):
+        """The two workers that alone have the most blocks of a result, and those blocks."""
+        shared = collections.defaultdict(set)
+        for blob in set().union(*(worker.blobs(job["snapshot"]) for worker in self.workers)):
+            shared[tuple(worker for worker in self.workers if blob in worker.blobs())].add(blob)
+        pair = max((holders for holders in shared if len(holders) == 2), key=lambda holders: len(shared[holders]))
+        return *pair, shared[pair]
+
+    def fewest_copies(self, blobs, without=()):
+        """On how many machines, other than those of these workers, the rarest of these blobs is."""
+        left_out = {worker.machine for worker in without}
+        held = [(worker.machine, worker.blobs()) for worker in self.workers if worker.machine not in left_out]
+        return min(len({machine for machine, its in held if blob in its}) for blob in blobs)
+
+    def verifies(self, job):
+        return self.run("verify", job["id"]).json()["verified"]

@@ -1,0 +1,88 @@
+"""Status 0 from a drain, by any command or signal, means that all that was held is on two other machines."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from lab import wait_until
+from one_site import OneSite
+
+
+def start_and_terminate(site, worker, *options):
+    """Before it can join, since etcd does not answer. Gives its status, if it ends within two seconds."""
+
+    def holds_its_folder():
+        with contextlib.suppress(FileNotFoundError):
+            return worker.data in [file.readlink().parent for file in Path(f"/proc/{worker.process.pid}/fd").iterdir()]
+
+    with site.paused("etcd0"):
+        worker.start(*options)
+        wait_until(holds_its_folder, "it to begin starting")
+        worker.process.terminate()
+        try:
+            return worker.process.wait(2)
+        except subprocess.TimeoutExpired:
+            return None
+
+
+def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        leaver, loser, last = site.closest_pair(job)
+        leaver.kill(), loser.wipe(), site.start(loser)
+
+        start_and_terminate(site, leaver, "--drain-limit", 0)
+        assert leaver.process.wait(60) == 1 and "keep the data folder" in leaver.log()
+        assert start_and_terminate(site, leaver) is None
+        assert leaver.process.wait(60) == 0 and site.fewest_copies(last, without=[leaver]) == 2
+
+        leaver.wipe()
+        start_and_terminate(site, leaver)
+        assert leaver.process.wait(60) == 0 and site.verifies(job)
+
+
+def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path):
+    with OneSite(tmp_path, "aabbcc") as site:
+        job = site.solve()
+        silent, partner, last = site.closest_pair(job)
+        silent.kill(), partner.wipe(), site.start(partner)
+
+        refusal = site.run("drain", silent.machine, "--patience", 3).json(1)["error"]["message"]
+        assert "is not drained" in refusal and silent.id in refusal
+        site.start(silent)
+        assert silent.id in site.run("drain", silent.machine).json()["drained"]
+        assert site.fewest_copies(last, without=[silent]) == 2 and site.verifies(job)
+
+
+def test_forgetting_a_worker_warns_while_blocks_have_no_copy_in_reach(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        silent, partner, _ = site.closest_pair(site.solve())
+        silent.kill(), partner.wipe(), site.start(partner)
+        wait_until(lambda: site.ask("GET", "/v1/losses", api=f"https://{partner.api}"), "the blocks to be missed")
+        assert "keep their disks" in site.run("forget", silent.machine).json()["warning"]
+
+
+def test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained(tmp_path):
+    with OneSite(tmp_path, "abcdef") as site, ThreadPoolExecutor(6) as threads:
+        site.solve(blocks=24)
+        # Every machine is to go, so there is nobody to hand over to. On one core, a worker's answer outruns its exit.
+        for worker in site.workers:
+            core = min(os.sched_getaffinity(0))
+            subprocess.run(["taskset", "-apc", str(core), str(worker.process.pid)], capture_output=True)
+        drains = [threads.submit(site.run, "drain", worker.machine, "--patience", 8) for worker in site.workers]
+        wait_until(lambda: all(it["draining"] for it in site.view().get("workers", [{"draining": 0}])), "the drains")
+
+        command = Path(f"/proc/{site.pid('etcd0')}/cmdline").read_bytes().split(b"\0")[:-1]
+        site.kill("etcd0")
+        wait_until(lambda: not site.is_running("etcd0"), "etcd to end")
+        shutil.rmtree(site.folder / "etcd0/data")
+        with subprocess.Popen(command, stderr=subprocess.DEVNULL) as emptied:
+            try:
+                gone = [worker for worker, drain in zip(site.workers, drains) if drain.result().status == 0]
+            finally:
+                emptied.kill()
+        assert "no longer holds" in "".join(worker.log() for worker in site.workers)
+        assert all(site.fewest_copies(worker.blobs(), without=gone) >= 2 for worker in gone if worker.blobs())
