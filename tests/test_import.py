@@ -3,8 +3,10 @@
 import contextlib
 import os
 import shutil
+import signal
 import subprocess
 import tarfile
+import time
 import warnings
 
 import numpy as np
@@ -14,6 +16,7 @@ from flopy import mf6, utils
 
 import modflow_cases
 from freewheel import BadInput, layered, modflow
+from lab.build import program
 
 
 def imported_heads(folder):
@@ -140,6 +143,107 @@ def test_neither_the_users_results_nor_a_temporary_folder_suffer_from_bad_input(
     with pytest.raises(BadInput, match="which MODFLOW would empty"):
         modflow.to_zarr(tmp_path / "two", tmp_path / "store.zarr")
     assert results.read_text() == "precious" and not os.listdir(scratch)
+
+
+def edit(file, old, new):
+    assert old in file.read_text()
+    file.write_text(file.read_text().replace(old, new))
+
+
+def shared_output_control(folder, home):
+    edit(control := (folder / "valley.oc").rename(home / "common.oc"), "valley.hds", f"{home}/heads")
+    edit(folder / "valley.nam", "valley.oc", str(control))
+
+
+def late_in_a_long_file(folder, home):
+    with (folder / "valley.obs").open("a") as file:
+        file.write("# A comment\n" * 9999 + f"BEGIN CONTINUOUS FILEOUT {home}/heads\nh HEAD 1 3 3\nEND CONTINUOUS\n")
+
+
+def through_a_link_upwards(folder, home):
+    (folder / "up").symlink_to("..")
+    edit(folder / "valley.oc", "valley.hds", "up/heads")
+
+
+ESCAPES = {
+    "shared output control": shared_output_control,
+    "late in a long file": late_in_a_long_file,
+    "through a link upwards": through_a_link_upwards,
+    "name file": lambda folder, home: edit(folder / "mfsim.nam", "valley.nam", f"{folder}/valley.nam"),
+    "dot": lambda folder, home: edit(folder / "valley.oc", "valley.hds", f".{'/..' * 20}{home}/heads"),
+    "new file": lambda folder, home: edit(folder / "valley.oc", "valley.hds", f".{'/..' * 20}{home}/new"),
+    "proc": lambda folder, home: edit(folder / "valley.oc", "valley.hds", f"./{'../' * 20}proc/self/root{home}/heads"),
+}
+
+
+@pytest.mark.parametrize("way", ESCAPES)
+def test_no_file_outside_the_copy_is_changed_however_the_input_names_it(libmf6, tmp_path, way):
+    def files():
+        return {file: file.read_bytes() for file in (*tmp_path.iterdir(), *folder.iterdir()) if file.is_file()}
+
+    ESCAPES[way](folder := valley(tmp_path / "valley"), tmp_path)
+    for results in tmp_path / "heads", folder / "valley.lst":
+        results.write_text("precious")
+    before = files()
+    with pytest.raises(BadInput, match="which MODFLOW would empty"):
+        modflow.to_zarr(folder, tmp_path / "store.zarr")
+    assert files() == before
+
+
+@pytest.mark.filterwarnings("ignore:a cell that dries")
+def test_links_to_folders_are_followed_once(libmf6, tmp_path):
+    folder = valley(tmp_path / "project/wet")
+    (tmp_path / "results").mkdir()
+    for name, target in ("project", ".."), ("here", "."), ("out", "../../results"):
+        (folder / name).symlink_to(target)
+    (folder / "valley.npf").rename(tmp_path / "project/common.npf")
+    edit(folder / "valley.nam", "valley.npf", "here/project/common.npf")
+    edit(folder / "valley.oc", "valley.hds", "out/heads")
+    with importing(folder, tmp_path) as process:
+        while process.poll() is None:
+            assert sum(len(files) for *_, files in os.walk(tmp_path / "scratch")) < 100
+    assert process.returncode == 0 and not os.listdir(tmp_path / "results")
+
+
+@contextlib.contextmanager
+def importing(folder, home, command="import"):
+    """The running command, with `home/scratch` as its temporary folder and `home/stores` for its store."""
+    for name in "scratch", "stores":
+        (home / name).mkdir(exist_ok=True)
+    words = [program("freewheel"), command, folder, *[home / "stores/store.zarr"] * (command == "import")]
+    quiet = dict(stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    with subprocess.Popen(words, env=os.environ | {"TMPDIR": str(home / "scratch")}, **quiet) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def interrupted(process, has_begun):
+    while process.poll() is None and not has_begun():
+        time.sleep(0.001)
+    process.send_signal(signal.SIGINT)
+    return process.wait(60)
+
+
+def test_an_import_that_is_interrupted_as_it_writes_leaves_nothing_half_written(libmf6, tmp_path):
+    dis = dict(nlay=3, nrow=400, ncol=400, top=30.0, botm=[5.0, -5.0, -30.0])
+    folder = valley(tmp_path / "large", dis=dis, npf=dict(k=1.0), rcha=dict(recharge=1e-3))
+    with importing(folder, tmp_path) as process:
+        status = interrupted(process, lambda: os.listdir(tmp_path / "stores"))
+    assert status in (0, 130) and os.listdir(tmp_path / "stores") in ([], ["store.zarr"])
+    assert not os.listdir(tmp_path / "scratch")
+
+
+def test_an_interrupt_ends_modflow_cleanly_and_leaves_no_stray_file(libmf6, tmp_path):
+    printed = dict(head_filerecord="valley.hds", saverecord=[("head", "all")], printrecord=[("head", "all")])
+    folder = valley(tmp_path / "long", [(1e3, 200_000, 1.0)], sto=dict(transient={0: True}), oc=printed)
+    heads = folder / "valley.hds"
+    for _ in range(100):
+        heads.write_bytes(b"")
+        with importing(folder, tmp_path, "modflow") as process:
+            assert interrupted(process, lambda: heads.stat().st_size) == 130
+        assert not list(folder.glob("fort.*"))
 
 
 def test_awkward_input_is_never_misread(libmf6, shared, tmp_path):

@@ -3,9 +3,11 @@
 import importlib
 import os
 import signal
+import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -127,6 +129,73 @@ def test_a_singular_system_keeps_the_level_of_its_guess_or_is_not_certified(side
     assert relative_residual(a, b, x) <= 1e-8 and abs(x.mean() - 100) < 5
     with pytest.raises(freewheel.NotCertified):
         solver.solve(b + 1)
+
+
+def closed_square(side, random):
+    along = sparse.diags([-1.0, 1.0], [0, 1], (side - 1, side))
+    faces = sparse.vstack([sparse.kron(sparse.eye(side), along), sparse.kron(along, sparse.eye(side))]).tocsr()
+    return faces.T @ sparse.diags(random.lognormal(3, 1, faces.shape[0])) @ faces
+
+
+@pytest.mark.parametrize("method", ["direct", "multigrid"])
+@pytest.mark.parametrize("pumped", [0, 1])
+@pytest.mark.parametrize("scaled", ["nothing", "rows", "columns"])
+def test_a_closed_part_beside_an_open_one_stays_near_its_guess_over_updates(method, pumped, scaled):
+    def matrix():
+        a = sparse.block_diag(
+            [closed_square(40, random) + sparse.diags([50.0] + [0.0] * 1599), closed_square(4, random)]
+        )
+        return {"nothing": a, "rows": scales @ a, "columns": a @ scales}[scaled].tocsr()
+
+    for seed in range(4):
+        random, b, x = np.random.default_rng(seed), np.zeros(1616), np.full(1616, 20.0)
+        scales, b[[0, 77, -1, -16]] = sparse.diags(random.uniform(0.99, 1.01, 1616)), (1000, -200, pumped, -pumped)
+        solver, b = freewheel.Solver(matrix()), scales @ b if scaled == "rows" else b
+        for _ in range(3):
+            x = solver.solve(b, x0=x, method=method).x
+            assert abs(x[-16:] - 20).max() < 1
+            solver.update(matrix())
+
+
+@pytest.mark.parametrize("method", ["direct", "multigrid"])
+@pytest.mark.parametrize("leak", [1e-12, 1e-11, 1e-10])
+def test_rounding_does_not_set_the_level_of_a_part_that_leaks_next_to_nothing(method, leak):
+    for seed in range(4):
+        a, b = closed_square(12, np.random.default_rng(seed)) + leak * sparse.eye(144), np.full(144, leak * 5000)
+        b[[0, -1]] += 1, -1
+        x = freewheel.Solver(a).solve(b, x0=np.full(144, 5000.0), rtol=1e-6, method=method).x
+        assert x.mean() == pytest.approx(5000, abs=0.05)
+
+
+@pytest.mark.parametrize("method", ["direct", "multigrid"])
+def test_a_part_that_all_but_holds_its_water_still_rises_when_it_is_filled(method):
+    a = closed_square(40, np.random.default_rng(0)) + 1e-6 * sparse.eye(1600)
+    b = np.r_[0.16, np.zeros(1599)]
+    assert freewheel.Solver(a).solve(b, rtol=1e-6, method=method).x.mean() == pytest.approx(100, rel=1e-3)
+
+
+def test_multigrid_alone_solves_a_large_closed_square():
+    a, b = poisson(400), np.r_[1.0, np.zeros(400**2 - 2), -1.0]
+    a -= sparse.diags(np.ravel(a.sum(axis=1)))
+    assert relative_residual(a, b, freewheel.Solver(a).solve(b, method="multigrid").x) <= 1e-8
+
+
+def test_a_right_hand_side_of_zeros_sets_the_guess_aside():
+    assert not freewheel.Solver(poisson(7)).solve(np.zeros(49), x0=np.arange(49) / 7).x.any()
+
+
+def test_a_thread_may_solve_after_the_main_one_has_ended():
+    script = """
+import threading, numpy, freewheel, scipy.sparse
+solver = freewheel.Solver(scipy.sparse.eye(60_000))
+def work():
+    threading.main_thread().join()
+    print(solver.solve(numpy.ones(60_000)).job.state)
+threading.Thread(target=work).start()
+"""
+    environment = os.environ | {"PYTHONPATH": str(Path(freewheel.__file__).parents[1])}
+    done = subprocess.run([sys.executable, "-c", script], capture_output=True, text=True, timeout=100, env=environment)
+    assert done.stdout.strip() == "converged", done.stderr
 
 
 def test_a_tolerance_below_rounding_is_refused_and_the_best_vector_kept_on_request():

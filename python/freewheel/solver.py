@@ -167,6 +167,10 @@ def _watched(call: Callable[[], str | None], options: native.Options, descent: D
         return interrupted.is_set()
 
     options.monitor = native.Monitor(monitor)
+    if threading.current_thread() is not threading.main_thread():
+        # Only the main thread hears Ctrl-C, and no pool takes work once that thread has ended.
+        with descent:
+            return call()
     with descent, ThreadPoolExecutor(1) as thread:
         try:
             return thread.submit(call).result()

@@ -71,6 +71,8 @@ pub struct Analysis {
 
 pub struct Factors {
     kind: Kind,
+    /// The matrix was singular, and these are the factors of one with a slightly larger diagonal.
+    pub is_shifted: bool,
     scratch: MemBuffer,
 }
 
@@ -141,7 +143,7 @@ impl Analysis {
             .factorize_numeric_llt(&mut values, matrix, Side::Lower, exactly, Par::Seq, stack, Default::default())
             .ok()?;
         let scratch = MemBuffer::try_new(symbolic.solve_in_place_scratch::<f64>(1, Par::Seq)).ok()?;
-        Some(Factors { kind: Kind::Cholesky { symbolic, values, sign }, scratch })
+        Some(Factors { kind: Kind::Cholesky { symbolic, values, sign }, is_shifted: shift != 0.0, scratch })
     }
 
     fn shifted_lu(&mut self, a: Matrix, shift: f64) -> Option<Factors> {
@@ -156,7 +158,7 @@ impl Analysis {
         let stack = MemStack::new(&mut scratch);
         symbolic.factorize_numeric_lu(&mut numeric, matrix, Par::Seq, stack, Default::default()).ok()?;
         let scratch = MemBuffer::try_new(symbolic.solve_transpose_in_place_scratch::<f64>(1, Par::Seq)).ok()?;
-        Some(Factors { kind: Kind::Lu { symbolic, numeric }, scratch })
+        Some(Factors { kind: Kind::Lu { symbolic, numeric }, is_shifted: shift != 0.0, scratch })
     }
 }
 

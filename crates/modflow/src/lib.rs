@@ -11,12 +11,14 @@
 //! | `stand_in` | that routine of ours |
 //! | `solution` | one of its systems of equations, and one solve of it |
 //! | `simulation` | the run as a whole |
+//! | `interruption` | ending the process while MODFLOW is at work |
 //! | `import` | another use of the library: reading a model, for our own equations |
 //!
 //! MODFLOW keeps its state in globals, works in the current folder, and ends the process on bad input. So a process can run
 //! only one simulation, and should do nothing else.
 
 mod import;
+mod interruption;
 mod library;
 mod redirect;
 mod report;
@@ -28,6 +30,7 @@ mod steps;
 
 pub use freewheel_solver::CsrView;
 pub use import::{Imported, import};
+pub use interruption::interrupt;
 pub use library::Library;
 pub use report::{Closure, Report, Solves};
 pub use screen::Diversion;

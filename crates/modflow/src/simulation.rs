@@ -15,11 +15,9 @@ pub fn run(library: &Library, folder: &Path, elsewhere: Option<Elsewhere>) -> Re
         library.call("update")?;
         (time_steps, finished, outcome) = (time_steps + 1, library.has_converged()?, stand_in::end_time_step());
     }
-    let (solutions, unconverged_steps) = (stand_in::end(), library.unconverged_steps()?);
+    let unconverged_steps = library.unconverged_steps()?;
+    let (certified, solutions) = (unconverged_steps == 0 && stand_in::has_certified_all(), stand_in::end());
     library.call("finalize")?;
     outcome?;
-
-    // A build that called its solver by some other way would have run without us, and then nothing is certified.
-    let certified = unconverged_steps == 0 && solutions.iter().all(|it| it.solves > 0 && it.uncertified_steps == 0);
     Ok(Report { certified, library: library.path().into(), time_steps, unconverged_steps, finished, solutions })
 }

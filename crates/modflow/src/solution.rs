@@ -2,13 +2,17 @@
 
 use std::{ptr::NonNull, slice, time::Instant};
 
-use freewheel_solver::{Aim, Criterion, Csr, CsrView, Error, Norm, Reason, Residual, Solver, Tolerance};
+use freewheel_solver::{Aim, Correct, Criterion, Csr, Error, Norm, Reason, Residual, Solver, Tolerance};
 
 use crate::{Closure, Result, Solves, library::Variables};
 
 /// Heads that have run away, as those of a rained-on island do, have a floor as high as you like, and would seem to have
-/// converged on it. So a floor counts only if it resolves the unknowns to this, or to the closure.
+/// converged on it. So a floor counts only if it resolves each unknown to this, or to the closure, when its neighbours are held.
 const COARSEST_FLOOR: f64 = 1e-6;
+/// Cells of a huge conductivity resolve each other finely, while their rounding outweighs the flows that set their common
+/// level. So that rounding must also move the whole solution by no more than this, or the closure. The estimate of it is some
+/// ten times too high.
+const GREATEST_DRIFT: f64 = 1e-3;
 
 /// Where MODFLOW keeps a system. It allocates all of this once, before the first solve.
 #[derive(Clone, Copy)]
@@ -30,10 +34,10 @@ pub(crate) struct Solution {
     pub solves: Solves,
     /// Whether the latest solve of this time step, if there has been one, is uncertified.
     is_in_doubt: bool,
+    /// How many unknowns there were when a solve of this time step was first lost in rounding. Cells that dry on the strength
+    /// of such a solve stay dry, and no later certificate makes up for that.
+    unknowns_when_lost: Option<usize>,
 }
-
-/// How a solve is done if not in this process: see [`Solver::solve_by`].
-pub(crate) type Correct<'a> = &'a mut dyn FnMut(CsrView, &[f64], &mut [f64]);
 
 impl Solution {
     pub fn new(variables: &Variables, name: &str) -> Result<Self> {
@@ -62,20 +66,19 @@ impl Solution {
             inner_dvclose: variables.value(&path("IMSLINEAR/DVCLOSE"))?,
         };
         let (b, x, solves) = (vec![0.0; unknowns], vec![0.0; unknowns], Solves::new(name, unknowns, closure));
-        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt: false })
+        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt: false, unknowns_when_lost: None })
     }
 
     /// Solves the system that MODFLOW has assembled, and returns true. Or returns false and leaves its unknowns alone.
-    pub fn solve(&mut self, elsewhere: Option<Correct>) -> bool {
+    pub fn solve(&mut self, mut elsewhere: Option<Correct>) -> bool {
         let started = Instant::now();
         self.read();
-        let outcome = self.certify(elsewhere);
+        let outcome = self.certify(elsewhere.as_mut().map(|correct| &mut **correct as _));
         (self.solves.solves, self.is_in_doubt) = (self.solves.solves + 1, false);
-        let resolution = self.solves.closure.inner_dvclose.max(COARSEST_FLOOR);
         let (residual, count) = match &outcome {
             Ok(solved) => (Some(solved.certificate.residual), &mut self.solves.certified),
             Err(Error::NotCertified(it))
-                if it.reason == Reason::Rounding && it.residual.scaled.rounding <= resolution =>
+                if it.reason == Reason::Rounding && self.is_resolved(it.residual, elsewhere) =>
             {
                 (Some(it.residual), &mut self.solves.at_rounding)
             }
@@ -110,7 +113,8 @@ impl Solution {
     }
 
     pub fn end_time_step(&mut self) {
-        self.solves.uncertified_steps += u64::from(std::mem::take(&mut self.is_in_doubt));
+        let has_dried = self.unknowns_when_lost.take().is_some_and(|then| self.unknowns() < then);
+        self.solves.uncertified_steps += u64::from(std::mem::take(&mut self.is_in_doubt) || has_dried);
     }
 
     fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
@@ -123,6 +127,24 @@ impl Solution {
             Some(correct) => solver.solve_by(&self.b, &mut self.x, aim, correct),
             None => solver.solve(&self.b, &mut self.x, aim),
         }
+    }
+
+    /// Whether a floor that the residual has reached is low enough to mean that the unknowns are right.
+    fn is_resolved(&mut self, residual: Residual, elsewhere: Option<Correct>) -> bool {
+        let (slack, closure) = (self.tolerance().absolute, self.solves.closure.inner_dvclose);
+        let is_fine = residual.scaled.rounding <= closure.max(COARSEST_FLOOR);
+        let Some(solver) = self.solver.as_mut().filter(|_| is_fine) else { return false };
+        let is_resolved = solver.drift(&self.b, &self.x, slack, elsewhere) <= closure.max(GREATEST_DRIFT);
+        if !is_resolved && self.unknowns_when_lost.is_none() {
+            self.unknowns_when_lost = Some(self.unknowns());
+        }
+        is_resolved
+    }
+
+    fn unknowns(&self) -> usize {
+        // SAFETY: the array has this length, and MODFLOW is waiting for us.
+        let status = unsafe { slice::from_raw_parts(self.arrays.status.as_ptr(), self.x.len()) };
+        status.iter().filter(|&&status| status > 0).count()
     }
 
     fn tolerance(&self) -> Tolerance {

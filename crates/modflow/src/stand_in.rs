@@ -4,7 +4,7 @@ use std::{cell::RefCell, ffi::c_void, ptr::NonNull};
 
 use freewheel_solver::CsrView;
 
-use crate::{Error, Library, Result, Solves, redirect::redirect, solution::Solution};
+use crate::{Error, Library, Result, Solves, interruption, redirect::redirect, solution::Solution};
 
 /// Solves `A z = r` somewhere else, to a few digits at least, or finds that it cannot. An error ends the run.
 pub type Elsewhere = Box<dyn FnMut(CsrView, &[f64]) -> Result<Option<Vec<f64>>> + Send>;
@@ -64,6 +64,12 @@ pub(crate) fn end_time_step() -> Result<()> {
     })
 }
 
+/// Whether the last solve of every time step that has ended is certified, or at rounding.
+pub(crate) fn has_certified_all() -> bool {
+    // A build that called its solver by some other way would have run without us, and then nothing is certified.
+    with_stand_in(|it| it.solutions.iter().all(|(_, it)| it.solves.solves > 0 && it.solves.uncertified_steps == 0))
+}
+
 pub(crate) fn end() -> Vec<Solves> {
     STAND_IN.take().into_iter().flat_map(|it| it.solutions).map(|(_, solution)| solution.solves).collect()
 }
@@ -78,7 +84,7 @@ fn take_over(library: &Library) -> Result<LinearSolver> {
     let theirs = library.linear_solver()?.as_ptr();
     // SAFETY: MODFLOW is not running, and that routine has had these first arguments in every version.
     match unsafe { redirect(theirs, linear_solver as LinearSolver as *const c_void) } {
-        Ok(0) => Err(library.lacks("call of imslinear_ap")),
+        Ok(places) if places.is_empty() => Err(library.lacks("call of imslinear_ap")),
         // SAFETY: as above.
         Ok(_) => Ok(unsafe { std::mem::transmute::<*mut c_void, LinearSolver>(theirs) }),
         Err(error) => Err(Error::Failed(format!("cannot take the place of MODFLOW's linear solver: {error}"))),
@@ -105,6 +111,7 @@ unsafe extern "C" fn linear_solver(
     sixth: usize,
     others: Others,
 ) {
+    interruption::stop_if_asked();
     // SAFETY: MODFLOW passes its arguments by reference.
     let iteration = unsafe { outer_iteration.read() };
     let Some((their_solver, is_first)) = with_stand_in(|it| it.solve(has_converged, iteration)) else {

@@ -24,7 +24,9 @@ impl Library {
     }
 
     /// Whether the last time step has begun. The interface's clock cannot tell, since a period may have no length.
+    /// This is asked between time steps, so an interrupt is heard here.
     pub(crate) fn has_ended(&self) -> Result<bool> {
+        crate::interruption::stop_if_asked();
         // SAFETY: it is a pointer to a logical, which `initialize` has allocated.
         Ok(unsafe { self.member("tdismodule", "endofsimulation")?.cast::<*const i32>().read().read() != 0 })
     }

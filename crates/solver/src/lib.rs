@@ -18,10 +18,11 @@
 //! ```
 //!
 //! Every solve is a `search` by conjugate residuals, around a `preconditioner` that is either a sparse factorisation or
-//! algebraic multigrid. `routes` chooses between those two, by their `prices`.
+//! algebraic multigrid. `routes` chooses between those two, by their `prices`. What is `closed` keeps the level of its guess.
 
 mod aim;
 mod checks;
+mod closed;
 mod outcome;
 mod preconditioner;
 mod prices;
@@ -33,4 +34,4 @@ pub use aim::{Aim, Progress, Route};
 pub use freewheel_certificate::{Certificate, Criterion, Norm, Residual, Tolerance};
 pub use freewheel_numerics::{Csr, CsrView};
 pub use outcome::{Error, Reason, Shortfall, Solved};
-pub use solver::Solver;
+pub use solver::{Correct, Solver};

@@ -54,6 +54,11 @@ impl Preconditioner {
         self.row_scales.is_some()
     }
 
+    /// Such factors magnify by 1e10 whatever their own matrix could not have produced, so they serve no other.
+    pub fn is_of_singular_matrix(&self) -> bool {
+        matches!(&self.inverse, Inverse::Factors(factors) if factors.is_shifted)
+    }
+
     /// The matrix has new values, and this diagonal.
     pub fn grow_stale(&mut self, diagonal: &[f64]) {
         let scales = self.row_scales.get_or_insert_default();

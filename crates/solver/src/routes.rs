@@ -7,6 +7,7 @@ use freewheel_numerics::{CsrView, algebraic::Multigrid};
 
 use crate::{
     Reason, Route,
+    closed::entry,
     preconditioner::{Inverse, Preconditioner},
     prices::{Ledger, Price},
     search::Search,
@@ -41,6 +42,7 @@ impl Routes {
         self.diagonal.clear();
         self.diagonal.extend(diagonal(a));
         self.has_new_values = true;
+        self.kept.take_if(|kept| kept.is_of_singular_matrix());
         if let Some(kept) = &mut self.kept {
             kept.grow_stale(&self.diagonal);
         }
@@ -84,7 +86,9 @@ impl Routes {
         if needs_set_up {
             // The old one goes first, so that the two are never in memory together.
             self.kept.take_if(|kept| kept.route() == route);
-            let fresh = self.set_up(route, a)?;
+            let pinned = search.closed.pinned(a);
+            let fresh = self.set_up(route, CsrView { values: pinned.as_deref().unwrap_or(a.values), ..a })?;
+            drop(pinned);
             verdict = search.follow(self.kept.insert(fresh));
         }
         if route == Route::Multigrid {
@@ -130,7 +134,7 @@ fn plain(CsrView { starts, columns, values, .. }: CsrView<'_>) -> Matrix<'_> {
 }
 
 fn diagonal(a: CsrView<'_>) -> impl Iterator<Item = f64> {
-    (0..a.width).map(move |i| a.entries(i).find(|&(j, _)| j == i).map_or(0.0, |(_, value)| value))
+    (0..a.width).map(move |i| entry(a, i, i))
 }
 
 /// Compares `A w` with `Aᵀ w`, for a vector `w` with no pattern.

@@ -7,7 +7,7 @@
 use freewheel_certificate::{Certificate, Criterion, Residual, WholeMatrix};
 use freewheel_numerics::{ConjugateResiduals, dot};
 
-use crate::{Aim, Progress, Reason};
+use crate::{Aim, Progress, Reason, closed::ClosedParts};
 
 /// A pass aims this far below the tolerance, so that it seldom falls just short.
 const MARGIN: f64 = 0.5;
@@ -47,6 +47,7 @@ pub(crate) struct Workspace {
 
 pub(crate) struct Search<'a, 'm> {
     matrix: &'a WholeMatrix,
+    pub closed: &'a mut ClosedParts,
     b: &'a [f64],
     x: &'a mut [f64],
     aim: Aim<'m>,
@@ -62,6 +63,7 @@ pub(crate) struct Search<'a, 'm> {
 impl<'a, 'm> Search<'a, 'm> {
     pub fn new(
         matrix: &'a WholeMatrix,
+        closed: &'a mut ClosedParts,
         b: &'a [f64],
         x: &'a mut [f64],
         aim: Aim<'m>,
@@ -70,9 +72,10 @@ impl<'a, 'm> Search<'a, 'm> {
         workspace.r.resize(x.len(), 0.0);
         workspace.trial.resize(x.len(), 0.0);
         let residual = judge(matrix, b, x, &mut workspace.r);
+        closed.hold(matrix.rows(), b, x, &workspace.r);
         let start = (aim.tolerance.reduction > 0.0).then(|| residual.at_least(aim.tolerance.norm));
         let criterion = Criterion { start, ..aim.tolerance.into() };
-        Self { matrix, b, x, aim, criterion, workspace, residual, change: f64::INFINITY, steps: 0 }
+        Self { matrix, closed, b, x, aim, criterion, workspace, residual, change: f64::INFINITY, steps: 0 }
     }
 
     /// How the search ends at the present `x`, if it does.
@@ -91,10 +94,12 @@ impl<'a, 'm> Search<'a, 'm> {
             let (before, change_before) = (self.residual, self.change);
             let ended = self.pass(guide, std::mem::take(&mut is_first));
             self.take_trial();
+            let has_let_go = self.closed.hold(self.matrix.rows(), self.b, self.x, &self.workspace.r);
             if let Some(verdict) = self.verdict() {
                 return verdict;
             }
-            ended?;
+            // A pass that stalled on a level which it had to hold says nothing against the guide.
+            ended.or_else(|reason| if has_let_go && reason == Reason::Stalled { Ok(()) } else { Err(reason) })?;
             let has_gained = self.residual.norm < PROGRESS * before.norm
                 || self.residual.scaled.computed < PROGRESS * before.scaled.computed
                 || self.change < PROGRESS * change_before;
@@ -117,7 +122,8 @@ impl<'a, 'm> Search<'a, 'm> {
         let (mut size, mut size_at_restart, mut directions) = (1.0, 1.0, 0);
         let ended = loop {
             let Workspace { krylov, r, trial } = &mut *self.workspace;
-            let step = krylov.step(self.matrix.rows(), (trial, r), directions, |r, z| guide.correct(r, z));
+            let correct = |r: &[f64], z: &mut [f64]| self.closed.correct(r, z, |r, z| guide.correct(r, z));
+            let step = krylov.step(self.matrix.rows(), (trial, r), directions, correct);
             let Some((length, direction)) = step else { break Err(Reason::Stalled) };
             let shrinkage = dot(r, r).sqrt() / size;
             (self.steps, size, directions) = (self.steps + 1, size * shrinkage, directions + 1);

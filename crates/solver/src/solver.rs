@@ -1,17 +1,23 @@
 //! The solver object, which keeps a matrix and all that has been set up for it.
 
 use freewheel_certificate::{Amplification, Certificate, Residual, Tolerance, WholeMatrix};
+use freewheel_model::mix;
 use freewheel_numerics::{Csr, CsrView};
 
 use crate::{
     Aim, Error, Reason, Route, Shortfall, Solved, checks,
+    closed::{ClosedParts, rounding},
     routes::Routes,
     search::{Search, Workspace},
 };
 
+/// A preconditioner of the caller's own: see [`Solver::solve_by`].
+pub type Correct<'a> = &'a mut dyn FnMut(CsrView, &[f64], &mut [f64]);
+
 /// A matrix, and whatever has been set up to solve it. See [the crate's first page](crate).
 pub struct Solver {
     matrix: WholeMatrix,
+    closed: ClosedParts,
     routes: Routes,
     workspace: Workspace,
     /// Sought when a bound on the error is first asked for, and kept until the values change.
@@ -23,8 +29,8 @@ impl Solver {
     pub fn new(a: Csr) -> Result<Self, Error> {
         checks::pattern(a.view())?;
         checks::values(a.view())?;
-        let routes = Routes::new(a.view());
-        Ok(Self { matrix: WholeMatrix::new(a), routes, workspace: Workspace::default(), amplification: None })
+        let (closed, routes) = (ClosedParts::of(a.view()), Routes::new(a.view()));
+        Ok(Self { matrix: WholeMatrix::new(a), closed, routes, workspace: Workspace::default(), amplification: None })
     }
 
     pub fn matrix(&self) -> CsrView<'_> {
@@ -36,6 +42,7 @@ impl Solver {
         if values != self.matrix().values {
             checks::values(CsrView { values, ..self.matrix() })?;
             self.matrix.set_values(values);
+            self.closed = ClosedParts::of(self.matrix.rows());
             self.routes.handle_new_values(self.matrix.rows());
             self.amplification = None;
         }
@@ -70,6 +77,26 @@ impl Solver {
         Ok(self.matrix.residual(b, x, |_, _| ()))
     }
 
+    /// An estimate of how far the rounding of the equations leaves a solution `x` in doubt, which its residual cannot show.
+    /// It is the largest response to errors as large as each row's rounding, with random signs, and takes one rough solve.
+    /// It is infinite if that fails, or if a closed part is out of balance by more than `slack` a row. `x` is the last solve's.
+    pub fn drift(&mut self, b: &[f64], x: &[f64], slack: f64, correct: Option<Correct>) -> f64 {
+        let a = self.matrix();
+        assert!(b.len() == a.width && x.len() == a.width);
+        let random = |i: usize| mix(i as u64 + 1) as i64 as f64 / i64::MAX as f64;
+        let mut errors = Vec::from_iter((0..a.width).map(|i| random(i) * rounding(a, b, x, i)));
+        self.closed.balance(&mut errors);
+        let (mut response, rough) = (vec![0.0; x.len()], Tolerance::relative(1e-3));
+        let outcome = match correct {
+            Some(correct) => self.solve_by(&errors, &mut response, rough, correct),
+            None => self.solve(&errors, &mut response, rough),
+        };
+        let has_ended =
+            outcome.err().is_none_or(|it| matches!(it, Error::NotCertified(it) if it.reason == Reason::Rounding));
+        let largest = response.iter().fold(0.0, |largest, value| value.abs().max(largest));
+        if has_ended && !self.closed.lacks_solution(b, slack) { largest } else { f64::INFINITY }
+    }
+
     fn search(
         &mut self,
         b: &[f64],
@@ -81,7 +108,12 @@ impl Solver {
         checks::vector("x0", x, self.matrix().width)?;
         let wants_bound = aim.tolerance.validate().map_err(Error::BadInput)?.max_error.is_some();
         let amplification = if wants_bound { self.amplification() } else { None };
-        let mut search = Search::new(&self.matrix, b, x, aim, &mut self.workspace);
+        // Such a tolerance allows no residual at all, and a search from a guess would approach 0 for ever.
+        let Tolerance { relative, absolute, reduction, .. } = aim.tolerance;
+        if relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0) {
+            x.fill(0.0);
+        }
+        let mut search = Search::new(&self.matrix, &mut self.closed, b, x, aim, &mut self.workspace);
         search.criterion.amplification = amplification;
         let (verdict, route) = match search.verdict() {
             _ if wants_bound && amplification.is_none() => (Err(Reason::NoErrorBound), None),

@@ -45,9 +45,13 @@ fn solves(solves: &Solves) -> String {
         unless_none(
             *by_modflow,
             "left to MODFLOW",
-            "Freewheel stalled, as on a singular system, so MODFLOW's solver ran".into(),
+            "the system had no solution or was lost in rounding, or Freewheel stalled, so MODFLOW's solver ran".into(),
         ),
-        unless_none(*uncertified_steps, "uncertified steps", "their last solve did not meet INNER_RCLOSE".into()),
+        unless_none(
+            *uncertified_steps,
+            "uncertified steps",
+            "their last solve, or one that dried cells, did not meet INNER_RCLOSE".into(),
+        ),
     ];
     facts(lines.into_iter().flatten())
 }

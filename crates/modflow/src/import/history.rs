@@ -40,12 +40,7 @@ impl History {
 
             let is_spin_up = is_steady && may_turn_transient;
             if is_spin_up {
-                library.call("do_time_step")?;
-                if !library.has_converged()? {
-                    return Err(Error::Failed(
-                        "MODFLOW did not converge in a steady period, which gives the initial heads".into(),
-                    ));
-                }
+                solve_steady_step(library)?;
                 ground.initial_head = model.array("X")?;
             } else {
                 library.prepare_solve()?;
@@ -65,4 +60,18 @@ impl History {
         }
         Ok(history)
     }
+}
+
+/// Holds the step to what `freewheel modflow` asks of one.
+fn solve_steady_step(library: &Library) -> Result<()> {
+    library.call("do_time_step")?;
+    stand_in::end_time_step()?;
+    let failure = if !library.has_converged()? {
+        "MODFLOW did not converge in a steady period"
+    } else if !stand_in::has_certified_all() {
+        "the last linear solve is not certified in a steady period"
+    } else {
+        return Ok(());
+    };
+    Err(Error::Failed(format!("{failure}, which gives the initial heads; `freewheel modflow` shows more")))
 }

@@ -4,6 +4,7 @@
 //! Nothing here parses MODFLOW's input. MODFLOW reads it, in a copy of the folder, and is led through its time steps without
 //! solving them. We take the arrays that it then holds, and refuse by name whatever a layered model cannot say.
 
+mod confinement;
 mod ground;
 mod history;
 mod scope;
@@ -15,6 +16,7 @@ use std::{collections::BTreeSet, path::Path};
 
 use serde::Serialize;
 
+pub(crate) use self::scratch::remove as remove_scratch;
 use self::{ground::Ground, history::History, scratch::Scratch, stresses::Stresses};
 use crate::{Error, Library, Result, library::Variables, stand_in};
 
@@ -80,7 +82,9 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
         return Err(Error::BadInput(format!("{} exists already", store.display())));
     }
     let scratch = Scratch::with_copy_of(folder)?;
+    confinement::begin(library, scratch.root())?;
     library.initialize_in(&scratch.copy())?;
+    confinement::check()?;
 
     let (variables, mut refusals) = (library.variables()?, Refusals::default());
     let model = scope::the_flow_model(&variables, &mut refusals)?;
@@ -92,6 +96,7 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
     let history = History::read(library, model, &mut ground, &packages, &mut refusals)?;
     let storage = (!history.times.is_empty()).then(|| ground.storage(model, &mut refusals)).transpose()?;
     refusals.check()?;
+    confinement::check()?;
 
     store::write(&store, &ground, storage, &history)?;
     let (shape, active, cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history));

@@ -9,7 +9,7 @@ use std::{
 use freewheel_layered::{ModelWriter, seal};
 
 use super::{Ground, History, ground::Storage, stresses::Kind};
-use crate::{Error, Result};
+use crate::{Error, Result, interruption};
 
 const OF_CELLS: &[&str] = &["layer", "y", "x"];
 const OF_COLUMNS: &[&str] = &["y", "x"];
@@ -17,11 +17,13 @@ const OF_COLUMNS: &[&str] = &["y", "x"];
 /// The store appears whole, or not at all.
 pub(super) fn write(path: &Path, ground: &Ground, storage: Option<Storage>, history: &History) -> Result<()> {
     let failed = |error: &dyn std::fmt::Display| Error::Failed(format!("cannot write {}: {error}", path.display()));
+    let _writing = interruption::defer();
     let beside = tempfile::tempdir_in(path.parent().unwrap_or(path)).map_err(|error| failed(&error))?;
     let draft = beside.path().join("store");
     let draft = draft.to_str().ok_or_else(|| failed(&"its path is not UTF-8"))?;
     let written = write_variables(draft, ground, storage, history).and_then(|()| seal(draft));
     written.map_err(|error| failed(&error))?;
+    interruption::check().map_err(|error| failed(&error))?;
     fs::rename(draft, path).map_err(|error| failed(&error))
 }
 

@@ -79,6 +79,18 @@ impl Simulation {
         thread
             .spawn(move || drop(sender.send(library.and_then(|library| work(&library, &folder)))))
             .trying_to("start MODFLOW")?;
-        Ok(outcome.await.expect("a panic ends the process")?)
+        let at_work = AtWork;
+        let outcome = outcome.await.expect("a panic ends the process");
+        std::mem::forget(at_work);
+        Ok(outcome?)
+    }
+}
+
+/// Dropped only if the command is interrupted while MODFLOW's thread is at work.
+struct AtWork;
+
+impl Drop for AtWork {
+    fn drop(&mut self) {
+        freewheel_modflow::interrupt(Exit::Interrupted as i32);
     }
 }

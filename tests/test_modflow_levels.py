@@ -1,0 +1,102 @@
+"""Levels that nothing holds, or that rounding would set, under `freewheel modflow` and `import`."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from flopy import mf6
+
+from freewheel import NotCertified, Unavailable, modflow
+
+TIGHT = dict(outer_dvclose=1e-8, inner_dvclose=1e-10, rcloserecord=1e-7, outer_maximum=300, inner_maximum=300)
+
+
+def aquifer(folder, k, *, datum=0.0, wells=(), shore=True, island=False, newton=False, convertible=0, then=None, **ims):
+    """Two layers whose heads start 20 above the datum. An `island` is 3 x 3 columns that are cut off in the last corner.
+
+    `then` is a transient period that follows the steady one.
+    """
+    made, periods = mf6.MFSimulation(sim_ws=folder, verbosity_level=0), [(1.0, 1, 1.0)] + [then] * bool(then)
+    mf6.ModflowTdis(made, nper=len(periods), perioddata=periods)
+    mf6.ModflowIms(made, linear_acceleration="bicgstab" if newton else "cg", **ims)
+    flow, idomain = (
+        mf6.ModflowGwf(made, modelname="m", newtonoptions="NEWTON" if newton else None),
+        np.ones(k.shape, int),
+    )
+    if island:
+        idomain[:, -4, -4:] = idomain[:, -4:, -4] = 0
+    plan = dict(nrow=k.shape[1], ncol=k.shape[2], delr=100.0, delc=80.0)
+    mf6.ModflowGwfdis(flow, nlay=2, **plan, top=datum + 30, botm=[datum, datum - 20], idomain=idomain)
+    mf6.ModflowGwfnpf(flow, k=k, icelltype=convertible)
+    mf6.ModflowGwfic(flow, strt=datum + 20)
+    mf6.ModflowGwfwel(flow, stress_period_data=list(wells))
+    mf6.ModflowGwfoc(flow, head_filerecord="m.hds", saverecord=[("head", "all")])
+    if shore:
+        mf6.ModflowGwfchd(flow, stress_period_data=[((0, 0, 0), datum + 20), ((0, 1, 0), datum + 19)])
+    if then:
+        mf6.ModflowGwfsto(flow, ss=1e-4, steady_state={0: True}, transient={1: True})
+    made.write_simulation(silent=True)
+    return folder
+
+
+def uneven(side, seed):
+    return np.random.default_rng(seed).lognormal(1, 1, (2, side, side))
+
+
+WELL = [((1, 2, 2), -20.0)]
+CLOSED = {
+    "basin": dict(side=8, shore=False, wells=[*WELL, ((0, 5, 5), 20.0)]),
+    "island at rest": dict(side=40, island=True, wells=WELL),
+    "pumped island": dict(side=14, island=True, wells=[*WELL, ((1, 13, 13), -7.3), ((0, 12, 11), 7.3)]),
+}
+
+
+@pytest.mark.parametrize("name", CLOSED)
+@pytest.mark.parametrize("how", [{}, dict(newton=True, datum=1500.0, **TIGHT)], ids=["standard", "newton"])
+def test_a_closed_part_whose_flows_balance_stays_near_its_initial_heads(libmf6, tmp_path, name, how):
+    for seed in range(4):
+        case = CLOSED[name] | how
+        heads = modflow.run(aquifer(tmp_path / str(seed), uneven(case.pop("side"), seed), convertible=1, **case)).heads
+        assert heads[:, -3:, -3:] == pytest.approx(how.get("datum", 0) + 20, abs=0.5)
+
+
+def test_a_closed_part_stays_there_when_a_cluster_does_the_solves(libmf6, tmp_path, connected):
+    case = dict(CLOSED["pumped island"])
+    heads = modflow.run(aquifer(tmp_path, uneven(case.pop("side"), 0), **case), cluster=connected).heads
+    assert heads[:, -3:, -3:] == pytest.approx(20, abs=0.5)
+
+
+def test_an_island_at_rest_is_imported_at_the_level_at_which_it_began(libmf6, tmp_path):
+    for seed in range(3):
+        folder = aquifer(tmp_path / str(seed), uneven(40, seed), island=True, wells=WELL, then=(10.0, 2, 1.0))
+        modflow.to_zarr(folder, folder / "store.zarr")
+        with xr.open_zarr(folder / "store.zarr", consolidated=False) as store:
+            assert store.initial_head.values[:, -3:, -3:] == pytest.approx(20, abs=1e-6)
+
+
+def lake(folder, conductivity, **changes):
+    """Cells of a huge conductivity, in clay."""
+    k = np.full((2, 12, 12), 1e-2)
+    k[0, 5:8, 5:8] = conductivity
+    closure = dict(outer_dvclose=1e-4, inner_dvclose=1e-6, rcloserecord=1e-3, outer_maximum=20)
+    return aquifer(folder, k, **dict(datum=1500.0, wells=[((1, 9, 9), -2.0)]) | closure | changes)
+
+
+@pytest.mark.parametrize("conductivity", [1e10, 1e12, 1e13])
+@pytest.mark.parametrize("convertible", [0, 1])
+def test_a_lake_whose_rounding_outweighs_the_flows_is_not_certified(libmf6, tmp_path, conductivity, convertible):
+    with pytest.raises(NotCertified):
+        modflow.run(lake(tmp_path, conductivity, convertible=convertible))
+
+
+@pytest.mark.parametrize("rate", [0.0, -2.0])
+def test_a_floor_that_leaves_the_heads_in_no_doubt_still_counts(libmf6, tmp_path, rate):
+    (solves,) = modflow.run(lake(tmp_path, 1e3, wells=[((1, 9, 9), rate)], rcloserecord=1e-12)).solutions
+    assert solves.at_rounding == solves.solves
+
+
+def test_a_steady_period_that_is_not_certified_is_not_imported(libmf6, tmp_path):
+    """The outer closure is so loose that every version of MODFLOW calls the period converged."""
+    folder = lake(tmp_path, 1e12, then=(10.0, 1, 1.0), outer_dvclose=1e9, inner_dvclose=0.1, rcloserecord=1.0)
+    with pytest.raises(Unavailable, match="not certified in a steady period"):
+        modflow.to_zarr(folder, tmp_path / "store.zarr")
+    assert not (tmp_path / "store.zarr").exists()
