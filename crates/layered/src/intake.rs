@@ -7,7 +7,7 @@
 
 use bytes::Bytes;
 use freewheel_model::{
-    BlockId, Layout, Patch, Result, Tile, TilePoints,
+    BlockId, Error, Layout, Patch, Result, Tile, TilePoints,
     groundwater::{Balance, Exchange, Outlets, Reservoirs},
     kind::{
         Folding,
@@ -28,9 +28,9 @@ pub struct Intake {
     /// Of each of them, by row, column and layer.
     roles: Vec<Role>,
     /// By stored row, where it is not 0: what fixed heads and linear boundaries add to the right-hand side.
-    rest: Vec<(u32, f64)>,
+    pub(crate) rest: Vec<(u32, f64)>,
     /// By stored row: what is withdrawn from a water table. That can fail, so it is a term of its row.
-    pumps: Vec<Pump>,
+    pub(crate) pumps: Vec<Pump>,
     pub(crate) own_rows: usize,
     pub(crate) stored_rows: usize,
     /// The own rows whose heads are fixed.
@@ -56,9 +56,9 @@ pub(crate) enum Role {
 
 /// One night's or one time step's part in a block's equations.
 pub struct Night {
-    rhs: Vec<f64>,
-    sources: Sources,
-    pumps: Vec<Pump>,
+    pub(crate) rhs: Vec<f64>,
+    pub(crate) sources: Sources,
+    pub(crate) pumps: Vec<Pump>,
 }
 
 impl Night {
@@ -69,12 +69,6 @@ impl Night {
     /// The stored form of its right-hand side.
     pub fn stored(&self) -> Bytes {
         self.sources.stored_with(&self.rhs)
-    }
-
-    /// The same once edits have changed it to this.
-    pub fn stored_after_edits(mut self, intake: &Intake, edited: &[f64]) -> Bytes {
-        intake.account_for_edits(&self.rhs, edited, &mut self.sources.given);
-        self.sources.stored_with(edited)
     }
 
     /// The same with the water that was in storage at these heads, of which there is one for each stored row.
@@ -122,9 +116,12 @@ impl Intake {
                 && (it.own_rows..=it.roles.len()).contains(&it.stored_rows)
         };
         let intake = Patch::annex(rows).and_then(|annex| postcard::from_bytes(&annex).ok()).filter(is_whole);
-        intake.ok_or_else(|| {
-            invalid!("only a model from Zarr whose coefficients were not edited has stresses and a budget")
-        })
+        intake.ok_or_else(Self::absent)
+    }
+
+    /// What [`Self::of`] says of rows that have none.
+    pub fn absent() -> Error {
+        invalid!("only a model from Zarr whose coefficients were not edited has stresses and a budget")
     }
 
     /// The stored form of a patch, with this as its annex.
@@ -138,10 +135,7 @@ impl Intake {
         if stored != Some((self.tile.clone(), self.layers)) {
             return Err(invalid!("block {block} does not fit its layout; load the model again"));
         }
-        let role = |cell @ [row, column, _]: Cell| match self.tile.contains(row, column) {
-            true => self.roles[self.index(cell)],
-            false => Role::Inactive,
-        };
+        let role = |cell| self.role(cell);
         let surface = |row, column| (0..self.layers).find(|&layer| role([row, column, layer]) != Role::Inactive);
         let recharge = stresses.recharge(&self.tile, |row, column| surface(row, column).is_some())?;
         let wells =
@@ -217,6 +211,11 @@ impl Intake {
         }
         let terms = patch.terms.is_some().then(|| terms.finish());
         Ok(Self { pumps: night.pumps.clone(), pump_outlets, ..self.clone() }.stored_with(&Patch { terms, ..patch }))
+    }
+
+    #[inline]
+    pub(crate) fn role(&self, cell @ [row, column, _]: Cell) -> Role {
+        if self.tile.contains(row, column) { self.roles[self.index(cell)] } else { Role::Inactive }
     }
 
     #[inline]

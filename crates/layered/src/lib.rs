@@ -17,6 +17,7 @@ mod axis;
 mod balance;
 mod budget;
 mod chunks;
+mod edits;
 mod export;
 mod folder;
 mod formula;

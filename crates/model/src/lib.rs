@@ -41,7 +41,7 @@ mod storage;
 mod stored_rhs;
 mod system;
 
-pub use edit::{Bounds, Capacity, Change, Edit, Editor, Span, TimeStep, Zone};
+pub use edit::{Bounds, Capacity, Change, Changes, Edit, Editor, Span, Supply, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use fixed_point::Links;
 pub use formats::{Columns, Vector, VectorWriter};

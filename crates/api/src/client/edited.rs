@@ -1,6 +1,7 @@
 //! Turning a job with edits into an ordinary one, on data that the workers have edited and stored.
 //!
 //! Changed coefficients make a model of their own, named after the edits, so that jobs which share them share its set-up.
+//! So do changed wells in a water table, which are terms of the rows.
 
 use std::sync::Arc;
 
@@ -35,10 +36,19 @@ impl Client {
 
         let (of_matrix, of_rhs): (Vec<_>, Vec<_>) = edits.into_iter().partition(Edit::changes_matrix);
         let has_own_rhs = !of_rhs.is_empty() || step.is_some() || gallery.is_some();
+        let repumped = Recipe::EditedWells { model, edits: of_rhs.clone() };
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            return on(model.to_string()).await;
+            let name = derived_name(original, &json!(repumped));
+            match on(model.to_string()).await {
+                Err(error) if error == Recipe::needs_repumping() => {}
+                // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
+                Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&name).await? => {}
+                outcome => return outcome,
+            }
+            let made = self.store_made(&name, edited_layout, &repumped, &Progress::default()).await?;
+            return self.submit_stored(&Submission { model: made.id.to_string(), ..submission }).await;
         }
         let recipe = Recipe::Model { model, edits: of_matrix, step };
         let name = derived_name(original, &json!(recipe));

@@ -73,11 +73,11 @@ impl Client {
             Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&name).await? => {}
             outcome => return outcome,
         }
-        let recipe = Recipe::Repumped(forced(model.id));
+        let recipe = Recipe::Repumped(forced(model.id), edits.clone());
         on(self.store_made(&name, (*layout).clone(), &recipe, &Progress::default()).await?.id).await
     }
 
-    async fn has_model(&self, name: &str) -> Result<bool> {
+    pub(super) async fn has_model(&self, name: &str) -> Result<bool> {
         match self.model(name).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
             found => found.map(|_| true),

@@ -121,7 +121,9 @@ pub enum Recipe {
     /// A stored layered model's right-hand side under other stresses, edited.
     Forced(Forced, Vec<Edit>),
     /// Its rows and its right-hand side under those, if they change the wells that are terms of its rows.
-    Repumped(Forced),
+    Repumped(Forced, Vec<Edit>),
+    /// Its rows and its own right-hand side, edited, if the edits change those wells.
+    EditedWells { model: u64, edits: Vec<Edit> },
     /// The rows and the right-hand side of a layered model, from the store that its layout names.
     Layered(Arc<Layout>),
 }

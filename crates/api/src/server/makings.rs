@@ -48,8 +48,12 @@ async fn make(
             let forcer = Forcer::open(&gateway, forced, edits).await?;
             batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await
         }
-        Recipe::Repumped(forced) => {
-            let forcer = Forcer::open(&gateway, forced, Vec::new()).await?;
+        Recipe::EditedWells { model, edits } => {
+            let edited = Edited::open(&gateway, model, edits, None).await?;
+            batch.each(&edited.layout, |block| edited.clone().with_other_wells(block)).await
+        }
+        Recipe::Repumped(forced, edits) => {
+            let forcer = Forcer::open(&gateway, forced, edits).await?;
             batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await
         }
         Recipe::Layered(layout) => {
@@ -132,13 +136,38 @@ impl Edited {
         Ok(Editor::new(&self.layout, &self.edits, self.step.as_ref())?)
     }
 
-    /// Most edits to `b` need no rows, so these are read only if they must be.
-    async fn spare_fixed_heads(self: Arc<Self>, block: BlockId) -> Result<()> {
-        if !self.editor()?.may_set_fixed_heads(block) {
-            return Ok(());
+    /// A layered model's night with the edits made to its recharge and wells.
+    async fn edited_night(self: &Arc<Self>, block: BlockId, intake: Arc<Intake>, night: Night) -> Result<Night> {
+        if !self.editor()?.may_change_supply(block) {
+            return Ok(night);
         }
+        let (outline, this) = (self.gateway.outline(self.rows.blob(block)).await?, self.clone());
+        blocking(move || Ok(intake.edited(night, &this.layout, &outline.ids, &this.editor()?.changes_to_rhs(block))?))
+            .await
+    }
+
+    /// The model's own night, edited. It has none unless it is layered and its coefficients are its store's.
+    async fn own_night(self: &Arc<Self>, block: BlockId) -> Result<Option<(Arc<Intake>, Night)>> {
+        if self.layout.origin.is_none() {
+            return Ok(None);
+        }
+        let intake = match self.gateway.intake(self.rows.blob(block)).await {
+            Err(error) if error == Intake::absent().into() => return Ok(None),
+            intake => intake?,
+        };
+        let night = intake.stored_night(self.gateway.blob(self.rhs.blob(block)).await?)?;
+        Ok(Some((intake.clone(), self.edited_night(block, intake, night).await?)))
+    }
+
+    async fn with_other_wells(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
+        let (intake, night) = self.own_night(block).await?.ok_or_else(Intake::absent)?;
+        self.repumped(block, intake, night).await
+    }
+
+    /// The rows with this night's wells as their terms, and its right-hand side.
+    async fn repumped(&self, block: BlockId, intake: Arc<Intake>, night: Night) -> Result<Vec<Bytes>> {
         let rows = self.gateway.blob(self.rows.blob(block)).await?;
-        blocking(move || Ok(self.editor()?.spare_fixed_heads(&Patch::decode(rows)?)?)).await
+        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.stored()])).await
     }
 
     async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
@@ -152,20 +181,32 @@ impl Edited {
     }
 
     async fn rhs(self: Arc<Self>, block: BlockId, night: Option<Gallery>, past: Option<&Reader>) -> Result<Vec<Bytes>> {
-        self.clone().spare_fixed_heads(block).await?;
         let layout = self.layout.clone();
         let outline = match blocking(move || Ok(Outline::of_tile(&layout, block))).await? {
             Some(outline) => outline,
             None => self.gateway.outline(self.rows.blob(block)).await?,
         };
         let past = if let Some(past) = past { Some(past.on_patch(block, &outline).await?) } else { None };
+        // Most edits to `b` need no rows, so these are read only if they must be.
+        let mut rows = None;
+        if self.editor()?.may_change_supply(block) {
+            match self.own_night(block).await? {
+                Some((intake, night)) if !intake.suits(&night) => return Err(Recipe::needs_repumping()),
+                Some((_, night)) => {
+                    let stepped = move || Ok(self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?);
+                    return Ok(vec![blocking(stepped).await?.bytes().clone()]);
+                }
+                None => rows = Some(self.gateway.blob(self.rows.blob(block)).await?),
+            }
+        }
         let stored = if night.is_none() { self.gateway.blob(self.rhs.blob(block)).await? } else { Bytes::new() };
         blocking(move || {
             let rhs = night
                 .map(|night| night.rhs(&self.layout, block))
                 .or_else(|| Some(StoredRhs::decode(stored, outline.ids.len())?.values));
-            let edited = self.editor()?.rhs(block, &outline.ids, rhs.as_deref().unwrap_or(&[]), past.as_deref())?;
-            Ok(vec![edited.bytes().clone()])
+            let (editor, rhs) = (self.editor()?, rhs.as_deref().unwrap_or(&[]));
+            rows.map_or(Ok(()), |rows| editor.check_against_rows(&Patch::decode(rows)?, rhs))?;
+            Ok(vec![editor.rhs(block, &outline.ids, rhs, past.as_deref())?.bytes().clone()])
         })
         .await
     }
@@ -190,28 +231,17 @@ impl Forcer {
         let Edited { gateway, layout, rows, .. } = &*self.edited;
         let (intake, this) = (gateway.intake(rows.blob(block)).await?, self.clone());
         let night = move || Ok((intake.clone(), intake.night(&this.edited.layout, block, &this.stresses)?));
-        blocking(night).await.map_err(|error| gateway.locate_in(layout, error))
+        let (intake, night) = blocking(night).await.map_err(|error| gateway.locate_in(layout, error))?;
+        Ok((intake.clone(), self.edited.edited_night(block, intake, night).await?))
     }
 
     async fn rhs(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
-        let ((intake, night), edited) = (self.night(block).await?, self.edited.clone());
-        if !intake.suits(&night) {
-            return Err(Recipe::needs_repumping());
-        } else if edited.edits.is_empty() {
-            return Ok(vec![night.stored()]);
-        }
-        edited.clone().spare_fixed_heads(block).await?;
-        let outline = edited.gateway.outline(edited.rows.blob(block)).await?;
-        blocking(move || {
-            let rhs = edited.editor()?.rhs(block, &outline.ids, night.rhs(), None)?;
-            Ok(vec![night.stored_after_edits(&intake, &rhs)])
-        })
-        .await
+        let (intake, night) = self.night(block).await?;
+        if intake.suits(&night) { Ok(vec![night.stored()]) } else { Err(Recipe::needs_repumping()) }
     }
 
     async fn model(self: Arc<Self>, block: BlockId) -> Result<Vec<Bytes>> {
-        let rows = self.edited.gateway.blob(self.edited.rows.blob(block));
-        let ((intake, night), rows) = tokio::try_join!(self.night(block), rows)?;
-        blocking(move || Ok(vec![intake.rows_for(&night, rows)?, night.stored()])).await
+        let (intake, night) = self.night(block).await?;
+        self.edited.repumped(block, intake, night).await
     }
 }

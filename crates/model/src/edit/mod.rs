@@ -3,10 +3,12 @@
 //! What becomes of a row depends only on that row and the edits. So the blocks that overlap on it agree, bit for bit.
 
 mod step;
+mod supply;
 mod zone;
 
 use serde::{Deserialize, Serialize};
 pub use step::{Capacity, TimeStep};
+pub use supply::Supply;
 pub use zone::{Bounds, Span, Zone};
 
 use crate::{
@@ -27,7 +29,7 @@ pub struct Edit {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
-    /// Adds to `b`: a well, or recharge.
+    /// Adds to `b`: a well, or recharge. In an aquifer these three change its [`Supply`].
     Add(f64),
     /// Multiplies `b`.
     Scale(f64),
@@ -70,7 +72,37 @@ impl TryFrom<Written> for Edit {
 
 impl Edit {
     pub fn changes_matrix(&self) -> bool {
-        matches!(self.change, Change::AddDiagonal(_) | Change::ScaleCouplings(_))
+        self.change.is_to_matrix()
+    }
+}
+
+impl Change {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Add(_) => "add",
+            Self::Scale(_) => "scale",
+            Self::Set(_) => "set",
+            Self::AddDiagonal(_) => "add_diagonal",
+            Self::ScaleCouplings(_) => "scale_couplings",
+        }
+    }
+
+    fn is_to_matrix(self) -> bool {
+        matches!(self, Self::AddDiagonal(_) | Self::ScaleCouplings(_))
+    }
+}
+
+/// Some edits that may reach one block.
+pub struct Changes<'a>(Vec<&'a (Bounds, Change)>);
+
+impl Changes<'_> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Those that reach this unknown, in order.
+    pub fn at(&self, unknown: u64) -> impl Iterator<Item = Change> {
+        self.0.iter().filter(move |(bounds, _)| bounds.contains(unknown)).map(|&&(_, change)| change)
     }
 }
 
@@ -134,26 +166,8 @@ impl<'a> Editor<'a> {
         Ok((values != *given.values || remedy != patch.remedy).then(|| Patch { remedy, ..patch.with_values(values) }))
     }
 
-    /// Whether an edit may `set` a fixed head in this block, whose rows must then pass [`Self::spare_fixed_heads`].
-    pub fn may_set_fixed_heads(&self, block: BlockId) -> bool {
-        let has_fixed_heads = self.layout.is_aquifer || self.layout.origin.is_some();
-        has_fixed_heads && self.near(block).iter().any(|(_, change)| matches!(change, Change::Set(_)))
-    }
-
-    /// Refuses to `set` a row of an aquifer that has only its diagonal, as a fixed head's has.
-    ///
-    /// The assembler scales that row, and writes the head into the neighbours' equations. So no `b` moves a fixed head.
-    pub fn spare_fixed_heads(&self, patch: &Patch) -> Result<()> {
-        let mut sets = self.near(patch.block);
-        sets.retain(|(_, change)| matches!(change, Change::Set(_)));
-        for (&id, ends) in patch.ids.iter().zip(patch.sparse().starts.windows(2)) {
-            ensure!(
-                ends[1] - ends[0] > 1 || !sets.iter().any(|(bounds, _)| bounds.contains(id)),
-                "`set` reaches unknown {id}, which is a fixed head or has no free neighbour; \
-                 leave it out of the zone, or load the model again with the head that you want"
-            );
-        }
-        Ok(())
+    pub fn changes_to_rhs(&self, block: BlockId) -> Changes<'_> {
+        Changes(self.near(block).into_iter().filter(|(_, change)| !change.is_to_matrix()).collect())
     }
 
     /// A block's edited right-hand side. `ids` are its stored rows, and `past` their values before a time step.
@@ -170,6 +184,11 @@ impl<'a> Editor<'a> {
                 }
             }
         }
+        self.stepped(ids, rhs, past)
+    }
+
+    /// Adds to a right-hand side that has been edited what any time step carries over from the `past`.
+    pub fn stepped(&self, ids: &[u64], mut rhs: Vec<f64>, past: Option<&[f64]>) -> Result<Slab<f64>> {
         if let Some((rates, past)) = self.step.as_ref().zip(past) {
             rhs.iter_mut().zip(ids).zip(past).for_each(|((value, &id), past)| *value += rates.at(id) * past);
         }

@@ -1,0 +1,90 @@
+"""An edit to an aquifer's wells and recharge gives the heads of the model with that change made in its store."""
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from freewheel import BadInput, layered, series
+
+WELL = {"row": 10, "column": 12, "layer": 0}
+
+
+def valley(rate=-200.0, rain=1.0, convertible=True):
+    """One layer, held at 20 m along the west, with a lake in the east. No rain falls on the well."""
+    centres = np.arange(20) * 100.0 + 50
+    model = xr.Dataset({"top": 60.0, "bottom": ("layer", [0.0]), "k": 1.0}, {"layer": [1], "y": centres, "x": centres})
+    model["recharge"] = xr.where((model.x != 1250) | (model.y != 1050), 1e-3 * rain, 0.0)
+    model["fixed_head"] = xr.where(model.x == 50, 20.0, np.nan)
+    model["general_head"] = xr.where((model.x == 1950) & (model.y < 500), 30.0, np.nan)
+    well = {"well_layer": 1, "well_y": 1050.0, "well_x": 1250.0, "well_rate": ("well", [rate])}
+    physics = {"convertible": True, "upstream_weighting": True} if convertible else {}
+    return model.assign(general_head_conductance=5.0, **well, **physics)
+
+
+def write(model, path):
+    model.to_zarr(path, consolidated=False)
+    return path
+
+
+CHANGES = {
+    "off": ([WELL | {"set": 0}], {"rate": 0.0}),
+    "doubled": ([WELL | {"scale": 2}], {"rate": -400.0}),
+    "reversed": ([WELL | {"scale": -1}], {"rate": 200.0}),
+    "turned down": ([WELL | {"add": 150}], {"rate": -50.0}),
+    "more than it can give": ([WELL | {"add": -3000}], {"rate": -3200.0}),
+    "a dry year": ([{"scale": 0.8}], {"rate": -160.0, "rain": 0.8}),
+    "less rain": ([{"add": -2}, WELL | {"add": 2}], {"rain": 0.8}),
+}
+
+
+@pytest.mark.parametrize("convertible", [True, False], ids=["water table", "confined"])
+def test_an_edit_is_that_change_to_the_store_beside_fixed_heads_and_in_a_water_table(tmp_path, convertible):
+    store = write(valley(convertible=convertible), tmp_path / "valley.zarr")
+    outcomes = series.scenarios(store, {name: edits for name, (edits, _) in CHANGES.items()}, rtol=1e-10)
+    for name, (_, change) in CHANGES.items():
+        expected = layered.solve(valley(convertible=convertible, **change), rtol=1e-10)["head"]
+        assert abs(outcomes[name].x - expected.transpose("y", "x", "layer").values.ravel()).max() < 1e-4, name
+
+
+@pytest.mark.parametrize("with_stresses", [False, True])
+def test_an_edited_well_is_in_the_budget_and_its_job_can_be_repeated(connected, tmp_path, with_stresses):
+    name, store = f"wells-{with_stresses}", write(valley(), tmp_path / "valley.zarr")
+    connected.load(name, store)
+    options = {"key": name, "stresses": store if with_stresses else None}
+    job = connected.watch(connected.submit(name, edits=[WELL | {"scale": 1.5}, WELL | {"add": -25}], **options))
+    budget = connected._run("budget", job.id)
+    assert (budget["wells"]["outflow"], budget["edits"]["outflow"]) == pytest.approx((300, 25))
+    assert connected.submit(name, edits=[WELL | {"scale": 1.5}, WELL | {"add": -25}], **options).id == job.id
+    for other in WELL | {"scale": 3}, {"row": 3, "column": 3, "add": 1}:
+        with pytest.raises(BadInput, match="key|other data"):
+            connected.submit(name, edits=[other], **options)
+
+
+def test_the_water_that_a_time_step_has_in_store_is_not_scaled(connected, tmp_path):
+    model = valley(convertible=False).assign(initial_head=25.0, specific_storage=1e-4).assign_coords(time=[1.0])
+    layered.simulate(write(model, tmp_path / "days.zarr"), connected)
+    with pytest.raises(BadInput, match="stored water cannot be told from its recharge"):
+        connected.submit("days", edits=[WELL | {"scale": 0.5}])
+
+
+@pytest.mark.parametrize(
+    ("convertible", "edit", "refusal"),
+    [
+        (0, {"unknown": 0, "add": 1}, "is a fixed head"),
+        (0, {"unknown": 1, "scale": 0.8}, "has a boundary or a fixed neighbour"),
+        (0, {"unknown": 3, "scale": 2}, None),
+        (1, {"unknown": 3, "set": 0}, "is a water table"),
+        (1, {"unknown": 2, "add": -1}, "is a water table"),
+        (1, {"unknown": 2, "add": 1}, None),
+    ],
+)
+def test_an_aquifer_from_tables_refuses_an_edit_that_would_mean_something_else(tmp_path, convertible, edit, refusal):
+    cells = [[1, 30, 0, 100, 1, 1, 1, convertible, np.nan if cell else 20, 20] for cell in range(4)]
+    faces = [[cell, cell + 1, 0, 10, 5, 5, 0] for cell in range(3)]
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=faces, wells=[[3, -1.0]])
+    if refusal:
+        with pytest.raises(BadInput, match=f"unknown {edit['unknown']}, which {refusal}"):
+            series.scenarios(tmp_path, {"edited": [edit]})
+    else:
+        expected = 20 if convertible else 20 - 2 / 30
+        assert series.scenarios(tmp_path, {"edited": [edit]})["edited"].x[1] == pytest.approx(expected)
