@@ -82,11 +82,12 @@ def plume(tmp_path_factory):
         "mpicc", "-Wall", "-Werror", "-shared", "-fPIC", C / "petsc/freewheel_petsc.c", *petsc, *linked(), "-o", plug_in
     )
     output("mpicc", "-Wall", "-Werror", C / "examples/plume.c", *petsc, "-o", folder / "plume")
+    output("mpicc", "-Wall", "-Werror", ROOT / "tests/data/petsc_operators.c", *petsc, "-o", folder / "operators")
     permissions = {"ALLOW_RUN_AS_ROOT": "1", "ALLOW_RUN_AS_ROOT_CONFIRM": "1", "MCA_rmaps_base_oversubscribe": "1"}
     environment = os.environ | {f"OMPI_{name}": value for name, value in permissions.items()}
 
-    def run(ranks, *options):
-        command = ["mpiexec", "-n", ranks, folder / "plume", "-dll_append", plug_in, "-ksp_type", "freewheel", *options]
+    def run(ranks, *options, name="plume"):
+        command = ["mpiexec", "-n", ranks, folder / name, "-dll_append", plug_in, "-ksp_type", "freewheel", *options]
         lines = output(*command, env=environment).splitlines()
         return [(reason, float(residual)) for reason, residual in map(str.split, lines)]
 
@@ -103,3 +104,27 @@ def test_a_petsc_program_uses_us_by_options_alone(plume, ranks):
 def test_petsc_hears_of_a_solve_that_was_not_certified(plume):
     assert {reason for reason, _ in plume(2, "-ksp_rtol", "1e-18")} == {"DIVERGED_BREAKDOWN"}
     assert {reason for reason, _ in plume(1, "-ksp_rtol", "1e-10", "-ksp_max_it", "2")} == {"DIVERGED_ITS"}
+
+
+@pytest.mark.parametrize(
+    ("kind", "ranks"),
+    [("nest", 2), ("transpose", 2), ("normal", 1), ("composite", 1), ("shell", 2), ("arrays", 1)],
+)
+def test_petsc_solves_the_operator_as_it_is_now(plume, kind, ranks):
+    solves = plume(ranks, "-kind", kind, "-ksp_rtol", "1e-9", name="operators")
+    assert [(reason, residual <= 1e-9) for reason, residual in solves] == [("CONVERGED_RTOL", True)] * 2
+
+
+def test_petsc_does_not_converge_on_entries_that_the_operators_product_denies(plume):
+    assert {reason for reason, _ in plume(1, "-kind", "two-faced", name="operators")} == {"DIVERGED_BREAKDOWN"}
+
+
+def test_petscs_scaling_does_not_change_what_is_certified(plume):
+    scaled = "-ksp_diagonal_scale", "-ksp_diagonal_scale_fix", "-ksp_rtol", "1e-12", "-ksp_atol", "1e-3"
+    solves = plume(1, "-kind", "stiff", *scaled, name="operators")
+    assert [(reason, residual <= 1e-4) for reason, residual in solves] == [("CONVERGED_ATOL", True)] * 2
+
+
+@pytest.mark.parametrize(("kind", "reason"), [("nan", "DIVERGED_NANORINF"), ("empty", "DIVERGED_BREAKDOWN")])
+def test_bad_values_give_petsc_a_reason_and_the_next_solve_goes_on(plume, kind, reason):
+    assert [it for it, _ in plume(2, "-kind", kind, name="operators")] == [reason, "CONVERGED_RTOL"]

@@ -24,10 +24,6 @@ typedef struct {
 } Outcome;
 
 typedef struct {
-    // The matrix that the solver holds.
-    PetscObjectId id;
-    PetscObjectState state;
-    PetscBool is_transposed;
     // These three are on the first rank only.
     freewheel_solver *solver;
     int32_t *starts, *columns;
@@ -44,7 +40,7 @@ static PetscBool is_first_rank(KSP ksp) {
     return rank == 0 ? PETSC_TRUE : PETSC_FALSE;
 }
 
-// Hands the first rank's outcome to all, so that they fail together if it has.
+// Hands the first rank's outcome to all, so that they fail together if it has. Bad values are no failure, but a reason.
 static PetscErrorCode share_outcome(KSP ksp) {
     Outcome *outcome = &((Freewheel *)ksp->data)->outcome;
     MPI_Comm comm = PetscObjectComm((PetscObject)ksp);
@@ -52,8 +48,7 @@ static PetscErrorCode share_outcome(KSP ksp) {
     PetscFunctionBegin;
     PetscCall(PetscStrncpy(outcome->message, outcome->status ? freewheel_message() : "", sizeof outcome->message));
     PetscCallMPI(MPI_Bcast(outcome, sizeof *outcome, MPI_BYTE, 0, comm));
-    PetscCheck(outcome->status == FREEWHEEL_OK || outcome->status == FREEWHEEL_NOT_CERTIFIED, comm, PETSC_ERR_LIB,
-               "Freewheel: %s", outcome->message);
+    PetscCheck(outcome->status != FREEWHEEL_FAILED, comm, PETSC_ERR_LIB, "Freewheel: %s", outcome->message);
     PetscFunctionReturn(0);
 }
 
@@ -74,6 +69,7 @@ static PetscErrorCode hand_over(Freewheel *self, Mat whole) {
         self->outcome.status = freewheel_set_values(self->solver, values);
     } else {
         freewheel_free(self->solver);
+        self->solver = NULL;
         PetscCall(PetscFree2(self->starts, self->columns));
         PetscCall(PetscMalloc2(rows + 1, &self->starts, starts[rows], &self->columns));
         for (PetscInt i = 0; i <= rows; i++) self->starts[i] = (int32_t)starts[i];
@@ -85,24 +81,15 @@ static PetscErrorCode hand_over(Freewheel *self, Mat whole) {
     PetscFunctionReturn(0);
 }
 
-// Gathers the operator, unless the solver has it already.
+// Gathers the operator, for every solve: its state does not move when what it wraps changes, or its arrays are refilled.
 static PetscErrorCode gather_matrix(KSP ksp) {
     Freewheel *self = ksp->data;
     Mat given, sparse, *whole;
-    PetscObjectId id;
-    PetscObjectState state;
     PetscInt rows;
     IS all;
-    int has_changed;
 
     PetscFunctionBegin;
     PetscCall(KSPGetOperators(ksp, &given, NULL));
-    PetscCall(PetscObjectGetId((PetscObject)given, &id));
-    PetscCall(PetscObjectStateGet((PetscObject)given, &state));
-    has_changed = id != self->id || state != self->state || ksp->transpose_solve != self->is_transposed;
-    PetscCallMPI(MPI_Allreduce(MPI_IN_PLACE, &has_changed, 1, MPI_INT, MPI_LOR, PetscObjectComm((PetscObject)ksp)));
-    if (!has_changed) PetscFunctionReturn(0);
-
     PetscCall(MatConvert(given, MATAIJ, MAT_INITIAL_MATRIX, &sparse));
     PetscCall(MatGetSize(sparse, &rows, NULL));
     PetscCall(ISCreateStride(PETSC_COMM_SELF, is_first_rank(ksp) ? rows : 0, 0, 1, &all));
@@ -116,11 +103,7 @@ static PetscErrorCode gather_matrix(KSP ksp) {
     }
     PetscCall(MatDestroySubMatrices(1, &whole));
     PetscCall(ISDestroy(&all));
-    self->id = 0;
     PetscCall(share_outcome(ksp));
-    self->id = id;
-    self->state = state;
-    self->is_transposed = ksp->transpose_solve;
     PetscFunctionReturn(0);
 }
 
@@ -160,6 +143,32 @@ static PetscErrorCode improve(KSP ksp) {
     PetscFunctionReturn(0);
 }
 
+// The certificate is of the entries that PETSc handed over. An operator's own product may know more, such as a shift.
+static PetscErrorCode check_by_the_operator(KSP ksp, Mat given) {
+    Outcome *outcome = &((Freewheel *)ksp->data)->outcome;
+    PetscBool can_multiply;
+    PetscReal norm, allowed = PetscMax(ksp->rtol * outcome->certificate.rhs_norm, PetscMax(ksp->abstol, DBL_MIN));
+    Vec residual;
+
+    PetscFunctionBegin;
+    PetscCall(MatHasOperation(given, ksp->transpose_solve ? MATOP_MULT_TRANSPOSE : MATOP_MULT, &can_multiply));
+    if (!can_multiply) PetscFunctionReturn(0);
+    PetscCall(VecDuplicate(ksp->vec_rhs, &residual));
+    PetscCall(KSP_MatMult(ksp, given, ksp->vec_sol, residual));
+    PetscCall(VecAXPY(residual, -1, ksp->vec_rhs));
+    // In units of what is allowed, so that the squares neither overflow nor vanish.
+    PetscCall(VecScale(residual, 1 / allowed));
+    PetscCall(VecNorm(residual, NORM_2, &norm));
+    PetscCall(VecDestroy(&residual));
+    if (!(norm <= 1 + outcome->certificate.rounding_bound / allowed)) {
+        outcome->status = FREEWHEEL_NOT_CERTIFIED;
+        ksp->rnorm = norm * allowed;
+        PetscCall(PetscStrncpy(outcome->message, "the operator's own product disagrees with its entries; assemble it as AIJ",
+                               sizeof outcome->message));
+    }
+    PetscFunctionReturn(0);
+}
+
 static PetscErrorCode solve(KSP ksp) {
     Freewheel *self = ksp->data;
     const freewheel_certificate *certificate = &self->outcome.certificate;
@@ -167,14 +176,17 @@ static PetscErrorCode solve(KSP ksp) {
     MatNullSpace null_space;
 
     PetscFunctionBegin;
+    PetscCheck(!ksp->dscale, PetscObjectComm((PetscObject)ksp), PETSC_ERR_SUP,
+               "Freewheel certifies the system as it is given, and needs no scaling; leave out KSPSetDiagonalScale");
+    self->outcome = (Outcome){0};
+    ksp->its = 0;
     PetscCall(gather_matrix(ksp));
     if (!self->gather) {
         PetscCall(VecScatterCreateToZero(ksp->vec_rhs, &self->gather, &self->b));
         PetscCall(VecDuplicate(self->b, &self->x));
     }
     PetscCall(move(self->gather, ksp->vec_rhs, self->b, SCATTER_FORWARD));
-    ksp->its = 0;
-    PetscCall(improve(ksp));
+    if (self->outcome.status == FREEWHEEL_OK) PetscCall(improve(ksp));
 
     // PETSc's methods return the solution that has no part in the null space. That vector needs its own certificate.
     PetscCall(KSPGetOperators(ksp, &given, NULL));
@@ -185,7 +197,11 @@ static PetscErrorCode solve(KSP ksp) {
     }
 
     ksp->rnorm = certificate->absolute_residual;
-    if (certificate->verdict == FREEWHEEL_CERTIFIED) {
+    if (self->outcome.status == FREEWHEEL_OK) PetscCall(check_by_the_operator(ksp, given));
+    if (self->outcome.status == FREEWHEEL_BAD_INPUT) {
+        PetscCall(VecNorm(ksp->vec_rhs, NORM_2, &ksp->rnorm));
+        ksp->reason = PetscIsInfOrNanReal(ksp->rnorm) ? KSP_DIVERGED_NANORINF : KSP_DIVERGED_BREAKDOWN;
+    } else if (self->outcome.status == FREEWHEEL_OK) {
         ksp->reason = ksp->rtol * certificate->rhs_norm >= ksp->abstol ? KSP_CONVERGED_RTOL : KSP_CONVERGED_ATOL;
     } else {
         ksp->reason = certificate->verdict == FREEWHEEL_STOPPED ? KSP_DIVERGED_ITS : KSP_DIVERGED_BREAKDOWN;
@@ -202,7 +218,7 @@ static PetscErrorCode view(KSP ksp, PetscViewer viewer) {
 
     PetscFunctionBegin;
     PetscCall(PetscObjectTypeCompare((PetscObject)viewer, PETSCVIEWERASCII, &is_text));
-    if (!is_text || !certificate->verdict) PetscFunctionReturn(0);
+    if (!is_text || !(certificate->verdict || outcome->status)) PetscFunctionReturn(0);
     PetscCall(PetscViewerASCIIPrintf(viewer, "  %s\n", outcome->status ? outcome->message : "certified"));
     PetscCall(PetscViewerASCIIPrintf(viewer, "  residual=%g, bound on its rounding=%g, bound on the error=%g\n",
                                      certificate->absolute_residual, certificate->rounding_bound, certificate->error_bound));
@@ -220,10 +236,11 @@ static PetscErrorCode set_from_options(KSP ksp, PetscOptionItems *PetscOptionsOb
     PetscFunctionReturn(0);
 }
 
-// Freewheel brings its own preconditioners, so PETSc need not set one up.
+// Freewheel brings its own preconditioners, so PETSc need not set one up. Nor may it scale: we would certify another system.
 static PetscErrorCode set_up(KSP ksp) {
     PetscFunctionBegin;
     PetscCall(PCSetType(ksp->pc, PCNONE));
+    PetscCall(KSPSetDiagonalScale(ksp, PETSC_FALSE));
     PetscFunctionReturn(0);
 }
 

@@ -1,0 +1,15 @@
+# C6 Under `-ksp_diagonal_scale` the scaled system was certified
+
+Status: fixed
+
+Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_certified`
+
+**How it showed.** `-ksp_rtol 1e-3` converged with a true relative residual of 7.6e-3, and `max_error` 1e-6 with an error of 1.6e-4.
+
+**Cause.** PETSc scales `A` and `b` before it calls the plug-in.
+
+**Fix.** The plug-in's set-up turns the scaling off. If a program turns it on again afterwards, the solve is an error that says so. The tests fail on `9350df9`, and the review's reproduction now passes.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.
