@@ -1,5 +1,7 @@
 """Bad input ends with status 2 and a message that says where: never a panic, and never a result."""
 
+import struct
+
 import numpy as np
 import pytest
 from scipy import io
@@ -78,3 +80,40 @@ def test_a_zero_diagonal_is_found(tmp_path):
 )
 def test_a_nonsensical_option_is_explained(tmp_path, option, mention):
     assert_refused(tmp_path, [save_system(tmp_path, *aquifer()), option], mention)
+
+
+def test_a_matrix_market_file_that_is_cut_within_its_last_number_is_refused(tmp_path):
+    text = "%%MatrixMarket matrix coordinate real general\n2 2 2\n1 1 2.5e-05\n2 2 2.5e-05\n"
+    np.save(tmp_path / "b.npy", np.ones(2))
+    (tmp_path / "A.mtx").write_text(text[:-5])
+    assert_refused(tmp_path, [tmp_path], "cut short", "end it with a newline")
+    (tmp_path / "A.mtx").write_text(text + "% the end")
+    assert freewheel("solve", tmp_path).status == 0
+
+
+def test_a_vector_from_a_complex_petsc_is_refused(tmp_path):
+    a, b = aquifer(4)
+    (tmp_path / "b.dat").write_bytes(struct.pack(">ii", 1211214, b.size) + b.astype(">c16").tobytes())
+    assert_refused(tmp_path, [save_system(tmp_path, a, b), "--rhs", tmp_path / "b.dat"], "only real")
+
+
+def test_the_name_of_a_records_field_is_not_taken_for_its_type(tmp_path):
+    a, b = aquifer(4)
+    assert_refused(tmp_path, [save_system(tmp_path, a, b.view([("b1", "<f8")]))], "b.npy", "record")
+
+
+@pytest.mark.parametrize("other", ["A.mtx", "b.mtx", "aquifer.npz", "transitions.npz"])
+def test_a_folder_with_two_systems_is_refused(tmp_path, other):
+    (save_system(tmp_path, *aquifer(4)) / other).touch()
+    assert_refused(tmp_path, [tmp_path], other, "remove what is out of date")
+
+
+def test_a_fixed_point_with_terms_is_refused(tmp_path):
+    freewheel("gallery", "wetland:side=8", "--out", tmp_path, "--json").json()
+    assert_refused(tmp_path, [tmp_path, "--fixed-point"], "terms.npz")
+
+
+@pytest.mark.parametrize("name", ["terms.npz", "aquifer.npz", "transitions.npz", "A.mtx"])
+def test_a_file_on_a_mount_that_is_away_is_not_taken_for_absent(tmp_path, name):
+    (save_system(tmp_path, *aquifer(4)) / name).symlink_to(tmp_path / "away" / name)
+    assert_refused(tmp_path, [tmp_path], name)

@@ -10,6 +10,7 @@ import freewheel
 import graphs
 import random_forms
 import support
+from freewheel import series
 from support import BAD_INPUT
 
 
@@ -95,3 +96,24 @@ def test_no_certificate_is_false_of_a_random_problem_as_it_was_posed(form):
 def test_a_row_that_keeps_all_of_its_own_value_is_refused():
     with pytest.raises(freewheel.BadInput, match="row 1 .* 1 on its diagonal"):
         freewheel.solve(freewheel.FixedPoint(np.diag([0.5, 1.0])), [1, 1])
+
+
+def test_each_column_of_teleport_weights_is_a_ranking_of_its_own(tmp_path):
+    links, weights, shares = np.array([[0, 1], [1, 2], [2, 0], [2, 3]]), np.eye(4, 2), np.zeros((4, 4))
+    shares[links[:, 1], links[:, 0]] = 1 / np.bincount(links[:, 0])[links[:, 0]]
+    np.save(tmp_path / "links.npy", links)
+    given = tmp_path / "links.npy", "--pagerank", "--rhs", tmp_path / "B.npy", "--json"
+    np.save(tmp_path / "B.npy", weights)
+    support.freewheel("solve", *given, "--out", tmp_path / "X.npy").json()
+    assert np.load(tmp_path / "X.npy") == pytest.approx(np.linalg.solve(np.eye(4) - 0.85 * shares, weights))
+    for command, array in ("inspect", weights), ("solve", np.ones((4, 2, 2))):
+        np.save(tmp_path / "B.npy", array)
+        assert "one vector is expected" in support.freewheel(command, *given).json(BAD_INPUT)["error"]["message"]
+
+
+def test_a_series_solves_the_form_that_it_was_given():
+    m, c = sparse.diags([0.1, 0.3, 0.1], [-1, 0, 1], (30, 30)), np.ones(30)
+    links = np.array([[page, (page * 7 + 1) % 30] for page in range(30)])
+    for form in freewheel.FixedPoint(m), freewheel.PageRank(links, 0.7):
+        outcome = series.scenarios(form, {"doubled": [{"scale": 2}]}, b=c)["doubled"]
+        assert outcome.x == pytest.approx(freewheel.solve(form, 2 * c).x)

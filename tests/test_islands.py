@@ -1,13 +1,15 @@
 """Cells whose level nothing holds get heads that mean nothing, so a load must say where they are."""
 
 import re
+import shutil
 
 import numpy as np
 import pytest
 import xarray as xr
 from scipy import ndimage
 
-from freewheel import layered
+import freewheel
+from freewheel import layered, series
 from test_zarr import CELL, write
 
 
@@ -39,3 +41,29 @@ def test_islands_are_counted_across_blocks(connected, tmp_path, share, blocks):
     warning = connected._run("load", store, name=tmp_path.name, blocks=blocks)["warning"]
     cells, groups = map(int, re.search(r"in (\d+) of the active .* lie in (\d+) groups", warning).groups())
     assert (cells, groups) == (adrift.sum(), len(np.unique(labels[adrift])))
+
+
+def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path):
+    active = np.ones((2, 24, 24), bool)
+    active[:, 15] = False
+    island = write(still(active).assign(k=(CELL, np.ones(active.shape))), tmp_path / "island.zarr")
+    days = xr.open_zarr(island, consolidated=False).load().assign(initial_head=25.0, specific_storage=0.0)
+    days = write(days.assign_coords(time=[1.0, 2.0]), tmp_path / "days.zarr")
+    lake = still(active | True).assign(k=(CELL, np.ones(active.shape)))
+    lake = write(
+        lake, tmp_path / "lake.zarr", encoding={"general_head": {"chunks": (12, 1), "write_empty_chunks": True}}
+    )
+    shutil.rmtree(lake / "general_head/c/1")
+    for warning, call in [
+        ("one group", lambda: connected.load("island", island)),
+        ("one group", lambda: connected.solve(island)),
+        ("one group", lambda: freewheel.solve(island)),
+        ("one group", lambda: series.batch(island, {"one": {}}, observe=[{"unknown": 0}])),
+        ("one group", lambda: layered.simulate(days, connected)),
+        ("one group", lambda: connected._run("simulate", days, name="detached", detach=True)),
+        ("general_head", lambda: connected.load("lake", lake)),
+        ("general_head", lambda: freewheel.solve(lake)),
+    ]:
+        with pytest.warns(RuntimeWarning, match=warning) as heard:
+            call()
+        assert [it.filename for it in heard if warning in str(it.message)] == [__file__]

@@ -87,6 +87,16 @@ def test_a_forest_is_worth_what_its_best_policy_earns():
     assert forest.policy(result.x).tolist() == [0, 0, 0]
 
 
+def test_a_process_with_a_matrix_for_each_action_or_with_complex_numbers_is_not_made_to_fit():
+    wait, cut, rewards = [[0.1, 0.9, 0], [0.1, 0, 0.9], [0.1, 0, 0.9]], [[1, 0, 0]] * 3, np.ones((3, 2))
+    with pytest.raises(BadInput, match=r"shape \(2, 3, 3\), but must be states by actions by states"):
+        package.solve(DecisionProcess(np.array([wait, cut]), rewards, 0.9))
+    with pytest.raises(BadInput, match="rewards must hold real numbers"):
+        package.solve(DecisionProcess(np.stack([wait, cut], axis=1), rewards + 1j, 0.9))
+    with pytest.raises(BadInput, match="numbers must hold real numbers"):
+        package.solve(Nonlinear("groundwater", sparse.eye(1), [0, 8], np.ones(8) * 1j), [1.0])
+
+
 @pytest.mark.parametrize("make", [random_nonlinear.decision_process, random_nonlinear.aquifer])
 def test_no_certificate_of_a_random_badly_scaled_problem_is_false(make):
     endings = [random_nonlinear.trial(make, seed) for seed in range(30)]

@@ -51,6 +51,33 @@ def test_a_certified_job_shows_its_certificate_and_its_heads(cluster, page):
     assert cluster.token not in page.url
 
 
+def test_one_jobs_heads_are_never_drawn_under_anothers_name(cluster, page):
+    first, second = (cluster.run("submit", "<b>basin</b>", "--night", night, "--wait").json()["id"] for night in (1, 2))
+    page.goto(cluster.run("page").json()["url"] + f"&job={first}")
+    expect(page.locator("#heads canvas")).to_be_visible()
+    held, asked = [], []
+    page.route("**/layout", lambda route: held.append(route))
+    page.on("request", lambda request: asked.append(request.url))
+    page.locator(f"#jobs a[href='#job={second}']").click()
+    expect(page.locator("#headline")).to_contain_text(f"Job {second}")
+    page.locator("#layer").dispatch_event("change")
+    while not held:
+        page.wait_for_timeout(20)
+    for route in held:
+        route.continue_()
+    expect(page.locator("#heads canvas")).to_be_visible()
+    assert not [url for url in asked if f"/{first}/map" in url]
+
+
+def test_a_job_that_is_gone_is_not_replaced_by_the_newest(cluster, page):
+    gone, _ = (cluster.run("submit", "<b>basin</b>", "--wait").json()["id"] for _ in range(2))
+    cluster.run("delete", "--job", gone).json()
+    page.goto(cluster.run("page").json()["url"] + f"&job={gone}")
+    expect(page.locator("#jobs a").first).to_be_visible()
+    assert page.locator("#job").is_hidden()
+    expect(page.get_by_text(f"There is no job {gone}")).to_be_visible()
+
+
 def test_inactive_cells_are_left_blank(cluster, page):
     cluster.run("load", "ragged:side=96", "--name", "ragged", "--blocks", 12).json()
     job = cluster.run("submit", "ragged", "--wait").json()

@@ -1,11 +1,16 @@
 """`freewheel solve` returns what its certificate says, or nothing."""
 
+import json
+import signal
+import subprocess
+
 import numpy as np
 import pytest
 from scipy import io, sparse
 
 import freewheel as package
 from basin import Basin
+from lab.build import program
 from support import NOT_CERTIFIED, aquifer, freewheel, relative_residual, save_system
 
 
@@ -114,3 +119,18 @@ def test_a_shuffled_grid_is_solved_so_if_its_cells_are_given():
         package.solve(a, b, cells=np.roll(cells, 1, axis=0))
     with pytest.raises(package.BadInput, match="a layer, a row and a column for each"):
         package.solve(a, b, cells=cells[1:])
+
+
+@pytest.mark.parametrize("next_columns", [40, 2], ids=["as long", "shorter"])
+def test_a_file_that_is_saved_again_during_a_run_does_not_change_its_answers(tmp_path, next_columns):
+    (a, b), random = aquifer(60), np.random.default_rng(1)
+    columns = random.uniform(1, 2, (b.size, 40))
+    np.save(save_system(tmp_path, a, b) / "B.npy", columns)
+    command = [program("freewheel"), "solve", ".", "--rhs", "B.npy", "--out", "X.npy", "--json"]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE) as process:
+        assert json.loads(process.stdout.readline())["certified"]
+        process.send_signal(signal.SIGSTOP)
+        np.save(tmp_path / "B.npy", random.uniform(5, 6, (b.size, next_columns)))
+        process.send_signal(signal.SIGCONT)
+        process.communicate()
+    assert process.returncode == 0 and relative_residual(a, columns, np.load(tmp_path / "X.npy")) <= 1e-8

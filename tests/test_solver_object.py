@@ -246,3 +246,12 @@ def test_a_missing_extra_says_what_to_install(monkeypatch):
     monkeypatch.delitem(sys.modules, "freewheel.layered", raising=False)
     with pytest.raises(ModuleNotFoundError, match=r"needs xarray.*pip install 'freewheel\[xarray\]'"):
         importlib.import_module("freewheel.layered")
+
+
+def test_an_update_sums_entries_that_were_made_to_repeat_in_place():
+    a = sparse.diags([-1.0, 4, -1], [-1, 0, 1], (4, 4)).tocsr()
+    solver = freewheel.Solver(a)
+    assert a.has_canonical_format
+    a.indices[1] = 0
+    solver.update(a)
+    assert a @ solver.solve(np.ones(4)).x == pytest.approx(np.ones(4))

@@ -9,12 +9,12 @@ from .errors import BadInput
 from .records import Vector
 
 
-def matrix(a: Any) -> Any:
+def matrix(a: Any, name: str = "A") -> Any:
     """Compressed sparse rows of float64."""
     a = a if sparse.issparse(a) else np.asarray(a)
     if a.ndim != 2:
-        raise BadInput(f"A must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
-    _require_real("A", a.dtype)
+        raise BadInput(f"{name} must be a matrix, but has the shape {a.shape}; an operator without entries will not do")
+    _require_real(name, a.dtype)
     is_ready = sparse.issparse(a) and a.format == "csr" and a.dtype == np.float64
     return a if is_ready else sparse.csr_matrix(a, dtype=np.float64)
 
@@ -26,6 +26,15 @@ def vector(name: str, values: Any) -> Vector:
     if array.ndim == 0 or array.shape[1:] not in ((), (1,)):
         raise BadInput(f"{name} must be one vector, but has the shape {array.shape}")
     return np.require(array.ravel(), np.float64, ["CONTIGUOUS", "ALIGNED"])
+
+
+def real(name: str, values: Any) -> Any:
+    """An array of float64, of any shape."""
+    array = np.asarray(values)
+    # Python's own numbers, such as fractions, come as objects, and one that is not real cannot be converted.
+    if array.dtype.kind != "O":
+        _require_real(name, array.dtype)
+    return array.astype(np.float64, copy=False)
 
 
 def _require_real(name: str, dtype: np.dtype[Any]) -> None:

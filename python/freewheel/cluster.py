@@ -1,6 +1,7 @@
 """Solving on a cluster: load a model once, submit jobs, watch them and fetch their results."""
 
 import contextlib
+import operator
 import os
 import uuid
 from collections.abc import Callable, Sequence
@@ -9,7 +10,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from . import command, forms
+from . import command
 from .errors import BadInput, Error
 from .files import Matrix, Values, temporary_files
 from .inspection import Inspection
@@ -32,7 +33,9 @@ def connect(
         patience_s: How long each call goes on trying, worker after worker, when nothing gets through.
     """
     urls = (url,) if isinstance(url, str) else tuple(url or ())
-    cluster = Cluster(urls, os.path.abspath(credentials) if credentials else None, patience_s)
+    # Asked once, since the variables and the last `cluster up` may name another cluster later.
+    found = command.run("address", api=",".join(urls) or None, credentials=credentials or None)
+    cluster = Cluster(tuple(found["api"]), os.path.abspath(found["credentials"]), patience_s)
     cluster.models()
     return cluster
 
@@ -50,13 +53,13 @@ class Cluster:
     ) -> Model:
         """Stores a system, given as to `freewheel.solve`. Loading the same data under the same name does no harm."""
         with temporary_files() as files:
-            source, rhs = files.matrix(A), files.vector("b", b)
+            (source, form), rhs = files.problem(A), files.vector("b", b)
             cut = {"blocks": blocks, "cells": files.cells(cells)}
-            return read(Model, self._run("load", source, rhs=rhs, name=name, **cut, **forms.flags(A)))
+            return read(Model, self._run("load", source, rhs=rhs, name=name, **cut, **form))
 
     def inspect(self, model: Model | str) -> Inspection:
         """As `freewheel.inspect`, but of a stored model, whose blocks are read where they lie."""
-        return Inspection.from_json(self._run("inspect", _name(model), model=True))
+        return Inspection.from_json(self._run("inspect", self._name(model), model=True))
 
     def submit(
         self,
@@ -91,11 +94,11 @@ class Cluster:
             priority: Who starts first, and gets most of the processors. See docs/sharing.md.
             keep_last: Once it is certified, keep only so many results of this model's jobs that had this option.
         """
-        from_job = x0.id if isinstance(x0, Job) else x0 if isinstance(x0, str) and x0 == "last" else None
+        from_job = self._number(x0) if isinstance(x0, Job) else x0 if isinstance(x0, str) and x0 == "last" else None
         with temporary_files() as files:
             answer = self._run(
                 "submit",
-                _name(model),
+                self._name(model),
                 rhs=files.vector("b", b),
                 x0=None if from_job or isinstance(x0, Job) else files.vector("x0", x0),
                 from_job=from_job,
@@ -129,7 +132,8 @@ class Cluster:
                 if on_change and "state" in news:
                     on_change(Job.from_json(news))
 
-            ended = Job.from_json(self._run("watch", _number(job), live=descent.shown, hear=hear))
+            ended = Job.from_json(self._run("watch", _id(job), live=descent.shown, hear=hear))
+        _require_same(job, ended.json)
         ended.certified()
         return ended
 
@@ -141,7 +145,11 @@ class Cluster:
         with temporary_files() as files:
             out = files.folder / "x.npy"
             self._run(
-                "fetch", _number(job), range=f"{start}:{'' if end is None else end}", out=out, uncertified=uncertified
+                "fetch",
+                self._number(job),
+                range=f"{start}:{'' if end is None else end}",
+                out=out,
+                uncertified=uncertified,
             )
             x: Vector = np.load(out)
         return x
@@ -157,7 +165,7 @@ class Cluster:
             return np.empty(0)
         with temporary_files() as files:
             out = files.folder / "x.npy"
-            self._run("fetch", _number(job), zone=list(map(text, zones)), out=out)
+            self._run("fetch", self._number(job), zone=list(map(text, zones)), out=out)
             x: Vector = np.load(out)
         return x
 
@@ -198,19 +206,24 @@ class Cluster:
 
     def status(self, job: Job | int, *, live: bool = False) -> Job:
         """The job as it is now. With `live`, its `loss` also says whether its result has been lost."""
-        return Job.from_json(self._run("status", _number(job), live=live))
+        answer = self._run("status", _id(job), live=live)
+        _require_same(job, answer)
+        return Job.from_json(answer)
 
     def cancel(self, job: Job | int) -> Job:
         """Ends a job that is queued, running or paused."""
-        return Job.from_json(self._run("cancel", _number(job)))
+        return Job.from_json(self._run("cancel", self._number(job)))
 
     def delete(self, what: Job | Model) -> None:
         """Deletes a job that has ended, with its result, or a model that has no jobs."""
-        self._run("delete", **{"job" if isinstance(what, Job) else "model": what.id})
+        if isinstance(what, Job):
+            self._run("delete", job=self._number(what))
+        else:
+            self._run("delete", model=self._name(what))
 
     def jobs(self, *, limit: int | None = None, before: Job | int | None = None) -> list[Job]:
         """The jobs in order of number: all of them, or the newest `limit`; only those older than `before`, if given."""
-        older = None if before is None else _number(before)
+        older = None if before is None else _id(before)
         return [Job.from_json(job) for job in self._run("jobs", all=limit is None, limit=limit, before=older)]
 
     def models(self) -> list[Model]:
@@ -235,10 +248,34 @@ class Cluster:
         options |= {"api": ",".join(self.urls) or None, "credentials": self.credentials, "patience": self.patience_s}
         return command.run(name, *arguments, **options)
 
+    def _name(self, model: Model | str) -> str:
+        """Numbers mean nothing in another cluster, so a `Model` is first held against the one that has its number here."""
+        if not isinstance(model, Model):
+            return model
+        identity = operator.attrgetter("name", "matrix_hash", "rhs_hash")
+        if any(own.id == model.id and identity(own) != identity(model) for own in self.models()):
+            raise BadInput(f"model {model.id} of this cluster is another model; that one is from another cluster")
+        return str(model.id)
 
-def _name(model: Model | str) -> str:
-    return str(model.id) if isinstance(model, Model) else model
+    def _number(self, job: Job | int) -> int:
+        """As `_name`, for a job."""
+        if not isinstance(job, Job):
+            return job
+        try:
+            own = self._run("status", job.id)
+        except BadInput:
+            # There is no such job, and the call that follows knows what that means for it.
+            return job.id
+        _require_same(job, own)
+        return job.id
 
 
-def _number(job: Job | int) -> int:
+def _require_same(job: Job | int, own: dict[str, Any]) -> None:
+    if isinstance(job, Job):
+        is_result_same = job.certificate is None or own.get("vector_hash") == job.certificate.vector_hash
+        if own.get("key") != job.json.get("key") or not is_result_same:
+            raise BadInput(f"job {job.id} of this cluster is another job; that one is from another cluster")
+
+
+def _id(job: Job | int) -> int:
     return job.id if isinstance(job, Job) else job

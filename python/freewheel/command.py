@@ -8,9 +8,12 @@ import functools
 import importlib.metadata
 import json
 import os
+import re
 import shutil
 import subprocess
 import tempfile
+import traceback
+import warnings
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -39,12 +42,22 @@ def run(command: str, /, *arguments: object, hear: Callable[[Any], None] | None 
                 process.wait()
                 raise
         status, refusal = process.returncode, answer.get("error") if isinstance(answer, dict) else None
-        if status in (DONE, NOT_CERTIFIED) and not refusal:
-            return answer
         log.seek(0)
-        message = refusal["message"] if refusal else log.read().decode(errors="replace").strip()
+        said = log.read().decode(errors="replace")
+    _pass_on_warnings(said)
+    if status in (DONE, NOT_CERTIFIED) and not refusal:
+        return answer
+    message = refusal["message"] if refusal else said.strip()
     kind = {BAD_INPUT: BadInput, NOT_CERTIFIED: NotCertified}.get(status, Unavailable)
     raise kind(message or f"`freewheel {command}` ended with status {status}; it may have run out of memory")
+
+
+def _pass_on_warnings(said: str) -> None:
+    """Each is laid at the door of the nearest caller outside this package."""
+    package = os.path.dirname(__file__) + os.sep
+    callers = [frame.filename.startswith(package) for frame in reversed(traceback.extract_stack())]
+    for warning in dict.fromkeys(re.findall(r"^warning: (.*)", re.sub(r"\x1b\[[\d;]*m", "", said), re.M)):
+        warnings.warn(warning, RuntimeWarning, stacklevel=[*callers, False].index(False) + 1)
 
 
 def _flags(options: dict[str, object]) -> list[str]:

@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 from scipy import sparse
 
-from . import arrays, command, forms
+from . import arrays, command
 from .errors import NotCertified
 from .files import Matrix, Values, temporary_files
 from .progress import Descent
@@ -85,10 +85,10 @@ def solve(
                     raise
 
     with temporary_files() as files, Descent(progress) as descent:
-        out = files.folder / "x.npy"
+        (source, form), out = files.problem(A), files.folder / "x.npy"
         answer = command.run(
             "solve",
-            files.matrix(A),
+            source,
             rhs=files.vector("b", b),
             x0=files.vector("x0", x0),
             **tolerance,
@@ -101,7 +101,7 @@ def solve(
             uncertified=keep_best,
             live=descent.shown,
             hear=descent.hear,
-            **forms.flags(A),
+            **form,
         )
         job = Job.from_json(answer)
         try:

@@ -1,4 +1,4 @@
-"""Hands arrays to the command as files, in the form that it maps and uses in place."""
+"""Hands arrays to the command as files, in the form that it uses as it is."""
 
 import contextlib
 import json
@@ -27,10 +27,15 @@ class Files:
     def __init__(self, folder: Path) -> None:
         self.folder = folder
 
-    def matrix(self, a: Matrix) -> str:
+    def problem(self, a: Matrix) -> tuple[str, dict[str, Any]]:
+        """What the command is to read, and the flags that say what that stands for. Neither means anything alone."""
         if isinstance(a, PageRank):
-            return self.links(a.links)
-        a = a.M if isinstance(a, FixedPoint) else a
+            return self._links(a.links), {"pagerank": True, "damping": a.damping}
+        if isinstance(a, FixedPoint):
+            return self._matrix(a.M), {"fixed_point": True}
+        return self._matrix(a), {}
+
+    def _matrix(self, a: Matrix) -> str:
         if isinstance(a, str | os.PathLike):
             return os.fspath(a)
         if isinstance(a, DecisionProcess | Nonlinear):
@@ -39,7 +44,7 @@ class Files:
         sparse.save_npz(self.folder / "A.npz", sparse.csr_matrix(arrays.matrix(a)), compressed=False)
         return str(self.folder / "A.npz")
 
-    def links(self, links: Values) -> str:
+    def _links(self, links: Values) -> str:
         if isinstance(links, str | os.PathLike):
             return os.fspath(links)
         array = np.asarray(links)

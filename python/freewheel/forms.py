@@ -31,10 +31,3 @@ class PageRank:
     links: ArrayLike | os.PathLike[str]
     """Pairs (from, to) of pages that count from 0; or the path of a list of them, or a name like `"web:pages=1000"`."""
     damping: float = 0.85
-
-
-def flags(a: object) -> dict[str, Any]:
-    """What the command must be told of a problem's form."""
-    if isinstance(a, PageRank):
-        return {"pagerank": True, "damping": a.damping}
-    return {"fixed_point": isinstance(a, FixedPoint)}

@@ -3,7 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Any, Self
 
-from . import command, forms
+from . import command
 from .files import Matrix, Values, temporary_files
 
 
@@ -49,5 +49,6 @@ class Inspection:
 def inspect(A: Matrix, b: Values | None = None, *, blocks: int | None = None) -> Inspection:
     """Looks over a system, given as to `solve`, on this machine. A plain matrix needs no `b`."""
     with temporary_files() as files:
-        answer = command.run("inspect", files.matrix(A), rhs=files.vector("b", b), blocks=blocks, **forms.flags(A))
+        source, form = files.problem(A)
+        answer = command.run("inspect", source, rhs=files.vector("b", b), blocks=blocks, **form)
     return Inspection.from_json(answer)

@@ -231,8 +231,6 @@ def _simulate(
     lines: list[Any] = []
     with Count(progress, "steps", steps) as count:
         run("simulate", store, hear=count.collector(lines), **options)
-    if lines[-1]["warning"]:
-        warnings.warn(lines[-1]["warning"], RuntimeWarning, stacklevel=3)
     Job.from_json(lines[-1]).certified()
     return lines
 

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 from scipy import sparse
 
+from . import arrays
 from .errors import BadInput
 
 
@@ -32,16 +33,23 @@ class DecisionProcess:
     def save(self, folder: Path) -> None:
         """Writes the files that `freewheel solve FOLDER` reads."""
         sparse.save_npz(folder / "transitions.npz", self._pairs(), compressed=False)
-        np.save(folder / "rewards.npy", np.ascontiguousarray(self.rewards, dtype=np.float64))
-        np.save(folder / "discount.npy", np.float64(self.discount))
+        np.save(folder / "rewards.npy", np.ascontiguousarray(arrays.real("rewards", self.rewards)))
+        np.save(folder / "discount.npy", arrays.real("discount", self.discount))
 
     def _pairs(self) -> Any:
         if sparse.issparse(self.transitions):
-            return sparse.csr_matrix(self.transitions, dtype=np.float64)
-        dense = np.asarray(self.transitions, dtype=np.float64)
-        if dense.ndim not in (2, 3):
-            raise BadInput(f"transitions has the shape {dense.shape}, but must be states by actions by states")
-        return sparse.csr_matrix(dense.reshape(-1, dense.shape[-1]))
+            given = self.transitions
+        else:
+            given = arrays.real("transitions", self.transitions)
+        meant = (*np.shape(self.rewards), *np.shape(self.rewards)[:1])
+        # One matrix for each action has as many numbers, so the command could not tell once they were reshaped.
+        is_turned = given.ndim == 3 and given.shape != meant and np.prod(given.shape) == np.prod(meant)
+        if is_turned or given.ndim not in (2, 3):
+            raise BadInput(
+                f"transitions has the shape {given.shape}, but must be states by actions by states, which is {meant}; "
+                "of one matrix for each action, take `np.stack(matrices, axis=1)`"
+            )
+        return sparse.csr_matrix(arrays.matrix(given.reshape(-1, given.shape[-1]), "transitions"))
 
 
 @dataclass(frozen=True, eq=False)
@@ -56,5 +64,6 @@ class Nonlinear:
 
     def save(self, folder: Path) -> None:
         """Writes all but `b.npy` of the files that `freewheel solve FOLDER` reads."""
-        sparse.save_npz(folder / "A.npz", sparse.csr_matrix(self.A, dtype=np.float64), compressed=False)
-        np.savez(folder / "terms.npz", kind=self.kind, starts=self.starts, numbers=np.ravel(self.numbers))
+        sparse.save_npz(folder / "A.npz", sparse.csr_matrix(arrays.matrix(self.A)), compressed=False)
+        numbers = arrays.real("numbers", self.numbers).ravel()
+        np.savez(folder / "terms.npz", kind=self.kind, starts=self.starts, numbers=numbers)

@@ -136,13 +136,14 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> lis
         raise BadInput("give either a stored model and its `cluster`, or a matrix and no cluster")
     lines: list[Any] = []
     with temporary_files() as files, Count(options.get("progress"), kind, len(series[kind])) as count:
+        source, form = (cluster._name(model), {}) if cluster else files.problem(model)
         (cluster._run if cluster else command.run)(
             "series",
-            model.id if isinstance(model, Model) else files.matrix(model),
+            source,
             files.json("series", series | {"observe": observe}),
             here=not cluster,
             rhs=files.vector("b", options.get("b")),
-            from_job=start.id if start else None,
+            from_job=start and (cluster._number(start) if cluster else start.id),
             out=files.folder / "out" if options.get("fetch", not (cluster or observe)) else None,
             discard=options.get("discard"),
             rtol=options.get("rtol"),
@@ -150,6 +151,7 @@ def _run(model: Model | Matrix, series: dict[str, Any], options: Options) -> lis
             max_error=options.get("max_error"),
             priority=options.get("priority"),
             hear=count.collector(lines),
+            **form,
         )
         return [line | {"x": np.load(line["out"]) if line["out"] else None} for line in lines]
 

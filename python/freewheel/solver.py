@@ -1,5 +1,6 @@
 """The solver object, which lives in this process and keeps its set-up."""
 
+import copy
 import ctypes
 import math
 import threading
@@ -145,6 +146,10 @@ def _canonical(A: Any) -> Any:
         raise BadInput(f"A: its {a.nnz} entries are too many for one process; use `freewheel.solve`")
     if a.indptr.size != a.shape[0] + 1 or not 0 <= a.nnz <= min(a.indices.size, a.data.size):
         raise BadInput("A: its arrays are shorter than its shape says")
+    # SciPy remembers whether a matrix was canonical, whatever has been done to its arrays since. A new view asks again.
+    a = copy.copy(a)
+    for remembered in "_has_canonical_format", "_has_sorted_indices":
+        vars(a).pop(remembered, None)
     if not a.has_canonical_format or a.nnz != a.data.size:
         a = a.copy()
         a.sum_duplicates()

@@ -21,6 +21,8 @@ export class HeadMap {
 
   close() {
     this.requests++;
+    // The list is shared by all jobs, and would go on drawing this one's heads under the next one's name.
+    Object.assign(byId("layer"), { onchange: null, hidden: true });
   }
 
   offer({ certified }) {

@@ -9,14 +9,17 @@ import { showQueue } from "./queue.js";
 const MOST_JOBS_LISTED = 50;
 
 let [jobs, models, losses, view] = [[], [], [], null];
+/** The job that was in the address when the list was last read. */
+let sought = null;
 const troubles = new Map();
 
 const fragment = () => new URLSearchParams(location.hash.slice(1));
 
-/** The job in the address, or else the one at work, or else the newest. */
+/** The job in the address, and never another in its place. With none there, the one at work, or else the newest. */
 function chosenJob() {
-  const named = jobs.find((job) => job.id === Number(fragment().get("job")));
-  return named ?? jobs.find((job) => ["running", "paused"].includes(job.state)) ?? jobs.at(-1);
+  const named = fragment().get("job");
+  if (named) return jobs.find((job) => job.id === Number(named));
+  return jobs.find((job) => ["running", "paused"].includes(job.state)) ?? jobs.at(-1);
 }
 
 function showJobs() {
@@ -28,6 +31,8 @@ function showJobs() {
   }
   view?.hearSurroundings(jobs, losses);
   byId("job").hidden = byId("maps").hidden = !view;
+  const isAbsent = !view && fragment().get("job") === sought;
+  Object.assign(byId("absent"), { hidden: !(isAbsent && sought), textContent: `There is no job ${sought}. It may have been deleted.` });
 
   const row = (job) =>
     html("a", { href: `#job=${job.id}`, "aria-current": job === chosen && "true" },
@@ -43,14 +48,15 @@ function showJobs() {
 
 async function refreshJobs() {
   const [newest, unended, batches] = await Promise.all([`jobs?limit=${MOST_JOBS_LISTED}`, "jobs?unended=true", "batches"].map((path) => get(path)));
-  const named = Number(fragment().get("job"));
+  const inAddress = fragment().get("job");
+  const named = Number(inAddress);
   // The jobs at work may be older than a long queue, and the one in the address older than all of them.
   const isOlder = (job) => job.id < newest[0]?.id;
   const atWork = unended.filter((job) => isOlder(job) && job.state !== "queued");
   const isListed = !named || [...atWork, ...newest].some((job) => job.id === named);
   const listed = [...(isListed ? [] : await get(`jobs?before=${named + 1}&limit=1`)).filter((job) => job.id === named), ...atWork, ...newest];
   if (listed.some((job) => !models.some((model) => model.id === job.model))) models = await get("models");
-  jobs = listed;
+  [jobs, sought] = [listed, inAddress];
   showQueue(unended, batches, models);
   showJobs();
 }

@@ -1,8 +1,13 @@
 //! Finding the cluster: by flags, by its file, or as `cluster up` left it.
 
-use std::{env, fs, path::PathBuf, time::Duration};
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use freewheel_api::{Access, Client};
+use freewheel_model::Draft;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -13,17 +18,17 @@ use crate::{
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct Connection {
-    /// The file that describes the sites [default: the cluster that `cluster up` started]
-    #[arg(long, env = "FREEWHEEL_CLUSTER", value_name = "FILE")]
+    /// The file that describes the sites [env: FREEWHEEL_CLUSTER] [default: the cluster that `cluster up` started]
+    #[arg(long, value_name = "FILE")]
     cluster: Option<PathBuf>,
     /// The site in that file whose workers to ask first
     #[arg(long, env = "FREEWHEEL_SITE", value_name = "SITE")]
     near: Option<String>,
-    /// Workers to ask, the nearest first
-    #[arg(long, env = "FREEWHEEL_API", value_name = "URL,..", value_delimiter = ',')]
+    /// Workers to ask, the nearest first [env: FREEWHEEL_API]
+    #[arg(long, value_name = "URL,..", value_delimiter = ',')]
     api: Vec<String>,
-    /// A folder with the cluster's authority.pem and token
-    #[arg(long, env = "FREEWHEEL_CREDENTIALS", value_name = "DIR")]
+    /// A folder with the cluster's authority.pem and token [env: FREEWHEEL_CREDENTIALS]
+    #[arg(long, value_name = "DIR")]
     credentials: Option<PathBuf>,
     /// How long to go on trying when nothing gets through
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = seconds)]
@@ -41,20 +46,67 @@ impl Connection {
         Ok(self.address()?.client()?.with_patience(self.patience))
     }
 
+    /// Any flag outranks every variable, and those outrank what `cluster up` left. Each fills in only what is still open.
     pub fn address(&self) -> Result<Address> {
-        let file = self.cluster.as_deref().map(ClusterFile::read).transpose()?;
-        let described =
-            file.map(|file| Address { api: file.apis(self.near.as_deref()), credentials: file.credentials });
-        match (self.api.clone(), self.credentials.clone(), described.or_else(Address::remembered)) {
-            (api, Some(credentials), _) if !api.is_empty() => Ok(Address { api, credentials }),
-            (api, credentials, Some(known)) => Ok(Address {
-                api: if api.is_empty() { known.api } else { api },
-                credentials: credentials.unwrap_or(known.credentials),
-            }),
-            _ => Err(Failure::bad_input(
-                "no cluster is known; give --cluster, or --api and --credentials, or start one with `freewheel cluster up`",
-            )),
+        let flags =
+            Naming { cluster: self.cluster.clone(), api: self.api.clone(), credentials: self.credentials.clone() };
+        let (mut api, mut credentials) = (None, None);
+        for naming in [flags, Naming::from_variables(), Naming::remembered()] {
+            let named = naming.resolve(self.near.as_deref())?;
+            (api, credentials) = (api.or(named.0), credentials.or(named.1));
+            if let (Some(api), Some(credentials)) = (api.clone(), credentials.clone()) {
+                return Ok(Address { api, credentials });
+            }
         }
+        Err(Failure::bad_input(
+            "no cluster is known; give --cluster, or --api and --credentials, or start one with `freewheel cluster up`",
+        ))
+    }
+}
+
+/// What the sources of one rank say of the cluster.
+#[derive(Default)]
+struct Naming {
+    cluster: Option<PathBuf>,
+    api: Vec<String>,
+    credentials: Option<PathBuf>,
+}
+
+impl Naming {
+    fn from_variables() -> Self {
+        let variable = |name| env::var_os(name).filter(|value| !value.is_empty());
+        let api = variable("FREEWHEEL_API").map(|list| list.to_string_lossy().split(',').map(String::from).collect());
+        Self {
+            cluster: variable("FREEWHEEL_CLUSTER").map(PathBuf::from),
+            api: api.unwrap_or_default(),
+            credentials: variable("FREEWHEEL_CREDENTIALS").map(PathBuf::from),
+        }
+    }
+
+    fn remembered() -> Self {
+        let named = |Address { api, credentials }| Self { cluster: None, api, credentials: Some(credentials) };
+        Address::remembered().map(named).unwrap_or_default()
+    }
+
+    /// Beside a file, the others may choose among its workers, or name a copy of its credentials.
+    fn resolve(self, near: Option<&str>) -> Result<(Option<Vec<String>>, Option<PathBuf>)> {
+        let api = Some(self.api).filter(|api| !api.is_empty());
+        let Some(path) = self.cluster else { return Ok((api, self.credentials)) };
+        let file = ClusterFile::read(&path)?;
+        let listed = file.apis(near);
+        if let (Some(api), Some(credentials)) = (&api, &self.credentials) {
+            let authority = |folder: &Path| fs::read(folder.join("authority.pem")).ok();
+            let is_listed = api.iter().all(|url| listed.iter().any(|it| it == url.trim_end_matches('/')));
+            if !is_listed && authority(credentials).is_some_and(|own| Some(own) != authority(&file.credentials)) {
+                return Err(Failure::bad_input(format!(
+                    "two clusters are named, one by {} and another by {} with {}; give only the file, or only those two",
+                    path.display(),
+                    api.join(","),
+                    credentials.display()
+                )));
+            }
+        }
+        Ok((api.or(Some(listed)), self.credentials.or(Some(file.credentials))))
     }
 }
 
@@ -69,8 +121,8 @@ impl Address {
 
     pub fn remember(&self) -> Result<()> {
         let json = serde_json::to_vec_pretty(self).trying_to("write the cluster's address")?;
-        let written = fs::create_dir_all(home()).and_then(|()| fs::write(Self::file(), json));
-        written.trying_to(format_args!("write {}", Self::file().display()))
+        fs::create_dir_all(home()).trying_to(format_args!("create {}", home().display()))?;
+        Draft::write(&Self::file(), &json).trying_to("write the cluster's address")
     }
 
     pub fn forget() -> Result<()> {

@@ -16,6 +16,7 @@
 //! # Ok::<(), freewheel_model::Error>(())
 //! ```
 
+mod draft;
 mod edit;
 mod embedding;
 mod error;
@@ -41,6 +42,7 @@ mod storage;
 mod stored_rhs;
 mod system;
 
+pub use draft::Draft;
 pub use edit::{Bounds, Capacity, Change, Changes, Edit, Editor, Span, Supply, TimeStep, Zone};
 pub use error::{Error, Result};
 pub use fixed_point::Links;
@@ -59,5 +61,6 @@ pub use patch::{
 };
 pub use remedy::Remedy;
 pub use slab::Slab;
+pub use storage::is_present;
 pub use stored_rhs::StoredRhs;
 pub use system::System;

@@ -1,10 +1,11 @@
-//! Arrays that may be larger than memory: input files used in place, and temporary files for whatever must be rewritten.
+//! Arrays that may be larger than memory: private copies of input files, and temporary files for whatever must be rewritten.
 
 use std::{
-    fs::File,
-    io,
+    fs::{File, Metadata},
+    io::{self, ErrorKind},
     marker::PhantomData,
     ops::{Deref, DerefMut, Range},
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::LazyLock,
 };
@@ -13,18 +14,42 @@ use bytemuck::Pod;
 use bytes::Bytes;
 use memmap2::{Mmap, MmapMut};
 
-use crate::{Error, Result};
+use crate::{Error, Result, error::ensure, parallel};
 
-pub(crate) fn map_file(path: &Path) -> Result<Bytes> {
-    File::open(path).and_then(|file| map(&file)).map_err(Error::io(path))
+/// Whether a folder has an entry of this name, if only a link that leads nowhere. No failure to look is taken for absence.
+pub fn is_present(path: &Path) -> Result<bool> {
+    match path.symlink_metadata() {
+        Ok(_) => Ok(true),
+        Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => Ok(false),
+        Err(error) => Err(Error::io(path)(error)),
+    }
 }
 
-pub(crate) fn map(file: &File) -> io::Result<Bytes> {
-    let metadata = file.metadata()?;
-    if !metadata.is_file() {
-        return Err(io::Error::other("this is not an ordinary file"));
+/// A file as it is now. It is copied and not mapped, since `numpy.save` and its like write over a file in place, and
+/// would change the system under us.
+pub(crate) fn read_file(path: &Path) -> Result<Bytes> {
+    const PIECE_BYTES: usize = 8 << 20;
+    let file = File::open(path).map_err(Error::io(path))?;
+    let before = file.metadata().map_err(Error::io(path))?;
+    if !before.is_file() {
+        return Err(Error::io(path)(io::Error::other("this is not an ordinary file")));
     }
-    // SAFETY: we never write to the file, and ask that nobody else does while it is being loaded.
+    let mut copy = Scratch::<u8>::new(before.len() as usize)?;
+    let read = parallel::try_map(parallel::all_cores(), copy.chunks_mut(PIECE_BYTES).enumerate(), |(piece, bytes)| {
+        file.read_exact_at(bytes, (piece * PIECE_BYTES) as u64).map_err(Error::io(path))
+    });
+    let version = |it: &Metadata| (it.len(), it.mtime(), it.mtime_nsec());
+    ensure!(
+        version(&before) == version(&file.metadata().map_err(Error::io(path))?),
+        "{} was written while it was being read; run the command again once the file is whole",
+        path.display()
+    );
+    read.map(|_| copy.freeze().bytes)
+}
+
+/// Maps a temporary file of our own.
+pub(crate) fn map(file: &File) -> io::Result<Bytes> {
+    // SAFETY: the file has no name, and we no longer write to it.
     Ok(Bytes::from_owner(unsafe { Mmap::map(file) }?))
 }
 

@@ -29,13 +29,15 @@ impl Client {
     }
 
     /// Stores a transient model, and returns once the cluster has undertaken to solve it.
-    pub async fn start_simulation(&self, model: &Layered, plan: &Plan) -> Result<Simulation> {
-        let each = Submission { model: self.load_first_step(model, plan).await?.id.to_string(), ..plan.each.clone() };
+    pub async fn start_simulation(&self, model: &Layered, plan: &Plan, warn: impl FnMut(String)) -> Result<Simulation> {
+        let first = self.load_first_step(model, plan).await?;
+        first.warning.into_iter().for_each(warn);
+        let each = Submission { model: first.id.to_string(), ..plan.each.clone() };
         self.ask(Call::post("/v1/simulations", &Plan { each, keep: plan.keep.clone() })).await
     }
 
     /// Finds the steady state, or the state at each time. `hear` is told of each step that is kept, with its number, and
-    /// of one that is not certified, which is the last. `warn` is told of any warning from a load that this client follows itself.
+    /// of one that is not certified, which is the last. `warn` is told of any warning from the model's load.
     pub async fn simulate<E: From<Error>>(
         &self,
         model: &Layered,
@@ -46,7 +48,7 @@ impl Client {
     ) -> Result<(), E> {
         let is_remote = model.read_by == ReadBy::Workers && matches!(self.shared.transport, Transport::Tls { .. });
         if is_remote && !model.summary.times.is_empty() {
-            self.follow_simulation(self.start_simulation(model, plan).await?, model, afterwards, hear).await
+            self.follow_simulation(self.start_simulation(model, plan, warn).await?, model, afterwards, hear).await
         } else {
             self.take_steps(model, plan, afterwards, warn, hear).await
         }

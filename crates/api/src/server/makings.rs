@@ -193,7 +193,8 @@ impl Edited {
             match self.own_night(block).await? {
                 Some((intake, night)) if !intake.suits(&night) => return Err(Recipe::needs_repumping()),
                 Some((_, night)) => {
-                    let stepped = move || Ok(self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?);
+                    let stepped =
+                        move || Ok(self.editor()?.stepped(&outline.ids, night.rhs().into(), past.as_deref())?);
                     return Ok(vec![blocking(stepped).await?.bytes().clone()]);
                 }
                 None => rows = Some(self.gateway.blob(self.rows.blob(block)).await?),

@@ -71,9 +71,10 @@ impl Workers {
 #[command(after_help = "\
 Examples:
   freewheel page
-  xdg-open \"$(freewheel page --json | jq -r .url)\"
+  freewheel page --json
 
-The link carries the cluster's token, so share it as you would the token.")]
+The link carries the cluster's token, so share it as you would the token. Paste it into the browser:
+on a command line, other users of the machine could read it.")]
 pub struct Page {
     #[command(flatten)]
     connection: Connection,

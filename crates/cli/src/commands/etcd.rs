@@ -1,6 +1,11 @@
 //! Running a member of etcd as Freewheel needs it: with mutual TLS, and with limits that its records fit.
 
-use std::{env, fs, os::unix::process::CommandExt, path::PathBuf, process};
+use std::{
+    env, fs,
+    os::unix::{fs::MetadataExt, process::CommandExt},
+    path::{Path, PathBuf},
+    process,
+};
 
 use freewheel_node::{Credentials, etcd::replace_member};
 
@@ -50,8 +55,17 @@ impl Etcd {
 
 /// Looks for etcd on the path, and then where `make tools` puts it.
 pub fn find_etcd() -> Result<PathBuf> {
-    let checkout = env::current_exe().ok().and_then(|program| Some(program.ancestors().nth(3)?.join(".tools/usr/bin")));
+    let checkout = env::current_exe().ok().and_then(|program| tools_of_checkout(&program));
     let path = env::var_os("PATH").unwrap_or_default();
     let found = env::split_paths(&path).chain(checkout).map(|folder| folder.join("etcd")).find(|etcd| etcd.is_file());
     found.ok_or(Failure::failed("etcd is not on the path; install Debian's etcd-server, or run `make tools`"))
+}
+
+/// Only if the program lies in a checkout's `target`, and the tools are its owner's. Three folders above an installed
+/// program may be one where anybody can plant an `etcd`.
+fn tools_of_checkout(program: &Path) -> Option<PathBuf> {
+    let (root, owner) = (program.ancestors().nth(3)?, program.metadata().ok()?.uid());
+    let is_owners = |name| root.join(name).symlink_metadata().is_ok_and(|found| found.uid() == owner);
+    let names = ["Cargo.toml", ".tools", ".tools/usr", ".tools/usr/bin", ".tools/usr/bin/etcd"];
+    names.into_iter().all(is_owners).then(|| root.join(".tools/usr/bin"))
 }

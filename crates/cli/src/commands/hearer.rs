@@ -1,7 +1,6 @@
 //! Telling of each member of a series as it ends: a line for each, and perhaps its result in a file and its row in a table.
 
 use std::{
-    fs::File,
     path::{Path, PathBuf},
     time::Instant,
 };
@@ -13,17 +12,17 @@ use freewheel_api::{
 use freewheel_model::Zone;
 use serde::Serialize;
 
-use super::options::Keeping;
+use super::{options::Keeping, table::Table};
 use crate::{
     display::{self, Output},
-    exit::{Context, Exit, Result},
+    exit::{Exit, Result},
 };
 
 pub struct Hearer<'a> {
     client: &'a Client,
     observe: &'a [Zone],
     keeping: Option<&'a Keeping>,
-    table: Option<(File, Vec<Vec<String>>)>,
+    table: Option<Table>,
     started: Instant,
     output: Output,
     exit: Exit,
@@ -46,7 +45,7 @@ struct Outcome<'a> {
 const HEADINGS: [&str; 5] = ["name", "job", "certified", "relative_residual", "message"];
 
 impl<'a> Hearer<'a> {
-    /// The table's file is made at once, so that a wrong path costs no work.
+    /// The table is begun at once, so that a wrong path costs no work.
     pub fn new(
         client: &'a Client,
         observe: &'a [Zone],
@@ -55,8 +54,7 @@ impl<'a> Hearer<'a> {
         started: Instant,
         output: Output,
     ) -> Result<Self> {
-        let create = |path: &Path| File::create(path).trying_to(format_args!("create {}", path.display()));
-        let table = table.map(create).transpose()?.map(|file| (file, Vec::new()));
+        let table = table.map(Table::begin).transpose()?;
         Ok(Self { client, observe, keeping, table, started, output, exit: Exit::Done })
     }
 
@@ -80,21 +78,12 @@ impl<'a> Hearer<'a> {
             Some(job) => display::member(name, job, &outcome.observed),
             None => display::refused(name, refusal.as_ref()),
         });
-        self.table.iter_mut().for_each(|(_, rows)| rows.push(outcome.row()));
+        self.table.iter_mut().for_each(|table| table.push(outcome.row()));
         Ok(())
     }
 
     pub fn finish(self) -> Result {
-        let Some((file, rows)) = self.table else { return Ok(self.exit) };
-        let width = rows.iter().map(Vec::len).max().unwrap_or(HEADINGS.len());
-        let values = (0..width - HEADINGS.len()).map(|index| format!("value_{index}"));
-        let headings = Vec::from_iter(HEADINGS.map(String::from).into_iter().chain(values));
-        let mut writer = csv::Writer::from_writer(file);
-        for mut row in [headings].into_iter().chain(rows) {
-            row.resize(width, String::new());
-            writer.write_record(row).trying_to("write the table")?;
-        }
-        writer.flush().trying_to("write the table").map(|()| self.exit)
+        self.table.map_or(Ok(()), |table| table.finish(&HEADINGS)).map(|()| self.exit)
     }
 }
 

@@ -18,12 +18,14 @@ mod seal;
 mod series;
 mod simulate;
 mod solve;
+mod table;
 mod worker;
 
 use clap::CommandFactory;
 pub use etcd::find_etcd;
 
 use crate::{
+    connection::Connection,
     display::Output,
     exit::{Exit, Result},
     local_cluster,
@@ -64,6 +66,9 @@ pub enum Command {
     Drain(cluster::Drain),
     Forget(cluster::Forget),
     Doctor(doctor::Doctor),
+    /// Print the workers and the credentials that a command would use. The Python package asks that once, and keeps it
+    #[command(hide = true)]
+    Address(Connection),
     /// Print a script that completes these commands in a shell
     #[command(after_help = "Examples:\n  source <(freewheel completions bash)")]
     Completions {
@@ -110,6 +115,10 @@ impl Command {
             Self::Forget(command) => command.run(output).await,
             Self::Doctor(command) => command.run(output).await,
             Self::Page(command) => command.run(output).await,
+            Self::Address(connection) => {
+                output.line_of_json(&connection.address()?);
+                Ok(Exit::Done)
+            }
             Self::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut crate::Cli::command(), "freewheel", &mut script);

@@ -6,7 +6,7 @@ use freewheel_api::{Client, Cut, json::Submission};
 
 use super::{
     hearer::Hearer,
-    options::{FromJob, JobOptions, Keeping, open_source, read_json},
+    options::{Form, FromJob, InputOptions, JobOptions, Keeping, read_json},
     solve::embedded,
 };
 use crate::{
@@ -47,6 +47,8 @@ pub struct Series {
     /// With --here, the right-hand side, if it does not come with the matrix
     #[arg(long, value_name = "FILE", requires = "here")]
     rhs: Option<PathBuf>,
+    #[command(flatten)]
+    form: Form,
     /// Start from this job's result, or from the `last` certified one [default: first solve the model as it is]
     #[arg(long, value_name = "JOB")]
     from_job: Option<FromJob>,
@@ -69,6 +71,9 @@ impl Series {
         let (started, series) = (Instant::now(), read_json::<freewheel_api::Series>(&self.file)?);
         if self.job.x0.is_some() {
             return Err(Failure::bad_input("a series starts from a certified result; give --from-job, not --x0"));
+        }
+        if self.form.is_given() && !self.here {
+            return Err(Failure::bad_input("a stored model has its form already; give it to `load`, or add --here"));
         }
         if series.keep_only_observed && self.keeping.out.is_some() {
             return Err(Failure::bad_input("--out needs whole results, and this series keeps only what is observed"));
@@ -103,7 +108,8 @@ impl Series {
     }
 
     async fn load_here(&self, usual: Submission) -> Result<(ManuallyDrop<Client>, Submission)> {
-        let (steps, source) = (Steps::new("reading"), open_source(self.model.as_ref(), self.rhs.clone(), None).await?);
+        let input = InputOptions::new(self.model.clone().into(), self.rhs.clone(), self.form.clone());
+        let (steps, source) = (Steps::new("reading"), input.open(None).await?);
         if self.rhs.is_some() && !matches!(source, freewheel_api::Source::System(_)) {
             return Err(Failure::bad_input("this model has its own right-hand side; change it by edits"));
         }

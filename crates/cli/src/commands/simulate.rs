@@ -113,7 +113,7 @@ impl Simulate {
             if times.is_empty() {
                 return Err(Failure::bad_input("this model has no times; `load` it, and `submit` it without --wait"));
             }
-            let started = client.start_simulation(&model, &plan).await?;
+            let started = client.start_simulation(&model, &plan, display::warn).await?;
             output.result(&started, || display::simulations(std::slice::from_ref(&started)));
             return Ok(Exit::Done);
         }

@@ -193,7 +193,7 @@ impl Worker {
         freewheel_node::wake_promptly();
         let (server, config) = (Server::new((*worker).clone(), options), worker.config());
         let ready = json!({ "id": config.id, "site": config.site, "machine": config.machine, "api": config.api });
-        output.result(&ready, || {
+        output.notice(&ready, || {
             format!("Worker {} is ready at {}, with its API at {}\n", config.id, config.site, config.api)
         });
         tokio::select! {

@@ -10,7 +10,7 @@ mod water;
 
 use std::{
     fmt::Display,
-    io::{Write, stderr, stdout},
+    io::{self, ErrorKind, Write, stderr, stdout},
 };
 
 use console::style;
@@ -22,7 +22,7 @@ pub use reports::{ahead, estimate, loss, member, refused, status, verdict, verif
 use serde::Serialize;
 pub use water::{budget, heads};
 
-use crate::exit::Failure;
+use crate::exit::{Exit, Failure};
 
 /// Standard output. A reader that has gone away, such as `head`, is no error.
 #[derive(Clone, Copy)]
@@ -36,22 +36,44 @@ impl Output {
     }
 
     pub fn line_of_json(self, value: &impl Serialize) {
-        print(&(serde_json::to_string(value).expect("results have a JSON form") + "\n"));
+        print(&json_line(value));
+    }
+
+    /// For a service, which a full disk under its log must not stop.
+    pub fn notice(self, value: &impl Serialize, text: impl FnOnce() -> String) {
+        write(&if self.json { json_line(value) } else { text() }).ok();
     }
 
     pub fn failure(self, Failure { error, .. }: &Failure) {
-        writeln!(stderr(), "{} {error}", style("error:").for_stderr().red().bold()).ok();
+        complain(error);
         if self.json {
-            self.line_of_json(&serde_json::json!({ "error": error }));
+            write(&json_line(&serde_json::json!({ "error": error }))).ok();
         }
     }
 }
 
-fn print(text: &str) {
-    let mut out = stdout().lock();
-    out.write_all(text.as_bytes()).and_then(|()| out.flush()).ok();
+fn json_line(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("results have a JSON form") + "\n"
 }
 
+/// A result that cannot be written ends the command at once, before it can go on to delete what it believes it has told.
+fn print(text: &str) {
+    if let Some(error) = write(text).err().filter(|error| error.kind() != ErrorKind::BrokenPipe) {
+        complain(format_args!("cannot write to standard output, so what is there is cut short: {error}"));
+        std::process::exit(Exit::Failed as i32);
+    }
+}
+
+fn write(text: &str) -> io::Result<()> {
+    let mut out = stdout().lock();
+    out.write_all(text.as_bytes()).and_then(|()| out.flush())
+}
+
+fn complain(error: impl Display) {
+    writeln!(stderr(), "{} {error}", style("error:").for_stderr().red().bold()).ok();
+}
+
+/// The Python package raises each line that begins so as a warning of its own.
 pub fn warn(text: impl Display) {
     writeln!(stderr(), "{} {text}", style("warning:").for_stderr().yellow().bold()).ok();
 }

@@ -1,10 +1,11 @@
 //! A whole cluster on this machine: etcd and workers as separate processes, with real sockets, TLS and disks.
 
+mod folder;
 mod plan;
 mod process;
 
 use std::{
-    env, fs,
+    env,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -67,14 +68,10 @@ pub struct Up {
 
 impl Up {
     async fn run(self, output: Output) -> Result {
-        let folder = self.dir.unwrap_or_else(|| home().join("cluster"));
-        let folder = fs::create_dir_all(&folder).and_then(|()| folder.canonicalize()).trying_to("create the folder")?;
+        let folder = folder::claim(&self.dir.unwrap_or_else(|| home().join("cluster")))?;
         let plan = Plan::load_or_make(&folder, self.sites, self.workers, self.port)?;
         let address = Address { api: plan.apis(), credentials: folder.join("credentials") };
-        let credentials = match address.credentials.exists() {
-            true => Credentials::load(&address.credentials)?,
-            false => Credentials::create(&address.credentials, &[])?,
-        };
+        let credentials = folder::credentials(&address.credentials)?;
 
         let steps = Steps::new("starting");
         let freewheel = env::current_exe().trying_to("find this program")?;

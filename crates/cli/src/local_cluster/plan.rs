@@ -6,6 +6,7 @@ use std::{
     path::Path,
 };
 
+use freewheel_model::Draft;
 use freewheel_node::etcd::Member;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +45,7 @@ impl Plan {
             let sites = sites.unwrap_or(workers.map_or(3, |workers| (workers / 2).min(3)));
             let plan = Self::make(sites, workers.unwrap_or(2 * sites), port)?;
             let json = serde_json::to_vec_pretty(&plan).expect("a plan has a JSON form");
-            return fs::write(folder.join(FILE), json).trying_to(format_args!("write {FILE}")).map(|()| plan);
+            return Draft::write(&folder.join(FILE), &json).trying_to("write the cluster's plan").map(|()| plan);
         };
         let had = (plan.members.len() as u16, plan.workers.len() as u16, plan.members[0].client.port());
         if (sites.unwrap_or(had.0), workers.unwrap_or(had.1), port.unwrap_or(had.2)) != had {

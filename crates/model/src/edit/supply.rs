@@ -5,12 +5,7 @@
 //! allowed only in the rows where it comes to the same.
 
 use super::{Change, Editor};
-use crate::{
-    BlockId, Patch, Result,
-    error::invalid,
-    groundwater::Exchange,
-    kind::groundwater::Term,
-};
+use crate::{BlockId, Patch, Result, error::invalid, groundwater::Exchange, kind::groundwater::Term};
 
 /// One cell's recharge and wells.
 #[derive(Clone, Debug, PartialEq)]

@@ -10,7 +10,7 @@ use crate::{
     formats::{self, Numbers},
     matrix::Matrix,
     parallel::{self, CHUNK},
-    storage::{Array, map_file},
+    storage::{Array, read_file},
 };
 
 /// Pairs (from, to) of pages, which count from 0. Cloning it is cheap.
@@ -26,7 +26,7 @@ impl Links {
     /// Opens a NumPy array of integers with two columns, or text with a pair on each line, which may be gzipped.
     pub fn open(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
-        Self::from_bytes(map_file(path)?, threads).map_err(|error| error.within(path.display()))
+        Self::from_bytes(read_file(path)?, threads).map_err(|error| error.within(path.display()))
     }
 
     pub fn from_bytes(bytes: Bytes, threads: usize) -> Result<Self> {
@@ -72,6 +72,6 @@ impl Links {
         let path = path.as_ref();
         path.parent().map_or(Ok(()), std::fs::create_dir_all).map_err(Error::io(path))?;
         let links = (0..self.count()).map(|link| self.get(link));
-        std::fs::File::create(path).and_then(|file| formats::write_links(links, file)).map_err(Error::io(path))
+        crate::Draft::filled(path, |file| formats::write_links(links, file))?.finish()
     }
 }

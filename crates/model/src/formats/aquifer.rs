@@ -10,7 +10,7 @@ use crate::{
     error::{ensure, invalid},
     groundwater::{Cell, Connection, Direction, Face, Formulation, Storage, Stress, Unstructured},
     kind::index_below,
-    storage::map_file,
+    storage::read_file,
 };
 
 const MEMBERS: [&str; 10] = [
@@ -32,7 +32,7 @@ impl Unstructured {
 
     pub fn open(folder: &Path) -> Result<Self> {
         let path = folder.join(Self::FILE);
-        let bytes = map_file(&path)?;
+        let bytes = read_file(&path)?;
         let read = || {
             // A table with a misspelt name would be a stress that is left out in silence.
             if let Some(name) = members_of(bytes.clone())?.into_iter().find(|name| !MEMBERS.contains(&name.as_str())) {

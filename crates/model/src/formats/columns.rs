@@ -3,9 +3,9 @@
 use std::path::Path;
 
 use super::{Vector, npy, numbers::Numbers};
-use crate::{Result, storage::map_file};
+use crate::{Result, storage::read_file};
 
-/// It is read in place, and a column is copied out only when it is asked for.
+/// A column is copied out of the array only when it is asked for.
 #[derive(Clone)]
 pub struct Columns {
     numbers: Numbers,
@@ -17,7 +17,7 @@ pub struct Columns {
 impl Columns {
     /// `None` unless the file is a NumPy array of two dimensions, neither of length 1.
     pub fn open(path: &Path) -> Result<Option<Self>> {
-        let Some(array) = map_file(path).ok().and_then(|bytes| npy::Npy::parse(bytes).ok()) else { return Ok(None) };
+        let Ok(array) = npy::Npy::parse(read_file(path)?) else { return Ok(None) };
         let [rows @ (2..), count @ (2..)] = array.shape[..] else { return Ok(None) };
         let numbers = array.numbers().map_err(|error| error.within(path.display()))?;
         Ok(Some(Self { numbers, rows, count: count as usize, is_by_column: array.fortran_order }))

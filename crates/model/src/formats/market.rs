@@ -121,6 +121,11 @@ impl Table {
             "the file is cut short: it has {found} of {declared} entries; write or copy it again"
         );
         ensure!(found as u64 == declared, "the file has {found} entries, but its header says {declared}");
+        let last_line = text.rsplit(|&byte| byte == b'\n').next().unwrap_or_default();
+        ensure!(
+            found == 0 || data_lines(last_line).count() == 0 || last_line.last().is_some_and(u8::is_ascii_whitespace),
+            "the file may be cut short within its last number; write or copy it again, or end it with a newline if it is whole"
+        );
 
         let (mut places, mut values) = (Scratch::new(found)?, Scratch::new(found)?);
         let outputs =

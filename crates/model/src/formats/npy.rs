@@ -41,7 +41,11 @@ impl Npy {
                 .map(|length| length.parse().ok())
                 .collect::<Option<_>>()?,
             fortran_order: after("fortran_order")?.starts_with("True"),
-            descr: after("descr")?.split('\'').nth(1)?.into(),
+            descr: match after("descr")?.strip_prefix('\'') {
+                Some(quoted) => quoted.split_once('\'')?.0.into(),
+                // A list of named fields.
+                None => "record".into(),
+            },
             data: bytes.slice(start + length..),
         })
     }

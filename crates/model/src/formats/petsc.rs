@@ -34,11 +34,7 @@ impl Objects {
             *next = end;
         }
         ensure!(end == entries, "the rows' lengths do not add up to the {entries} entries that the header gives");
-        // Wider scalars leave bytes over, and would be read as nonsense.
-        ensure!(
-            self.rest.is_empty() || Self::recognise(&self.rest).is_some(),
-            "something unknown follows the matrix; only real, double-precision files can be read"
-        );
+        self.check_end("matrix")?;
         Matrix::compressed(starts.freeze(), indices.to_indices(threads)?, values.to_values(threads)?, threads)
     }
 
@@ -48,7 +44,17 @@ impl Objects {
             return Ok(None);
         }
         let length = self.integer()?;
-        self.take(Kind::Float, length).map(Some)
+        let values = self.take(Kind::Float, length)?;
+        self.check_end("vector").map(|()| Some(values))
+    }
+
+    /// Wider scalars leave bytes over, and would be read as nonsense.
+    fn check_end(&self, object: &str) -> Result<()> {
+        ensure!(
+            self.rest.is_empty() || Self::recognise(&self.rest).is_some(),
+            "something unknown follows the {object}; only real, double-precision files can be read"
+        );
+        Ok(())
     }
 
     fn integer(&mut self) -> Result<u64> {

@@ -14,7 +14,7 @@ use crate::{
         Terms,
         decision::{Decision, write_action},
     },
-    storage::{Array, map_file},
+    storage::{Array, read_file},
 };
 
 pub(crate) const TRANSITIONS: &str = "transitions.npz";
@@ -28,7 +28,7 @@ struct Transitions {
 pub(crate) fn read(folder: &Path, threads: usize) -> Result<System> {
     let array = |name: &str| {
         let read = |array: Npy| Ok((array.flattened()?.to_values(threads)?, array.shape));
-        Npy::parse(map_file(&folder.join(name))?).and_then(read).map_err(|error| error.within(name))
+        Npy::parse(read_file(&folder.join(name))?).and_then(read).map_err(|error| error.within(name))
     };
     let ((rewards, shape), (discount, _)) = (array("rewards.npy")?, array("discount.npy")?);
     ensure!(matches!(shape[..], [(1..), (1..)]), "rewards.npy has the shape {shape:?}, but must be states by actions");
@@ -65,7 +65,7 @@ pub(crate) fn read(folder: &Path, threads: usize) -> Result<System> {
 impl Transitions {
     fn read(path: &Path, states: usize, actions: usize, threads: usize) -> Result<Self> {
         let members = ["format", "shape", "data", "indices", "indptr"];
-        let archive = Archive::open(map_file(path)?, &members, "scipy.sparse.save_npz", threads)?;
+        let archive = Archive::open(read_file(path)?, &members, "scipy.sparse.save_npz", threads)?;
         let (shape, pairs) = (archive.indices("shape")?, states * actions);
         ensure!(
             archive.word("format")? == "csr"

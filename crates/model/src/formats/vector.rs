@@ -1,15 +1,15 @@
-//! A whole vector, read in place.
+//! A whole vector, in the form that its file gave it.
 
 use std::{ops::Range, path::Path};
 
 use bytes::Bytes;
 
-use super::numbers::Numbers;
+use super::{npy::Npy, numbers::Numbers};
 use crate::{
     Result, Slab,
     error::{ensure, invalid},
     parallel::{self, CHUNK},
-    storage::{Array, map_file},
+    storage::{Array, read_file},
 };
 
 /// Finite numbers from a NumPy, Matrix Market or PETSc file, or from memory. Cloning it is cheap.
@@ -22,13 +22,27 @@ impl Vector {
 
     pub fn open(path: impl AsRef<Path>) -> Result<Self> {
         let path = path.as_ref();
-        Self::from_bytes(map_file(path)?).map_err(|error| error.within(path.display()))
+        Self::from_bytes(read_file(path)?).map_err(|error| error.within(path.display()))
+    }
+
+    /// Opens a vector whose length nothing else fixes, so that an array of several columns would pass for a longer one.
+    pub fn open_flat(path: &Path) -> Result<Self> {
+        let read = |bytes| {
+            let bytes = super::unpacked(bytes)?;
+            let shape = Npy::parse(bytes.clone()).map(|array| array.shape).unwrap_or_default();
+            ensure!(
+                shape.iter().filter(|&&length| length > 1).count() <= 1,
+                "the array has the shape {shape:?}, where one vector is expected; save one column of it"
+            );
+            Self::from_bytes(bytes)
+        };
+        read(read_file(path)?).map_err(|error| error.within(path.display()))
     }
 
     /// Opens a vector that must have one value for each of a system's unknowns.
     pub fn open_for(path: impl AsRef<Path>, unknowns: u64) -> Result<Self> {
         let path = path.as_ref();
-        Self::read_for(map_file(path)?, unknowns, parallel::all_cores()).map_err(|error| error.within(path.display()))
+        Self::read_for(read_file(path)?, unknowns, parallel::all_cores()).map_err(|error| error.within(path.display()))
     }
 
     /// Reads the contents of a file.

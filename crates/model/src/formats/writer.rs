@@ -1,22 +1,19 @@
 //! Writing a `.npy` vector in any order, from many threads, without ever holding it.
 
 use std::{
-    fs::{File, Permissions},
-    io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    io::Write,
     path::{Path, PathBuf},
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
 use memmap2::MmapRaw;
-use tempfile::NamedTempFile;
 
-use crate::{Error, Result, error::ensure, storage};
+use crate::{Draft, Error, Result, error::ensure, storage};
 
 /// The file appears under its name, whole, only on [`finish`](Self::finish). Dropped before that, it leaves nothing.
 pub struct VectorWriter {
     path: PathBuf,
-    file: NamedTempFile,
+    draft: Draft,
     map: MmapRaw,
     length: usize,
 }
@@ -32,20 +29,10 @@ impl VectorWriter {
     /// The same for an array of any shape, whose values are numbered with the last index running fastest.
     pub fn create_array(path: &Path, shape: &[u64]) -> Result<Self> {
         let length = shape.iter().product::<u64>();
-        // Renaming over a device such as /dev/null would replace it.
-        let replaceable = path.metadata().map_or(true, |existing| existing.is_file());
-        ensure!(replaceable, "{} is not an ordinary file; name one, such as x.npy", path.display());
-        let create = || -> io::Result<_> {
-            let mut builder = tempfile::Builder::new();
-            let mut file =
-                builder.suffix(".partial").permissions(Permissions::from_mode(0o666)).tempfile_in(folder_of(path))?;
-            let header = super::npy::header("<f8", shape);
-            file.write_all(&header)?;
-            let map =
-                storage::map_for_writing(file.as_file(), length.saturating_mul(8).saturating_add(header.len() as u64))?;
-            Ok(Self { path: path.into(), map: map.into(), file, length: length as usize })
-        };
-        create().map_err(Error::io(path))
+        let (draft, header) = (Draft::begin(path)?, super::npy::header("<f8", shape));
+        draft.file().write_all(&header).map_err(Error::io(path))?;
+        let map = storage::map_for_writing(draft.file(), length.saturating_mul(8).saturating_add(header.len() as u64));
+        Ok(Self { path: path.into(), map: map.map_err(Error::io(path))?.into(), draft, length: length as usize })
     }
 
     /// Writes values at their row numbers.
@@ -61,14 +48,13 @@ impl VectorWriter {
 
     /// Syncs the file and gives it its name.
     pub fn finish(self) -> Result<()> {
-        let Self { path, file, map, .. } = self;
-        let finish = || {
-            map.flush()?;
-            file.as_file().sync_all()?;
-            file.persist(&path)?;
-            File::open(folder_of(&path))?.sync_all()
-        };
-        finish().map_err(Error::io(&path))
+        self.filled()?.finish()
+    }
+
+    /// Syncs the file, which then lacks only its name.
+    pub(crate) fn filled(self) -> Result<Draft> {
+        self.map.flush().map_err(Error::io(&self.path))?;
+        Ok(self.draft)
     }
 
     fn store(&self, ids: impl Iterator<Item = u64>, values: &[f64]) -> Result<()> {
@@ -83,8 +69,4 @@ impl VectorWriter {
         }
         Ok(())
     }
-}
-
-fn folder_of(path: &Path) -> &Path {
-    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
 }

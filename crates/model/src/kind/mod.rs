@@ -15,7 +15,7 @@ pub mod groundwater;
 mod rounded;
 mod terms;
 
-use std::{ops::Range, sync::RwLock};
+use std::{any::TypeId, ops::Range, sync::RwLock};
 
 pub use batch::{Batch, LANES, Lanes};
 pub(crate) use folded::Folded;
@@ -150,16 +150,29 @@ pub struct Nonlinear {
     pub margin: f64,
 }
 
-static KNOWN: RwLock<Vec<&'static dyn Kind>> = RwLock::new(Vec::new());
+static KNOWN: RwLock<Vec<(TypeId, &'static dyn Kind)>> = RwLock::new(Vec::new());
+
+const BUILT_IN: [&dyn Kind; 2] = [&groundwater::Groundwater, &decision::Decision];
 
 /// Lets this process read stored models of a kind that is not built in. Every worker must do so before it starts.
-pub fn register(kind: &'static dyn Kind) {
-    KNOWN.write().expect("no thread panics while it holds the list").push(kind);
+///
+/// # Panics
+/// If another kind has its name. A model records only the name, and would be solved as the other.
+pub fn register<K: Kind + 'static>(kind: &'static K) {
+    let (name, mut known) = (kind.name(), KNOWN.write().expect("no thread panics while it holds the list"));
+    let is_this = |&(of, other): &(TypeId, &dyn Kind)| {
+        of == TypeId::of::<K>() && (size_of::<K>() == 0 || std::ptr::addr_eq(other, kind))
+    };
+    let others = known.iter().filter(|entry| !is_this(entry)).map(|&(_, other)| other);
+    let is_taken = others.chain(BUILT_IN).any(|other| other.name() == name);
+    known.extend((!is_taken).then_some((TypeId::of::<K>(), kind as &dyn Kind)));
+    drop(known);
+    assert!(!is_taken, "there is a kind called {name:?} already; give yours another name");
 }
 
 pub fn named(name: &str) -> Result<&'static dyn Kind> {
-    let built_in: [&dyn Kind; 2] = [&groundwater::Groundwater, &decision::Decision];
-    let all = [&built_in[..], &KNOWN.read().expect("no thread panics while it holds the list")].concat();
+    let known = KNOWN.read().expect("no thread panics while it holds the list");
+    let all = Vec::from_iter(BUILT_IN.into_iter().chain(known.iter().map(|&(_, kind)| kind)));
     all.iter().copied().find(|kind| kind.name() == name).ok_or_else(|| {
         let known: Vec<_> = all.iter().map(|kind| kind.name()).collect();
         invalid!("this build knows no kind of problem called {name:?}; it knows {}", known.join(", "))
@@ -171,4 +184,15 @@ pub(crate) fn index_below(number: f64, count: usize) -> Option<usize> {
     // Converting by way of 32 bits is several times quicker.
     let index = number as u32;
     (f64::from(index) == number && (index as usize) < count).then_some(index as usize)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kind_cannot_take_the_name_of_another() {
+        assert!(std::panic::catch_unwind(|| register(&groundwater::Groundwater)).is_err());
+        assert!(named("groundwater").is_ok());
+    }
 }

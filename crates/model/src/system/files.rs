@@ -1,8 +1,7 @@
 //! Finding a system's files, reading it from them, and saving it.
 
 use std::{
-    fmt,
-    fs::{self, File},
+    fmt, fs,
     path::{Path, PathBuf},
 };
 
@@ -10,16 +9,19 @@ use bytes::Bytes;
 
 use super::System;
 use crate::{
-    Error, Result, Vector, VectorWriter,
-    error::invalid,
+    Draft, Error, Result, Vector, VectorWriter,
+    error::{ensure, invalid},
     fixed_point, formats,
     groundwater::Unstructured,
     matrix::Survey,
     parallel::{self, CHUNK},
-    storage::map_file,
+    storage::{is_present, read_file},
 };
 
 const TERMS: &str = "terms.npz";
+/// A folder has just one of these.
+const PROBLEMS: &[&str] = &["A.npz", "A.mtx", Unstructured::FILE, formats::process::TRANSITIONS];
+const RIGHT_HAND_SIDES: &[&str] = &["b.npy", "b.mtx"];
 
 /// What a matrix and a vector stand for.
 #[derive(Clone, Copy)]
@@ -40,36 +42,43 @@ impl System {
     /// folder's `b.npy`, or of the vector that follows a PETSc matrix.
     pub fn open(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
-        if let Some(system) = Self::assemble(path, threads) {
-            let system = system?;
+        if let Some(system) = Self::assemble(path, threads)? {
             let rhs = rhs.map(|rhs| Vector::open_for(rhs, system.unknowns())).transpose()?;
             return Ok(Self { rhs: rhs.unwrap_or(system.rhs), ..system });
         }
-        let (system, terms) = (Self::open_linear(Form::Equations, path, rhs, threads)?, path.join(TERMS));
-        if !terms.exists() {
-            return Ok(system);
-        }
-        let read = formats::terms::read(map_file(&terms)?, threads);
-        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms.display()))
+        let terms_path = path.join(TERMS);
+        let terms = is_present(&terms_path)?.then(|| read_file(&terms_path)).transpose()?;
+        let system = Self::open_linear(Form::Equations, path, rhs, threads)?;
+        let Some(terms) = terms else { return Ok(system) };
+        let read = formats::terms::read(terms, threads);
+        read.and_then(|terms| system.with_terms(terms)).map_err(|error| error.within(terms_path.display()))
     }
 
     /// Opens M and c of `x = M x + c`, from files like those of A and b.
     pub fn open_fixed_point(path: impl AsRef<Path>, rhs: Option<&Path>, threads: usize) -> Result<Self> {
-        Self::open_linear(Form::FixedPoint, path.as_ref(), rhs, threads)
+        let path = path.as_ref();
+        for name in [TERMS, Unstructured::FILE, formats::process::TRANSITIONS] {
+            ensure!(
+                !is_present(&path.join(name))?,
+                "{} has {name}, and so is no linear fixed point; leave out --fixed-point, or name the matrix's own file",
+                path.display()
+            );
+        }
+        Self::open_linear(Form::FixedPoint, path, rhs, threads)
     }
 
     /// Opens one matrix file, with a right-hand side of zeros.
     pub fn open_matrix(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
         let path = path.as_ref();
         let (matrix, _) =
-            formats::read_matrix(map_file(path)?, threads).map_err(|error| error.within(path.display()))?;
+            formats::read_matrix(read_file(path)?, threads).map_err(|error| error.within(path.display()))?;
         let zeros = Vector::from_values(vec![0.0; matrix.rows()])?;
         Self::new(matrix, zeros, threads).map_err(|error| error.within(path.display()))
     }
 
     /// As [`with_cells`](Self::with_cells), from a NumPy array with a layer, a row and a column for each of the system's rows.
     pub fn with_cells_in(self, path: &Path, threads: usize) -> Result<Self> {
-        let cell_of = formats::read_cells(map_file(path)?, self.matrix.rows());
+        let cell_of = formats::read_cells(read_file(path)?, self.matrix.rows());
         cell_of.and_then(|cell_of| self.with_cells(threads, cell_of)).map_err(|error| error.within(path.display()))
     }
 
@@ -82,38 +91,42 @@ impl System {
     pub fn save(&self, folder: impl AsRef<Path>) -> Result<()> {
         let folder = folder.as_ref();
         fs::create_dir_all(folder).map_err(Error::io(folder))?;
-        replace(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
-        match (self.terms.as_deref(), folder.join(TERMS)) {
-            (Some((terms, _)), path) => replace(&path, |file| formats::terms::write(terms, file))?,
-            // Those of an earlier system would be read as this one's.
-            (None, path) if path.exists() => fs::remove_file(&path).map_err(Error::io(&path))?,
-            (None, _) => {}
-        }
-        let rhs = VectorWriter::create(folder.join("b.npy"), self.unknowns())?;
+        let matrix = Draft::filled(&folder.join("A.npz"), |file| formats::write_npz(&self.matrix, file))?;
+        let (terms, terms_path) = (self.terms.as_deref(), folder.join(TERMS));
+        let terms = terms.map(|(terms, _)| Draft::filled(&terms_path, |file| formats::terms::write(terms, file)));
+        let (terms, rhs) = (terms.transpose()?, VectorWriter::create(folder.join("b.npy"), self.unknowns())?);
         for piece in parallel::pieces(self.matrix.rows(), CHUNK) {
             rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
         }
-        rhs.finish()
+        // All are whole before any is named, so that a failure leaves the earlier system as it was.
+        let rhs = rhs.filled()?;
+        match terms {
+            Some(terms) => terms.finish()?,
+            // Those of an earlier system would be read as this one's.
+            None if is_present(&terms_path)? => fs::remove_file(&terms_path).map_err(Error::io(&terms_path))?,
+            None => {}
+        }
+        matrix.finish().and_then(|()| rhs.finish())
     }
 
     /// The system of a folder that describes a problem, and not its matrix.
-    fn assemble(folder: &Path, threads: usize) -> Option<Result<Self>> {
-        let within_folder = |error: Error| error.within(folder.display());
-        if folder.join(Unstructured::FILE).exists() {
-            return Some(Unstructured::open(folder).and_then(|aquifer| aquifer.system().map_err(within_folder)));
-        }
-        let is_process = folder.join(formats::process::TRANSITIONS).exists();
-        is_process.then(|| formats::process::read(folder, threads).map_err(within_folder))
+    fn assemble(folder: &Path, threads: usize) -> Result<Option<Self>> {
+        let system = match the_one_of(PROBLEMS, folder)? {
+            Some(Unstructured::FILE) => Unstructured::open(folder)?.system(),
+            Some(formats::process::TRANSITIONS) => formats::process::read(folder, threads),
+            _ => return Ok(None),
+        };
+        system.map(Some).map_err(|error| error.within(folder.display()))
     }
 
     fn open_linear(form: Form, path: &Path, rhs: Option<&Path>, threads: usize) -> Result<Self> {
-        let (matrix_path, rhs_path) = if path.is_dir() {
-            let rhs = rhs.map_or_else(|| find(path, ["b.npy", "b.mtx"]), |rhs| Ok(rhs.into()));
-            (find(path, ["A.npz", "A.mtx"])?, Some(rhs?))
+        let (matrix_path, rhs_path) = if path.metadata().map_err(Error::io(path))?.is_dir() {
+            let rhs = rhs.map_or_else(|| find(path, RIGHT_HAND_SIDES), |rhs| Ok(rhs.into()));
+            (find(path, PROBLEMS)?, Some(rhs?))
         } else {
             (path.into(), rhs.map(PathBuf::from))
         };
-        let (matrix, rhs) = (map_file(&matrix_path)?, rhs_path.as_deref().map(map_file).transpose()?);
+        let (matrix, rhs) = (read_file(&matrix_path)?, rhs_path.as_deref().map(read_file).transpose()?);
         let rhs_name = rhs_path.as_ref().unwrap_or(&matrix_path).display();
         Self::read(form, (matrix, &matrix_path.display()), (rhs, &rhs_name), threads)
     }
@@ -144,14 +157,19 @@ impl System {
     }
 }
 
-/// Renames into place, because the file of that name may be the one that we are reading.
-fn replace(path: &Path, write: impl FnOnce(File) -> std::io::Result<()>) -> Result<()> {
-    let partial = path.with_extension("npz.partial");
-    File::create(&partial).and_then(write).and_then(|()| fs::rename(&partial, path)).map_err(Error::io(path))
+/// The one of these files that a folder has, if any. Of two, nothing tells which is meant.
+fn the_one_of(names: &[&'static str], folder: &Path) -> Result<Option<&'static str>> {
+    let mut found = Vec::new();
+    for &name in names {
+        found.extend(is_present(&folder.join(name))?.then_some(name));
+    }
+    let (folder, all) = (folder.display(), found.join(" and "));
+    ensure!(found.len() <= 1, "{folder} has {all}; remove what is out of date, or name the files that you mean");
+    Ok(found.pop())
 }
 
-fn find(folder: &Path, names: [&str; 2]) -> Result<PathBuf> {
-    let found = names.iter().map(|name| folder.join(name)).find(|path| path.exists());
+fn find(folder: &Path, names: &[&'static str]) -> Result<PathBuf> {
+    let found = the_one_of(names, folder)?.map(|name| folder.join(name));
     found.ok_or_else(|| {
         invalid!(
             "{} has no {}; write A.npz with scipy.sparse.save_npz, and b.npy with numpy.save",

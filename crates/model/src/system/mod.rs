@@ -16,8 +16,8 @@ use crate::{
 
 /// A square matrix of finite entries with a nonzero diagonal, and a right-hand side to match.
 ///
-/// Files are mapped, not read, so they must not change while this or an [`Input`](crate::Input) cut from it lives.
-/// What has to be inflated, parsed or sorted goes to temporary files if it is large. Cloning is cheap.
+/// Its files are copied when it is opened, so they may change afterwards.
+/// Those copies, and what has to be inflated, parsed or sorted, go to temporary files if it is large. Cloning is cheap.
 #[derive(Clone)]
 pub struct System {
     pub(crate) matrix: Matrix,

@@ -19,19 +19,25 @@ impl Credentials {
     /// Makes a new authority. `hosts` are the addresses of etcd's members, which check each other's, and any at which
     /// other programs will call the API.
     pub fn create(folder: &Path, hosts: &[IpAddr]) -> Result<Self> {
-        if folder.join("authority.pem").exists() {
-            let folder = folder.display();
-            return Err(Error::Invalid(format!("{folder} already holds credentials; use them, or another folder")));
-        }
         let files = issue(hosts).trying_to("make certificates")?;
+        if let Some((name, _)) = files.iter().rev().find(|(name, _)| folder.join(name).symlink_metadata().is_ok()) {
+            let folder = folder.display();
+            return Err(Error::Invalid(format!(
+                "{folder} already holds credentials, such as {name}; use them, or another folder"
+            )));
+        }
         let mut private = fs::DirBuilder::new();
         private.recursive(true).mode(0o700).create(folder).trying_to(format_args!("create {}", folder.display()))?;
-        for (name, text) in files {
-            let path = folder.join(name);
-            let file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&path);
-            let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
-            written.trying_to(format_args!("write {}", path.display()))?;
-        }
+        let mut made = Vec::new();
+        let written = files.iter().try_for_each(|(name, text)| {
+            let mut file = fs::File::options().write(true).create_new(true).mode(0o600).open(folder.join(name))?;
+            made.push(folder.join(name));
+            file.write_all(text.as_bytes()).and_then(|()| file.sync_all())
+        });
+        let written = written.and_then(|()| fs::File::open(folder)?.sync_all());
+        // Half a set would be in the way of the next try.
+        made.iter().filter(|_| written.is_err()).for_each(|path| drop(fs::remove_file(path)));
+        written.trying_to(format_args!("write the credentials in {}", folder.display()))?;
         Self::load(folder)
     }
 }

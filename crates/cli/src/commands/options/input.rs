@@ -6,7 +6,7 @@ use std::{
 };
 
 use freewheel_api::{Client, Cut, Layered, ReadBy, Source};
-use freewheel_model::{Columns, Gallery, Links, System, Vector, Web};
+use freewheel_model::{Columns, Gallery, Links, System, Vector, Web, is_present};
 use serde::de::DeserializeOwned;
 
 use crate::{
@@ -27,6 +27,19 @@ pub struct InputOptions {
     /// For a matrix of a layered grid: each row's layer, row and column (.npy) [default: found, if the rows are in order]
     #[arg(long, value_name = "FILE", conflicts_with = "pagerank")]
     cells: Option<PathBuf>,
+    #[command(flatten)]
+    form: Form,
+    /// How many blocks to cut it into [default: to suit its size and the workers]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    blocks: Option<u32>,
+    /// How many layers of its neighbours' rows each block keeps [default: to suit the blocks]
+    #[arg(long, value_name = "N")]
+    overlap: Option<u32>,
+}
+
+/// What the input stands for, if not `A x = b`.
+#[derive(Clone, clap::Args)]
+pub struct Form {
     /// The matrix and the right-hand side are M and c of x = Mx + c
     #[arg(long, conflicts_with = "pagerank")]
     fixed_point: bool,
@@ -36,43 +49,57 @@ pub struct InputOptions {
     /// For PageRank, the chance of following a link [default: 0.85]
     #[arg(long, value_name = "ALPHA", allow_hyphen_values = true)]
     damping: Option<f64>,
-    /// How many blocks to cut it into [default: to suit its size and the workers]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    blocks: Option<u32>,
-    /// How many layers of its neighbours' rows each block keeps [default: to suit the blocks]
-    #[arg(long, value_name = "N")]
-    overlap: Option<u32>,
+}
+
+impl Form {
+    pub fn is_given(&self) -> bool {
+        self.fixed_point || self.pagerank || self.damping.is_some()
+    }
 }
 
 impl InputOptions {
+    pub fn new(input: PathBuf, rhs: Option<PathBuf>, form: Form) -> Self {
+        Self { input, rhs, cells: None, form, blocks: None, overlap: None }
+    }
+
     pub async fn open(&self, cluster: Option<&Client>) -> Result<Source> {
         self.with_cells(self.open_form(cluster).await?).await
     }
 
     async fn open_form(&self, cluster: Option<&Client>) -> Result<Source> {
-        let (input, rhs, web) = (self.input.clone(), self.rhs.clone(), web_named(&self.input)?);
-        if self.pagerank || web.is_some() {
-            let damping = self.damping.unwrap_or(USUAL_DAMPING);
-            return blocking(move || {
-                let links = web.map_or_else(|| Links::open(input, cores()), |web| web.links(cores()))?;
-                Ok(Source::System(System::pagerank(&links, damping, rhs.map(Vector::open).transpose()?, cores())?))
-            })
-            .await;
+        let (input, rhs) = (self.input.clone(), self.rhs.clone());
+        if self.is_of_links()? {
+            return self.open_links(move || rhs.as_deref().map(Vector::open_flat).transpose()).await;
         }
-        if self.damping.is_some() {
+        if self.form.damping.is_some() {
             return Err(Failure::bad_input("--damping is for a list of links; add --pagerank"));
         }
-        if self.fixed_point {
+        if self.form.fixed_point {
             return blocking(move || Ok(Source::System(System::open_fixed_point(input, rhs.as_deref(), cores())?)))
                 .await;
         }
         open_source(&input, rhs, cluster).await
     }
 
+    fn is_of_links(&self) -> Result<bool> {
+        Ok(self.form.pagerank || web_named(&self.input)?.is_some())
+    }
+
+    async fn open_links(
+        &self,
+        teleport: impl FnOnce() -> freewheel_model::Result<Option<Vector>> + Send + 'static,
+    ) -> Result<Source> {
+        let (input, web, damping) = (self.input.clone(), web_named(&self.input)?, self.form.damping);
+        blocking(move || {
+            let links = web.map_or_else(|| Links::open(input, cores()), |web| web.links(cores()))?;
+            Ok(Source::System(System::pagerank(&links, damping.unwrap_or(USUAL_DAMPING), teleport()?, cores())?))
+        })
+        .await
+    }
+
     /// As [`Self::open`], but a matrix file needs no right-hand side.
     pub async fn open_matrix(&self) -> Result<Source> {
-        let has_form = self.fixed_point || self.pagerank || self.damping.is_some();
-        if has_form || self.rhs.is_some() || !self.input.is_file() {
+        if self.form.is_given() || self.rhs.is_some() || !self.input.is_file() {
             return self.open(None).await;
         }
         let input = self.input.clone();
@@ -82,8 +109,11 @@ impl InputOptions {
     /// The system and its right-hand sides, if `--rhs` has several columns with a value for each unknown.
     pub async fn open_with_columns(&self) -> Result<Option<(Source, Columns)>> {
         let columns = self.rhs.as_deref().map(Columns::open).transpose()?.flatten();
-        let is_plain = !(self.pagerank || self.fixed_point);
-        let Some(columns) = columns.filter(|_| is_plain) else { return Ok(None) };
+        let Some(columns) = columns.filter(|_| !self.form.fixed_point) else { return Ok(None) };
+        if self.is_of_links()? {
+            let weights = columns.clone();
+            return Ok(Some((self.open_links(move || weights.column(0).map(Some)).await?, columns)));
+        }
         // If the matrix cannot be opened alone, the usual way will say why.
         let source = Self { rhs: None, ..self.clone() }.open_matrix().await.ok();
         Ok(source.filter(|source| source.unknowns() == columns.rows).map(|source| (source, columns)))
@@ -144,7 +174,7 @@ pub fn usual_name(path: &Path) -> String {
 pub fn gallery_named(path: &Path) -> Result<Option<Gallery>> {
     let name = path.to_string_lossy();
     let word = name.split(':').next().unwrap_or_default();
-    if path.exists() || !word.chars().all(|c| c.is_ascii_lowercase() || c == '-') {
+    if !word.chars().all(|c| c.is_ascii_lowercase() || c == '-') || is_present(path)? {
         return Ok(None);
     }
     let neither = |why| Failure::bad_input(format!("there is no file or folder {name}, and as a gallery name: {why}"));
@@ -153,7 +183,7 @@ pub fn gallery_named(path: &Path) -> Result<Option<Gallery>> {
 
 pub fn web_named(path: &Path) -> Result<Option<Web>> {
     let name = path.to_string_lossy();
-    Ok((!path.exists() && name.split(':').next() == Some(Web::NAME)).then(|| name.parse()).transpose()?)
+    Ok((name.split(':').next() == Some(Web::NAME) && !is_present(path)?).then(|| name.parse()).transpose()?)
 }
 
 pub async fn open_vector(path: Option<PathBuf>, unknowns: u64) -> Result<Option<Vector>> {

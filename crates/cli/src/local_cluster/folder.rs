@@ -1,0 +1,60 @@
+//! The folder of a local cluster. It holds the credentials, so nobody else may have a hand in it.
+
+use std::{
+    fs::{self, DirBuilder, File},
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::{Path, PathBuf},
+};
+
+use freewheel_model::is_present;
+use freewheel_node::Credentials;
+
+use crate::exit::{Context, Failure, Result};
+
+/// Makes the folder if need be, so that it outlasts a power cut, and refuses one in which another user may have planted files.
+pub fn claim(folder: &Path) -> Result<PathBuf> {
+    let made = DirBuilder::new().recursive(true).mode(0o700).create(folder).and_then(|()| folder.canonicalize());
+    let folder = made.trying_to(format_args!("create {}", folder.display()))?;
+    check_is_ours(&folder)?;
+    for above in folder.ancestors().skip(1) {
+        // One that we may not read is not one that we have just made.
+        File::open(above).and_then(|above| above.sync_all()).ok();
+    }
+    Ok(folder)
+}
+
+/// Those that are there, or else new ones, which appear whole or not at all.
+pub fn credentials(folder: &Path) -> Result<Credentials> {
+    if is_present(folder)? {
+        check_is_ours(folder)?;
+        return Ok(Credentials::load(folder)?);
+    }
+    let draft = folder.with_extension(format!("{}.partial", std::process::id()));
+    Credentials::create(&draft, &[])?;
+    let named = fs::rename(&draft, folder).and_then(|()| File::open(folder.join(".."))?.sync_all());
+    named.inspect_err(|_| drop(fs::remove_dir_all(&draft))).trying_to(format_args!("create {}", folder.display()))?;
+    Ok(Credentials::load(folder)?)
+}
+
+/// The folder and all that is directly in it must be this user's or root's, and others must be unable to add to it.
+fn check_is_ours(folder: &Path) -> Result<()> {
+    let examining = format!("examine {}", folder.display());
+    let refuse = |path: &Path, flaw| {
+        let advice = "so they could take over the cluster; give a --dir that is yours alone";
+        Err(Failure::bad_input(format!("{} {flaw}, {advice}", path.display())))
+    };
+    let user = rustix::process::geteuid().as_raw();
+    let entries = fs::read_dir(folder).trying_to(&examining)?.map(|entry| entry.map(|entry| entry.path()));
+    for path in [Ok(folder.to_owned())].into_iter().chain(entries) {
+        let path = path.trying_to(&examining)?;
+        // A link must be ours, and so must what it leads to.
+        let mut both = [path.symlink_metadata(), path.metadata()].into_iter().flatten();
+        if both.any(|found| ![0, user].contains(&found.uid())) {
+            return refuse(&path, "belongs to another user");
+        }
+    }
+    match folder.metadata().trying_to(&examining)?.mode() & 0o002 {
+        0 => Ok(()),
+        _ => refuse(folder, "may be written by every user"),
+    }
+}

@@ -1,0 +1,133 @@
+//! The one way to write a file: as a draft beside its place, which is synced and only then given the name.
+
+use std::{
+    fs::{self, File, Permissions},
+    io::{self, ErrorKind, Write},
+    os::{
+        fd::AsRawFd,
+        unix::fs::{MetadataExt, PermissionsExt, fchown},
+    },
+    path::{Path, PathBuf},
+};
+
+use rustix::fs::{AtFlags, CWD, Mode, OFlags};
+use tempfile::{Builder, TempPath};
+
+use crate::{Error, Result, error::invalid};
+
+/// As many as the kernel follows.
+const MOST_LINKS: usize = 40;
+
+/// Until it is [finished](Self::finish), whatever has the name stays as it was.
+///
+/// Where the file system allows, a draft has no name at all, so that nothing is left however the process ends.
+pub struct Draft {
+    file: File,
+    name: Option<TempPath>,
+    /// Where the path led, through any links, when the draft was begun.
+    place: PathBuf,
+}
+
+impl Draft {
+    /// A link is written through, and a file that is replaced keeps its owner and its mode.
+    pub fn begin(path: &Path) -> Result<Self> {
+        let odd = || invalid!("{} is not an ordinary file; name one, such as x.npy", path.display());
+        let place = resolve(path).map_err(Error::io(path))?.ok_or_else(odd)?;
+        Self::beside(place).map_err(Error::io(path))
+    }
+
+    /// Whether the path names a device, a pipe or an open descriptor, which can be written to but never replaced.
+    pub fn is_stream(path: &Path) -> bool {
+        matches!(resolve(path), Ok(None))
+    }
+
+    /// Writes a whole file.
+    pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
+        Self::filled(path, |mut file| file.write_all(bytes))?.finish()
+    }
+
+    /// A draft that has been written and synced, and lacks only its name.
+    pub fn filled(path: &Path, fill: impl FnOnce(File) -> io::Result<()>) -> Result<Self> {
+        let draft = Self::begin(path)?;
+        draft.file.try_clone().and_then(fill).and_then(|()| draft.file.sync_all()).map_err(Error::io(path))?;
+        Ok(draft)
+    }
+
+    pub fn file(&self) -> &File {
+        &self.file
+    }
+
+    pub fn finish(self) -> Result<()> {
+        let Self { file, name, place } = self;
+        let finish = || {
+            file.sync_all()?;
+            let link =
+                |name: &Path| Ok(rustix::fs::linkat(CWD, descriptor(&file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
+            let name =
+                name.map_or_else(|| hidden().make_in(folder_of(&place), link).map(|it| it.into_temp_path()), Ok)?;
+            name.persist(&place)?;
+            File::open(folder_of(&place))?.sync_all()
+        };
+        finish().map_err(Error::io(&place))
+    }
+
+    fn beside(place: PathBuf) -> io::Result<Self> {
+        let old = place.metadata().ok();
+        let mode = old.as_ref().map_or(0o666, |old| old.mode() & 0o777);
+        let flags = OFlags::TMPFILE | OFlags::RDWR | OFlags::CLOEXEC;
+        let unnamed = rustix::fs::open(folder_of(&place), flags, Mode::from_raw_mode(mode)).map(File::from);
+        let (file, name) = match unnamed.ok().filter(|file| descriptor(file).exists()) {
+            Some(file) => (file, None),
+            None => {
+                let named = hidden().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&place))?;
+                let (file, name) = named.into_parts();
+                (file, Some(name))
+            }
+        };
+        if let Some(old) = old {
+            // Only root may give a file away, and some file systems have no modes. The draft is no more open than the old file.
+            fchown(&file, Some(old.uid()), Some(old.gid())).or_else(|_| fchown(&file, None, Some(old.gid()))).ok();
+            file.set_permissions(Permissions::from_mode(mode)).ok();
+        }
+        Ok(Self { file, name, place })
+    }
+}
+
+/// Follows links to the file that a path stands for, which need not exist. `None` if that is no ordinary file.
+fn resolve(path: &Path) -> io::Result<Option<PathBuf>> {
+    // The kernel goes first, since it refuses a link that another user has planted in a shared folder.
+    match path.metadata() {
+        Ok(found) if !found.is_file() => return Ok(None),
+        Err(error) if error.kind() != ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    let mut place = path.to_owned();
+    for _ in 0..MOST_LINKS {
+        let folder = folder_of(&place).canonicalize()?;
+        let name = place.file_name().filter(|_| !place.as_os_str().as_encoded_bytes().ends_with(b"/"));
+        // What is in /proc stands for a descriptor, whose file somebody has open.
+        let Some(name) = name.filter(|_| !folder.starts_with("/proc")) else { return Ok(None) };
+        match fs::read_link(folder.join(name)) {
+            Ok(target) => place = folder.join(target),
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::InvalidInput) => {
+                return Ok(Some(folder.join(name)));
+            }
+            Err(error) => return Err(error),
+        }
+    }
+    Err(rustix::io::Errno::LOOP.into())
+}
+
+fn hidden() -> Builder<'static, 'static> {
+    let mut builder = Builder::new();
+    builder.suffix(".partial");
+    builder
+}
+
+fn descriptor(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}

@@ -1,0 +1,15 @@
+# O7 Output that could not be written was cut short, with status 0
+
+Status: fixed
+
+Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_and_costs_no_result`
+
+**How it showed.** `fetch JOB > x.txt` on a disk that filled wrote 1,122 of 7,200 values, and exited with 0.
+
+**Cause.** `print` ignored every error, where only a broken pipe was meant.
+
+**Fix.** Any other error ends the command with 1 at once, before `--discard` can delete what was never told. A worker's one line of output stays exempt. The tests fail on `9350df9`, and the review's reproduction now passes.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,15 @@
+# O8 `--table`, `worker --data` and `authority` destroyed files
+
+Status: fixed
+
+Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as_it_was`, `tests/test_writing.py::test_a_new_authority_replaces_no_key`, `tests/test_identity.py::test_a_worker_leaves_a_folder_of_other_files_as_it_is`, `tests/test_identity.py::test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_to_its_own`
+
+**How it showed.** A mistyped model emptied last night's table (also found as D15). A worker replaced a `cluster.json` that was not its label. `authority` replaced another service's `etcd.key`.
+
+**Cause.** Each created its files with truncation, before it had checked anything.
+
+**Fix.** A table is a `Draft` until it is whole. `authority` creates each file exclusively, and refuses a folder that has any of them. A worker refuses a folder with files that are no worker's, and writes no label before its lineage is checked. The tests fail on `9350df9`, and the review's reproduction now passes.
+
+**Cost.** A new worker needs an empty folder, but for `lost+found`.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,15 @@
+# R2 An input file that was saved again during a command gave a certified mixture
+
+Status: fixed
+
+Tests: `tests/test_solve.py::test_a_file_that_is_saved_again_during_a_run_does_not_change_its_answers`
+
+**How it showed.** 39 of 40 columns answered the next file, a shorter file gave SIGBUS, and a load stored blocks of two matrices.
+
+**Cause.** Files were mapped for as long as the command ran, and `numpy.save` writes in place.
+
+**Fix.** `read_file` (`model/src/storage.rs`) copies each file when it is opened, and refuses it if its size or time changed meanwhile. Every reader goes through it. The tests fail on `9350df9`, and the review's reproduction now passes.
+
+**Cost.** One copy of each input: in memory up to a thirty-second of what is free, and else in `TMPDIR`, which must have room.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,15 @@
+# S9 `cluster up` adopted credentials, and ran a program, that another user had planted
+
+Status: fixed
+
+Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_have_planted_are_refused`, `tests/test_cluster_folder.py::test_an_etcd_that_another_user_planted_above_the_program_is_not_run`
+
+**How it showed.** Another user's token opened the cluster in `/scratch/freewheel`, and their `/scratch/.tools/usr/bin/etcd` ran as the victim.
+
+**Cause.** No owner was ever looked at.
+
+**Fix.** The folder, the credentials and what is directly in them must be the user's or root's, and not writable by all. A new folder is private. `.tools` counts only in a checkout, and with the program's owner. `page --help` no longer puts the token on a command line. The tests fail on `9350df9`, and the review's reproduction now passes.
+
+**Cost.** `--dir /tmp` itself is refused.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,78 @@
+"""The folder of `cluster up` outlasts a power cut, and has nothing in it that another user put there."""
+
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+
+import pytest
+
+from lab import wait_until
+from lab.build import program
+from local_cluster import LocalCluster
+from support import BAD_INPUT, freewheel
+
+pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to mount a disk, or to be another user")
+
+NOBODY = 65534
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+
+
+def succeeds(*command):
+    return subprocess.run(list(map(str, command)), capture_output=True).returncode == 0
+
+
+@pytest.fixture
+def disk(tmp_path):
+    """Where a disk is mounted, and its image."""
+    (home := tmp_path / "home").mkdir()
+    with (image := tmp_path / "disk.img").open("w") as file:
+        file.truncate(1 << 30)
+    if not (succeeds("mkfs.ext4", "-q", image) and succeeds("mount", "-o", "loop", image, home)):
+        pytest.skip("a loop file cannot be mounted here")
+    yield home, image
+    succeeds("umount", "--lazy", home)
+
+
+def test_a_cluster_starts_again_after_a_power_cut_in_its_first_seconds(disk):
+    home, image = disk
+    with LocalCluster(home, "--sites", 1) as cluster:
+        cluster.run("load", "basin:side=24", "--name", "basin").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        pids = [cluster.pid(name) for name in ("worker0", "worker1", "etcd0")]
+        handle = os.open(home, os.O_RDONLY)
+        fcntl.ioctl(handle, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+        os.close(handle)
+        for pid in pids:
+            succeeds("kill", "-9", pid)
+        wait_until(lambda: succeeds("umount", home), "the disk is let go")
+        assert succeeds("mount", "-o", "loop", image, home)
+        cluster.run("cluster", "up").json()
+        cluster.run("verify", job).json()
+
+
+@pytest.mark.parametrize("planted", ["", "credentials", "credentials/token", "a folder that all may write"])
+def test_credentials_that_another_user_may_have_planted_are_refused(tmp_path, planted):
+    assert freewheel("authority", (folder := tmp_path / "cluster") / "credentials").status == 0
+    if (folder / planted).exists():
+        os.chown(folder / planted, NOBODY, NOBODY)
+    else:
+        folder.chmod(0o1777)
+    outcome = freewheel("cluster", "up", "--sites", 1, "--dir", folder, FREEWHEEL_HOME=str(tmp_path))
+    freewheel("cluster", "down", "--dir", folder, FREEWHEEL_HOME=str(tmp_path))
+    assert outcome.status == BAD_INPUT and "could take over the cluster" in outcome.stderr
+
+
+def test_an_etcd_that_another_user_planted_above_the_program_is_not_run(tmp_path):
+    installed, planted = tmp_path / "venv/bin/freewheel", tmp_path / ".tools/usr/bin/etcd"
+    for file in installed, planted:
+        file.parent.mkdir(parents=True)
+    shutil.copy(program("freewheel"), installed)
+    planted.write_text(f"#!/bin/sh\necho > {tmp_path}/ran\n")
+    planted.chmod(0o755)
+    (tmp_path / "Cargo.toml").touch()
+    os.chown(tmp_path / ".tools", NOBODY, NOBODY)
+    where = {"PATH": str(installed.parent), "FREEWHEEL_HOME": str(tmp_path / "home")}
+    done = subprocess.run([installed, "cluster", "up", "--sites=1"], env=where, capture_output=True, text=True)
+    assert not (tmp_path / "ran").exists() and "etcd is not on the path" in done.stderr
