@@ -21,12 +21,12 @@ def url(address):
     return f"http://{address}:{PORT}"
 
 
-def server_command(address, folder):
+def server_command(address, folder, port=PORT):
     """Also makes the buckets."""
     for bucket in BUCKETS:
         (folder / bucket).mkdir(parents=True, exist_ok=True)
     key, secret = CREDENTIALS.values()
-    return [tool("s3s-fs"), "--host", address, "--port", str(PORT), "--access-key", key, "--secret-key", secret, folder]
+    return [tool("s3s-fs"), "--host", address, "--port", str(port), "--access-key", key, "--secret-key", secret, folder]
 
 
 def start_server(lab, site, folder):

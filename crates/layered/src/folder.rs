@@ -20,7 +20,7 @@ pub(crate) struct Folder {
 impl Folder {
     /// If the variables are `known` from an earlier opening, the store is not listed, which an object store may do slowly.
     pub fn open(name: &str, known: Option<BTreeSet<String>>) -> Result<Self> {
-        let location = Location::new(name)?;
+        let location = Location::open(name)?;
         let is_listed = known.is_none();
         let variables = known.map_or_else(|| location.top().map(|top| top.folders), Ok)?;
         let seals = Seal::of_all(&location, &variables)?;

@@ -37,7 +37,7 @@ pub use budget::Vectors;
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
 pub use inventory::Inventory;
-pub use location::{is_at_object_store, use_s3_endpoint};
+pub use location::{is_at_object_store, keep_stores_apart_from, use_s3_endpoint};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
 pub use window::{Stored, Window};

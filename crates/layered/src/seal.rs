@@ -35,14 +35,14 @@ pub struct Sealed {
 
 /// Seals a store as it now is, in place of any earlier seals.
 pub fn seal(store: &str) -> Result<Sealed> {
-    let location = Location::new(store)?;
+    let location = Location::open(store)?;
     let variables = location.top()?.folders;
     for variable in &variables {
         let mut files = BTreeMap::new();
         for file in files_of(&location, variable)? {
             files.extend(location.hash(&format!("{variable}/{file}"))?.map(|hash| (file, hash)));
         }
-        Seal::write(&location, variable, &variables, files)?;
+        location.write(&format!("{variable}/{SEAL_FILE}"), Seal::contents(&variables, files))?;
     }
     Sealed::of(&Folder::open(store, None)?)
 }
@@ -69,27 +69,24 @@ impl Sealed {
 }
 
 impl Seal {
-    pub fn write(
-        location: &Location,
-        variable: &str,
-        variables: &BTreeSet<String>,
-        files: BTreeMap<String, Hash>,
-    ) -> Result<()> {
+    /// What the seal's file holds, for a variable with these files in a store of these variables.
+    pub fn contents(variables: &BTreeSet<String>, files: BTreeMap<String, Hash>) -> Vec<u8> {
         let seal = Self { variables: variables.clone(), files, hash: Hash::default() };
-        location
-            .write(&format!("{variable}/{SEAL_FILE}"), serde_json::to_vec(&seal).expect("its keys are strings"))
-            .map(drop)
+        serde_json::to_vec(&seal).expect("its keys are strings")
+    }
+
+    pub fn read(location: &Location, variable: &str) -> Result<Option<Self>> {
+        let Some(bytes) = location.read(&format!("{variable}/{SEAL_FILE}"))? else { return Ok(None) };
+        let seal: Self =
+            serde_json::from_slice(&bytes).map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
+        Ok(Some(Self { hash: hash_of_variable(&seal.files), ..seal }))
     }
 
     /// Those that these variables have.
     pub fn of_all(location: &Location, variables: &BTreeSet<String>) -> Result<BTreeMap<String, Self>> {
         let mut seals = BTreeMap::new();
-        for (variable, found) in location.for_each(variables, |it| location.read(&format!("{it}/{SEAL_FILE}"))) {
-            if let Some(bytes) = found? {
-                let seal: Self = serde_json::from_slice(&bytes)
-                    .map_err(|why| invalid!("the seal of {variable} is damaged: {why}"))?;
-                seals.insert(variable, Self { hash: hash_of_variable(&seal.files), ..seal });
-            }
+        for (variable, found) in location.for_each(variables, |variable| Self::read(location, variable)) {
+            seals.extend(found?.map(|seal| (variable, seal)));
         }
         Ok(seals)
     }

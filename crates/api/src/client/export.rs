@@ -3,11 +3,14 @@
 //! Each chunk goes to the site that has most of its cells, and there to the home of the block that has most. So all that
 //! crosses between sites is the lesser part of each chunk that lies on a border between them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use freewheel_layered::{Export, Record, Writer};
 use freewheel_model::{BlockId, Hash, Layout, Slab, Tile};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use serde_json::{Map, Value, json};
 
 use super::{Call, Progress, Reader, transport::parse};
@@ -43,6 +46,13 @@ pub struct TimeSlot {
     pub index: usize,
 }
 
+/// One place that is written to.
+struct Place {
+    /// A block whose holders can reach it.
+    block: BlockId,
+    nonce: u64,
+}
+
 impl Reader {
     /// Writes this vector as a store of its own, or as one time of a store, which is finished with its last.
     pub async fn export(&self, to: &Destination, slot: Option<TimeSlot>, progress: &Progress) -> Result<()> {
@@ -56,26 +66,59 @@ impl Reader {
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());
         let export = Export { store: to.store.clone(), token, grid, chunk: to.chunk, times, is_by_site: to.is_by_site };
 
-        let places = self.places(&export);
-        try_join_all(Vec::from_iter(places.iter().map(|&block| self.order(block, &export, ExportPart::Begin)))).await?;
-        let Written { chunks, cells } = self.order_chunks(&export, state, progress).await?;
-        if cells != self.layout.active() {
+        let (places, vector) = (self.begin(&export).await?, self.hash());
+        let open = |place: &Place| self.order(place.block, &export, place.nonce, ExportPart::Open { state, vector });
+        let opened = try_join_all(Vec::from_iter(places.iter().map(open))).await?;
+        if opened.iter().all(|place| !place.has_state) {
+            self.write_state(&export, &places, state, progress).await?;
+        } else if !opened.iter().all(|place| place.has_state) {
+            let store = &export.store;
+            return Err(Error::conflict(format!(
+                "only some sites' {store} has these heads, from another solve; remove all"
+            )));
+        }
+        // The sites' places may be the same after all, so they are finished in turn.
+        for place in places.iter().filter(|_| state + 1 == export.states()) {
+            self.order(place.block, &export, place.nonce, ExportPart::Finish).await?;
+        }
+        Ok(())
+    }
+
+    /// Claims the one place, or each site's in turn.
+    async fn begin(&self, export: &Export) -> Result<Vec<Place>> {
+        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
+        let mut places = Vec::new();
+        for block in Vec::from_iter(firsts.take(if export.is_by_site { usize::MAX } else { 1 })) {
+            places.push(Place { block, nonce: self.order(block, export, 0, ExportPart::Begin).await?.nonce });
+        }
+        Ok(places)
+    }
+
+    async fn write_state(&self, export: &Export, places: &[Place], state: usize, progress: &Progress) -> Result<()> {
+        let by_nonce = self.order_chunks(export, places, state, progress).await?;
+        if by_nonce.values().map(|written| written.cells).sum::<u64>() != self.layout.active() {
             return Err(Error::conflict("the model's blocks do not cover its active cells exactly once"));
         }
-        let record = Record { attributes: self.provenance(), chunks };
-        let order = |&block: &BlockId| self.order(block, &export, ExportPart::Record { state, record: record.clone() });
-        // The sites' places may be the same after all, and one store must not be finished by two workers at once.
-        let at_once = if state + 1 == export.states() { 1 } else { places.len() };
-        stream::iter(Vec::from_iter(places.iter().map(order))).buffered(at_once).map_ok(drop).try_collect().await
+        let chunks = BTreeMap::from_iter(by_nonce.values().flat_map(|written| written.chunks.clone()));
+        // Sites that share a place have one nonce, and one record.
+        let places = BTreeMap::from_iter(places.iter().map(|place| (place.nonce, place.block)));
+        let record = |(nonce, block)| {
+            let others = by_nonce.iter().filter(|&(&other, _)| other != nonce);
+            let elsewhere = BTreeSet::from_iter(others.flat_map(|(_, written)| written.chunks.keys().cloned()));
+            let record = Record { attributes: self.provenance(), chunks: chunks.clone(), elsewhere };
+            self.order(block, export, nonce, ExportPart::Record { state, vector: self.hash(), record })
+        };
+        try_join_all(Vec::from_iter(places.into_iter().map(record))).await.map(drop)
     }
 
-    /// For each place that is written to, a block whose holders can reach it.
-    fn places(&self, export: &Export) -> Vec<BlockId> {
-        let firsts = self.layout.distinct_sites().into_iter().filter_map(|site| self.layout.blocks_at(site).next());
-        firsts.take(if export.is_by_site { usize::MAX } else { 1 }).collect()
-    }
-
-    async fn order_chunks(&self, export: &Export, state: usize, progress: &Progress) -> Result<Written> {
+    /// What was written, by the nonce of each place.
+    async fn order_chunks(
+        &self,
+        export: &Export,
+        places: &[Place],
+        state: usize,
+        progress: &Progress,
+    ) -> Result<BTreeMap<u64, Written>> {
         let mut by_home = BTreeMap::<_, Vec<_>>::new();
         for (block, chunks) in chunks_by_block(&self.layout, export) {
             by_home
@@ -90,13 +133,16 @@ impl Reader {
         let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
             let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
             let part = ExportPart::Chunks { job: self.job.id, snapshot: self.snapshot(), state, groups };
-            self.order(batch[0].0, export, part)
+            let block = batch[0].0;
+            let of_site = places.iter().find(|place| self.layout.site_of(place.block) == self.layout.site_of(block));
+            let nonce = of_site.unwrap_or(&places[0]).nonce;
+            self.order(block, export, nonce, part).map_ok(move |written| (nonce, written))
         };
         let orders = Vec::from_iter(batches.iter().map(order));
         let (mut orders, mut written, mut done) =
-            (stream::iter(orders).buffer_unordered(ORDERS_AT_ONCE), Written::default(), 0);
-        while let Some(part) = orders.try_next().await? {
-            written.merge(part);
+            (stream::iter(orders).buffer_unordered(ORDERS_AT_ONCE), BTreeMap::<_, Written>::new(), 0);
+        while let Some((nonce, part)) = orders.try_next().await? {
+            written.entry(nonce).or_default().merge(part);
             done += 1;
             progress.0(done, batches.len());
         }
@@ -104,8 +150,9 @@ impl Reader {
     }
 
     /// Any worker at the block's site could do it, so if the block's home fails another of its holders is asked.
-    async fn order(&self, block: BlockId, export: &Export, part: ExportPart) -> Result<Written> {
-        let call = Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.job.model, part });
+    async fn order(&self, block: BlockId, export: &Export, nonce: u64, part: ExportPart) -> Result<Written> {
+        let call =
+            Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.job.model, nonce, part });
         let settled = |bytes: bytes::Bytes| {
             let outcome = parse::<Result<Written>>(&bytes).flatten();
             Some(outcome).filter(|outcome| !outcome.as_ref().is_err_and(Error::is_passing))
@@ -138,9 +185,9 @@ impl Reader {
     }
 
     /// To be called at the worker that was given these chunks.
-    pub(crate) async fn write_chunks(&self, writer: Writer, state: usize, groups: Vec<Vec<Tile>>) -> Result<Written> {
+    pub(crate) async fn write_chunks(&self, writer: Writer, groups: Vec<Vec<Tile>>) -> Result<Written> {
         let writer = Arc::new(writer);
-        let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), state, group)));
+        let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), group)));
         let (mut groups, mut written) = (stream::iter(groups).buffer_unordered(GROUPS_AT_ONCE), Written::default());
         while let Some(part) = groups.try_next().await? {
             written.merge(part);
@@ -148,7 +195,7 @@ impl Reader {
         Ok(written)
     }
 
-    async fn write_group(&self, writer: Arc<Writer>, state: usize, chunks: Vec<Tile>) -> Result<Written> {
+    async fn write_group(&self, writer: Arc<Writer>, chunks: Vec<Tile>) -> Result<Written> {
         let meets = |&block: &BlockId| {
             self.layout.tile(block).is_some_and(|(_, tile)| chunks.iter().any(|it| it.intersection(tile).area() > 0))
         };
@@ -159,7 +206,7 @@ impl Reader {
             for (at, chunk) in chunks.iter().enumerate() {
                 let cells = pieces.iter().flat_map(|of_block| of_block[at].0.iter().zip(&*of_block[at].1));
                 written.cells += pieces.iter().map(|of_block| of_block[at].0.len() as u64).sum::<u64>();
-                written.chunks.extend(writer.write_chunk(state, chunk, cells.map(|(&id, &head)| (id, head)))?);
+                written.chunks.extend(writer.write_chunk(chunk, cells.map(|(&id, &head)| (id, head)))?);
             }
             Ok(written)
         })

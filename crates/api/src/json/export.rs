@@ -14,13 +14,21 @@ use super::Runs;
 pub struct ExportOrder {
     pub export: Export,
     pub model: u64,
+    /// What `Begin` answered, at the place that the worker is meant to see.
+    #[serde(default)]
+    pub nonce: u64,
     pub part: ExportPart,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ExportPart {
     Begin,
+    /// Names the vector from which a state is to be written.
+    Open {
+        state: usize,
+        vector: Hash,
+    },
     /// Chunks of one snapshot of a job, in groups that lie close together.
     Chunks {
         job: u64,
@@ -30,15 +38,22 @@ pub enum ExportPart {
     },
     Record {
         state: usize,
+        vector: Hash,
         record: Record,
     },
+    Finish,
 }
 
+/// How a part of an export went. One that does not concern a field leaves it empty.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Written {
     pub chunks: BTreeMap<String, Hash>,
     /// The active cells in those.
     pub cells: u64,
+    /// That of the claim to the store's place.
+    pub nonce: u64,
+    /// Whether the store has all of the state already, from an earlier solve.
+    pub has_state: bool,
 }
 
 /// Asks for the values that a tile has in each of some windows.

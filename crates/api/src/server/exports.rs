@@ -37,22 +37,29 @@ async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Js
 }
 
 async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
-    let ExportOrder { export, model, part } = order;
+    let ExportOrder { export, model, nonce, part } = order;
     let layout = gateway.layout(ModelId(model)).await?;
     if layout.grid != Some(export.grid) || export.chunk == 0 {
         return Err(Error::invalid("the export does not fit the model's grid"));
     }
+    let nothing = Written::default();
     match part {
-        ExportPart::Begin => blocking(move || Ok(export.begin(&layout)?)).await?,
-        ExportPart::Record { state, record } => blocking(move || Ok(export.record(&layout, state, &record)?)).await?,
-        ExportPart::Chunks { job, snapshot, state, groups } => {
-            let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() });
-            let (reader, writer) = tokio::try_join!(reader, blocking(move || Ok(export.writer()?)))?;
-            let _turn = gateway.windows.acquire().await;
-            return reader.write_chunks(writer, state, groups).await;
+        ExportPart::Begin => blocking(move || Ok(Written { nonce: export.begin(&layout)?, ..nothing })).await,
+        ExportPart::Open { state, vector } => {
+            blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector)?, ..nothing })).await
         }
+        ExportPart::Chunks { job, snapshot, state, groups } => {
+            let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
+            let vector = reader.hash();
+            let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
+            let _turn = gateway.windows.acquire().await;
+            reader.write_chunks(writer, groups).await
+        }
+        ExportPart::Record { state, vector, record } => {
+            blocking(move || Ok(export.record(nonce, state, vector, record).map(|()| nothing)?)).await
+        }
+        ExportPart::Finish => blocking(move || Ok(export.finish(nonce, &layout).map(|()| nothing)?)).await,
     }
-    Ok(Written::default())
 }
 
 /// A tile's values in some windows. The bodies are private to a release of Freewheel.

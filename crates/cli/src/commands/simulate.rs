@@ -3,9 +3,10 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Client, Cut, Layered, Progress, ReadBy, Source, TimeSlot,
+    Cut, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
+use freewheel_model::Layout;
 use serde::Serialize;
 use serde_json::json;
 
@@ -130,7 +131,7 @@ impl Simulate {
                 }
                 state.out = match &destination {
                     Some(store) => {
-                        let slot = time_slot(&client, &plan, times, step).await?;
+                        let slot = time_slot(reader.layout(), &plan, times, step);
                         reader.export(store, slot, &Progress::default()).await?;
                         Some(store.store.clone().into())
                     }
@@ -154,14 +155,18 @@ impl Simulate {
 }
 
 /// Where a step comes among those that are kept, unless the model is steady.
-async fn time_slot(client: &Client, plan: &Plan, times: &[f64], step: usize) -> Result<Option<TimeSlot>> {
+fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize) -> Option<TimeSlot> {
     if times.is_empty() {
-        return Ok(None);
+        return None;
     }
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
-    let simulation = json!([client.model(&plan.each.model).await?.id, plan]);
+    // A model's number says nothing of its data, and the same data may be loaded again under another.
+    let origin = layout.origin.as_ref().expect("a model with times is from Zarr");
+    // Data whose hashes are not known is like no other run's.
+    let run = origin.variables.values().any(Option::is_none).then(std::process::id);
+    let simulation = json!([origin.variables, run, plan]);
     let index = kept.clone().take_while(|&earlier| earlier < step).count();
-    Ok(Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index }))
+    Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index })
 }
 
 /// List the transient models that the cluster is solving, or has solved

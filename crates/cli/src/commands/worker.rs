@@ -144,6 +144,7 @@ impl Worker {
             freewheel_layered::use_s3_endpoint(url);
         }
         let Self { prefix, checkpoint_interval, scrub_interval, by_hand: ByHand { advertise, .. }, .. } = self;
+        let private = [credentials.clone(), data.clone()];
         let credentials = Credentials::load(&credentials)?;
 
         let listener = TcpListener::bind(api_listen).await.trying_to(format_args!("listen on {api_listen}"))?;
@@ -189,6 +190,10 @@ impl Worker {
             () = out_of_time.clone() => return Err(too_late()),
         };
 
+        for folder in private {
+            freewheel_layered::keep_stores_apart_from(&folder)
+                .trying_to(format_args!("examine {}", folder.display()))?;
+        }
         // This thread serves the API, and a submitted job should not wait for a sweep to end.
         freewheel_node::wake_promptly();
         let (server, config) = (Server::new((*worker).clone(), options), worker.config());

@@ -1,27 +1,34 @@
 //! Writing heads as a Zarr store of version 3, which xarray opens, from many processes at once.
 //!
-//! 1. One process [begins](Export::begin) the store with a *marker*, which has the export's token.
-//! 2. Any process that finds the marker there may [write chunks](Writer::write_chunk). One that does not is looking at
-//!    another folder of the same name, and refuses. A chunk appears whole, and a second writer gives it the same bytes.
-//! 3. When all chunks of a state are written, one process [records](Export::record) their hashes beside the marker.
-//! 4. After the last state it writes the coordinates and the seals, and only then the description of the whole.
+//! 1. One process [begins](Export::begin) the store, by staking a [claim](claim) to its place.
+//! 2. For each [state](state) one process [says which vector](Export::open) it is written from.
+//! 3. Any process that finds that there may [write chunks](Writer::write_chunk). One that does not is looking at
+//!    another folder of the same name, or has slept too long, and refuses.
+//! 4. When all chunks of a state are written, one process [records](Export::record) their hashes.
+//! 5. To [finish](Export::finish), it writes the coordinates and the seals, sees that the chunks are there, and only then
+//!    writes the description of the whole.
 //!
 //! Until that last file is there, no reader of Zarr takes the folder for a store. Each step is safe to repeat.
 
 mod arrays;
+mod claim;
 mod model;
+mod state;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io,
     sync::Arc,
 };
 
 use arrays::{array, coordinates, list};
-use freewheel_model::{Error, Grid, Hash, Layout, Result, Slab, Tile};
+use claim::Claim;
+use freewheel_model::{Grid, Hash, Layout, Result, Slab, Tile};
 pub use model::ModelWriter;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
+pub use state::Record;
 use zarrs::{
     array::{Array, ArrayBytes, CodecOptions},
     storage::{ReadableStorageTraits, store::MemoryStore},
@@ -29,13 +36,11 @@ use zarrs::{
 
 use crate::{
     invalid,
-    location::{Listing, Location, SCAFFOLDING},
-    seal::Seal,
+    seal::{SEAL_FILE, Seal, files_of},
 };
 
 const HEAD: &str = "head";
 const DESCRIPTION: &str = "zarr.json";
-const TOKEN_ATTRIBUTE: &str = "freewheel_export";
 
 /// All that its writers must agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,80 +57,61 @@ pub struct Export {
     pub is_by_site: bool,
 }
 
-/// What has been written of one state.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Record {
-    /// What the store will say of where the state came from.
-    pub attributes: Map<String, Value>,
-    /// By their paths within the variable.
-    pub chunks: BTreeMap<String, Hash>,
-}
-
-/// An export whose marker this process has found.
+/// One state of an export, which this process has found open.
 pub struct Writer {
     export: Export,
-    location: Location,
+    claim: Claim,
+    state: usize,
+    vector: Hash,
 }
 
 impl Export {
-    /// Takes up an unfinished store of this export, and refuses to touch anything else.
-    pub fn begin(&self, layout: &Layout) -> Result<()> {
-        let location = Location::new(&self.store)?;
-        if location.size(&self.marker())?.is_some() {
-            return Ok(());
-        }
-        let Listing { folders, files } = match location.top() {
-            Err(Error::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Listing::default(),
-            top => top?,
-        };
-        // Beside this export's own marker, only the draft of a marker may be there.
-        let is_ours = |file: &String| *file == self.marker() || file.starts_with(&format!("{SCAFFOLDING}."));
-        if !files.contains(&self.marker()) && (!folders.is_empty() || !files.iter().all(is_ours)) {
-            return Err(invalid!(
-                "{} exists, and nothing is ever written over; remove it, or give another",
-                self.store
-            ));
-        }
+    /// Takes up an unfinished store of this export, and refuses to touch anything else. Returns the nonce of its claim.
+    pub fn begin(&self, layout: &Layout) -> Result<u64> {
         // So that a model's store which has lost its coordinates fails now, and not after all the work.
-        coordinates(layout, self.grid)?;
-        location.write(&self.marker(), "Freewheel has not finished writing this store.\n").map(drop)
+        Ok(Claim::stake(&self.store, self.token, || coordinates(layout, self.grid).map(drop))?.nonce)
     }
 
-    pub fn writer(&self) -> Result<Writer> {
-        let location = Location::new(&self.store)?;
-        if location.size(&self.marker())?.is_none() {
-            return Err(invalid!(
-                "{} is not the store that another worker has begun. All workers must reach one folder or object store by \
-                 that name, or with --by-site all those of each site",
-                self.store
-            ));
+    /// Lets a state be written from this vector. Returns false if an earlier attempt has written all of it from another.
+    pub fn open(&self, nonce: u64, state: usize, vector: Hash) -> Result<bool> {
+        self.claim(nonce)?.open_state(state, vector)
+    }
+
+    pub fn writer(&self, nonce: u64, state: usize, vector: Hash) -> Result<Writer> {
+        let claim = self.claim(nonce)?;
+        if !claim.is_writing(state, vector)? {
+            return Err(claim.lost());
         }
-        Ok(Writer { export: self.clone(), location })
+        Ok(Writer { export: self.clone(), claim, state, vector })
     }
 
-    /// Notes that all chunks of a state are written. If it is the last state, this finishes the store.
-    pub fn record(&self, layout: &Layout, state: usize, record: &Record) -> Result<()> {
-        let location = Location::new(&self.store)?;
-        let root = location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
-        if root.is_none_or(|root| root["attributes"][TOKEN_ATTRIBUTE] != json!(self.token)) {
-            self.writer()?.location.write(&self.record_file(state), json!(record).to_string())?;
-            if state + 1 < self.states() {
-                return Ok(());
-            }
-            self.finish(&location, layout)?;
+    /// Notes that all chunks of a state are written.
+    pub fn record(&self, nonce: u64, state: usize, vector: Hash, record: Record) -> Result<()> {
+        self.claim(nonce)?.record_state(state, vector, record)
+    }
+
+    /// Makes it a store, once every state is recorded.
+    pub fn finish(&self, nonce: u64, layout: &Layout) -> Result<()> {
+        let claim = self.claim(nonce)?;
+        // Another worker may be doing the same, and be done first.
+        if !claim.is_finished()?
+            && let Err(error) = self.describe(&claim, layout)
+            && !claim.is_finished()?
+        {
+            return Err(error);
         }
-        location
-            .top()?
-            .files
-            .iter()
-            .filter(|file| file.starts_with(SCAFFOLDING))
-            .try_for_each(|file| location.remove(file))
+        claim.release()
     }
 
-    fn finish(&self, location: &Location, layout: &Layout) -> Result<()> {
-        let read = |state| {
-            let record = location.read(&self.record_file(state))?.and_then(|it| serde_json::from_slice(&it).ok());
-            record.ok_or_else(|| invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store))
+    fn claim(&self, nonce: u64) -> Result<Claim> {
+        Claim::of(&self.store, self.token, nonce)
+    }
+
+    fn describe(&self, claim: &Claim, layout: &Layout) -> Result<()> {
+        let read = |state| match claim.state(state)?.and_then(|state| state.record) {
+            Some(record) => Ok(record),
+            None if !claim.stands()? => Err(claim.lost()),
+            None => Err(invalid!("{} cannot be finished: its state {state} was deleted unwritten", self.store)),
         };
         let records: Vec<Record> = (0..self.states()).map(read).collect::<Result<_>>()?;
         let mut lists = coordinates(layout, self.grid)?;
@@ -136,20 +122,20 @@ impl Export {
         for (name, dimension, values) in lists {
             let (description, bytes) = list(name, dimension, values);
             descriptions.insert(name.into(), description);
-            files.insert(name, [("c/0".into(), location.write(&format!("{name}/c/0"), bytes)?)].into());
+            files.insert(name, [("c/0".into(), claim.write(name, "c/0", bytes)?)].into());
         }
         let variables = BTreeSet::from_iter(descriptions.keys().cloned());
+        let mut seals = BTreeMap::new();
         for (name, mut files) in files {
-            let hash = location.write(&format!("{name}/{DESCRIPTION}"), descriptions[name].to_string())?;
-            files.insert(DESCRIPTION.into(), hash);
-            Seal::write(location, name, &variables, files)?;
+            files.insert(DESCRIPTION.into(), claim.write(name, DESCRIPTION, descriptions[name].to_string())?);
+            seals.insert(name, claim.write(name, SEAL_FILE, Seal::contents(&variables, files))?);
         }
+        self.check_whole(claim, &variables, &records)?;
 
         let mut attributes = records[0].attributes.clone();
         for (name, value) in attributes.iter_mut().filter(|_| self.times.is_some()) {
             *value = records.iter().map(|record| record.attributes.get(name).cloned().unwrap_or_default()).collect();
         }
-        attributes.insert(TOKEN_ATTRIBUTE.into(), json!(self.token));
         if self.is_by_site {
             let warning =
                 "Each site wrote only its own chunks. `freewheel seal --check` says whether this copy has all.";
@@ -159,7 +145,24 @@ impl Export {
         let root = json!({
             "zarr_format": 3, "node_type": "group", "attributes": attributes, "consolidated_metadata": consolidated,
         });
-        location.write(DESCRIPTION, root.to_string()).map(drop)
+        claim.finish(root, seals[HEAD])
+    }
+
+    /// The place must have each chunk that was written to it, and nothing that a reader would take for another.
+    fn check_whole(&self, claim: &Claim, variables: &BTreeSet<String>, records: &[Record]) -> Result<()> {
+        let (store, mut found) = (&self.store, files_of(&claim.location, HEAD)?);
+        for Record { chunks, elsewhere, .. } in records {
+            if let Some(chunk) = chunks.keys().find(|&chunk| !found.remove(chunk) && !elsewhere.contains(chunk)) {
+                return Err(invalid!("{store} lacks {HEAD}/{chunk}, which was written; run the command again"));
+            }
+        }
+        let chunks = found.into_iter().filter(|file| file.starts_with("c/")).map(|file| format!("{HEAD}/{file}"));
+        match chunks.chain(&claim.location.top()?.folders - variables).next() {
+            Some(stray) => {
+                Err(invalid!("{store} has {stray}, which is not this export's; remove that, and run it again"))
+            }
+            None => Ok(()),
+        }
     }
 
     /// The rows and columns of every chunk that meets a tile.
@@ -173,14 +176,6 @@ impl Export {
 
     pub fn states(&self) -> usize {
         self.times.as_ref().map_or(1, Vec::len)
-    }
-
-    fn marker(&self) -> String {
-        format!("{SCAFFOLDING}-{:.32}", self.token)
-    }
-
-    fn record_file(&self, state: usize) -> String {
-        format!("{}-{state}.json", self.marker())
     }
 
     /// By layer, row and column.
@@ -208,14 +203,9 @@ impl Export {
 }
 
 impl Writer {
-    /// Writes a chunk of a state from its active cells' unknowns and heads. Returns its file and hash, unless it has none.
-    pub fn write_chunk(
-        &self,
-        state: usize,
-        chunk: &Tile,
-        cells: impl Iterator<Item = (u64, f64)>,
-    ) -> Result<Option<(String, Hash)>> {
-        let export = &self.export;
+    /// Writes a chunk from its active cells' unknowns and heads. Returns its file and hash, unless it has none.
+    pub fn write_chunk(&self, chunk: &Tile, cells: impl Iterator<Item = (u64, f64)>) -> Result<Option<(String, Hash)>> {
+        let Self { export, claim, state, vector } = self;
         let [layers, rows, columns] = export.chunk_shape().map(|length| length as usize);
         let mut heads = vec![f64::NAN; layers * rows * columns];
         for (unknown, head) in cells {
@@ -227,7 +217,7 @@ impl Writer {
             heads[(layer as usize * rows + row) * columns + column] = head;
         }
         let place = [0, chunk.rows.start / export.chunk, chunk.columns.start / export.chunk].map(u64::from);
-        let indices = export.by_dimension(state as u64, place);
+        let indices = export.by_dimension(*state as u64, place);
 
         // `zarrs` only encodes it, since it would write neither durably nor to an object store.
         let encode = || -> Result<_, Box<dyn std::error::Error>> {
@@ -241,7 +231,7 @@ impl Writer {
         let Some((file, bytes)) = encode().map_err(|why| invalid!("cannot encode a chunk: {why}"))? else {
             return Ok(None);
         };
-        let hash = self.location.write(&format!("{HEAD}/{file}"), bytes)?;
+        let hash = claim.write_while(HEAD, &file, bytes, || claim.is_writing(*state, *vector))?;
         Ok(Some((file, hash)))
     }
 }

@@ -23,7 +23,7 @@ pub struct ModelWriter {
 impl ModelWriter {
     /// Takes the size of each dimension, and the variables other than the dimensions that are coordinates.
     pub fn create(store: &str, sizes: &[(&str, usize)], coordinates: &[&str]) -> Result<Self> {
-        let (location, attributes) = (Location::new(store)?, json!({ "coordinates": coordinates.join(" ") }));
+        let (location, attributes) = (Location::create(store)?, json!({ "coordinates": coordinates.join(" ") }));
         location.write(
             DESCRIPTION,
             json!({ "zarr_format": 3, "node_type": "group", "attributes": attributes }).to_string(),

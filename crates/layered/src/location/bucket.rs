@@ -14,13 +14,17 @@ use bytes::Bytes;
 use freewheel_model::Result;
 use futures::TryStreamExt;
 use object_store::{
-    BackoffConfig, GetOptions, ObjectStore, ObjectStoreExt, RetryConfig,
+    BackoffConfig, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
     aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
 };
 use tokio::runtime::{Builder, Handle};
 
-use super::{Files, Listing, if_present};
+use super::{
+    Files, Holds, Listing, MOST_TRIES,
+    answers::{Vetting, code_in},
+    contended, if_present,
+};
 use crate::invalid;
 
 /// How long a request is repeated while the server fails or cannot be reached. That outlasts a restart, and a try
@@ -70,7 +74,28 @@ impl Bucket {
         let path = Path::parse(format!("{}/{file}", self.prefix)).map_err(io::Error::other)?;
         let (request, (sender, answer)) = (request(self.client.clone(), path), mpsc::channel());
         RUNTIME.spawn(async move { sender.send(request.await).ok() });
-        answer.recv().map_err(io::Error::other)?.map_err(without_secrets)
+        answer.recv().map_err(io::Error::other)?.map_err(plainly)
+    }
+
+    /// Returns false if the object is not as `mode` expects it.
+    fn put(&self, file: &str, bytes: Bytes, mode: PutMode) -> io::Result<bool> {
+        use object_store::Error::{AlreadyExists, NotImplemented, Precondition};
+        self.ask(file, async |client, path| match client.put_opts(&path, bytes.clone().into(), mode.into()).await {
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(false),
+            // The operator has said, with `AWS_CONDITIONAL_PUT=disabled`, that the server takes no conditions.
+            Err(NotImplemented { .. }) => client.put(&path, bytes.into()).await.map(|_| true),
+            put => put.map(|_| true),
+        })
+    }
+
+    /// What an object holds, and the condition that it still does.
+    fn version(&self, file: &str) -> io::Result<Option<(Bytes, PutMode)>> {
+        if_present(self.ask(file, async |client, path| {
+            let found = client.get(&path).await?;
+            let unchanged = |tag| PutMode::Update(UpdateVersion { e_tag: Some(tag), version: None });
+            let mode = found.meta.e_tag.clone().map_or(PutMode::Overwrite, unchanged);
+            Ok((found.bytes().await?, mode))
+        }))
     }
 }
 
@@ -83,6 +108,7 @@ fn connect(bucket: &str) -> Result<AmazonS3> {
     // Not every server can delete in bulk, and only a few files are ever deleted.
     let mut builder =
         AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry).with_disable_bulk_delete(true);
+    builder = builder.with_http_connector(Vetting);
     let of_environment = || builder.get_config_value(&AmazonS3ConfigKey::Endpoint);
     if let Some(url) =
         ENDPOINT.get().cloned().or_else(|| std::env::var("AWS_ENDPOINT_URL_S3").ok()).or_else(of_environment)
@@ -92,17 +118,14 @@ fn connect(bucket: &str) -> Result<AmazonS3> {
         }
         builder = builder.with_allow_http(url.starts_with("http://")).with_config(AmazonS3ConfigKey::S3Endpoint, url);
     }
-    builder.build().map_err(|why| invalid!("cannot use the bucket {bucket}: {}", without_secrets(why)))
+    builder.build().map_err(|why| invalid!("cannot use the bucket {bucket}: {}", plainly(why)))
 }
 
-/// Errors reach clients, logs and the catalog. A server's refusal may quote the key and the session's token that it was
-/// sent, so of the XML in which it does so only the code is kept.
-fn without_secrets(error: object_store::Error) -> io::Error {
+/// Only the store's own word shows that an object is absent. A gateway answers 404 when it has lost its way to the store.
+fn plainly(error: object_store::Error) -> io::Error {
     let text = error.to_string();
-    let code = text.split_once("<Code>").and_then(|(_, rest)| rest.split_once("</Code>")).map_or("", |(code, _)| code);
-    let is_absent = matches!(error, object_store::Error::NotFound { .. }) && code != "NoSuchBucket";
-    let kind = if is_absent { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
-    io::Error::new(kind, format!("{}{code}", text.split('<').next().unwrap_or_default()))
+    let kind = if code_in(&text) == Some("NoSuchKey") { io::ErrorKind::NotFound } else { io::ErrorKind::Other };
+    io::Error::new(kind, text.replace("<Code>", "").replace("</Code>", ""))
 }
 
 impl Files for Bucket {
@@ -112,11 +135,37 @@ impl Files for Bucket {
     }
 
     fn size(&self, file: &str) -> io::Result<Option<u64>> {
-        if_present(self.ask(file, async |client, path| Ok(client.head(&path).await?.size)))
+        if_present(self.ask(file, async |client, path| match client.head(&path).await {
+            // The answer to HEAD has no body, and so does not say who has not found what.
+            Err(object_store::Error::NotFound { .. }) => Ok(client.get(&path).await?.meta.size),
+            found => Ok(found?.size),
+        }))
     }
 
-    fn write(&self, file: &str, bytes: Bytes) -> io::Result<()> {
-        self.ask(file, async |client, path| client.put(&path, bytes.into()).await.map(drop))
+    fn create(&self, file: &str, bytes: Bytes) -> io::Result<()> {
+        self.put(file, bytes, PutMode::Create).map(drop)
+    }
+
+    /// It replaces only the very version that was there before `holds` was asked.
+    fn write_while(&self, file: &str, bytes: Bytes, holds: Holds) -> io::Result<bool> {
+        let mut mode = PutMode::Create;
+        for _ in 0..MOST_TRIES {
+            if !holds()? {
+                return Ok(false);
+            } else if self.put(file, bytes.clone(), mode)? {
+                return holds();
+            }
+            mode = match self.version(file)? {
+                Some((found, _)) if found == bytes => return holds(),
+                Some((_, unchanged)) => unchanged,
+                None => PutMode::Create,
+            };
+        }
+        Err(contended())
+    }
+
+    fn void_drafts(&self) -> io::Result<()> {
+        Ok(())
     }
 
     fn remove(&self, file: &str) -> io::Result<()> {
@@ -137,17 +186,5 @@ impl Files for Bucket {
             let found: Vec<_> = client.list(Some(&folder)).map_ok(|it| it.location).try_collect().await?;
             Ok(found.into_iter().filter_map(within).collect())
         })
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_refusal_keeps_its_code_and_loses_the_token_that_it_quotes() {
-        let answer = "400 Bad Request: <?xml?><Error><Code>ExpiredToken</Code><Token-0>FQoGZX</Token-0></Error>";
-        let error = without_secrets(object_store::Error::Generic { store: "S3", source: answer.into() });
-        assert_eq!(error.to_string(), "Generic S3 error: 400 Bad Request: ExpiredToken");
     }
 }

@@ -1,76 +1,210 @@
 //! A store in a file system.
+//!
+//! Its root is opened once, by any path and through any links. Every file is then found beneath that open folder by
+//! `cap-std`, which has the kernel resolve the path in one step where it can (`openat2`). So whoever can write in a store
+//! still reaches nothing outside it, whatever links they make there, and whenever.
 
 use std::{
     collections::BTreeSet,
-    fs::{self, File},
-    hash::{BuildHasher, RandomState},
-    io::{self, Read, Seek, Write},
+    fs::File,
+    io::{self, ErrorKind, Read, Seek, Write},
     ops::Range,
-    path::{Path, PathBuf},
+    path::{Component, Path},
 };
 
 use bytes::Bytes;
+use cap_std::{
+    ambient_authority,
+    fs::{Dir, MetadataExt, OpenOptions, OpenOptionsExt},
+};
+use rustix::fs::OFlags;
 
-use super::{Files, Listing, SCAFFOLDING, if_present};
+use super::{DRAFT, Files, Holds, Listing, MOST_TRIES, contended, if_present, private, random};
 
-pub(super) struct Directory(pub PathBuf);
+pub(super) struct Directory(Dir);
+
+impl Directory {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::of(Dir::open_ambient_dir(path, ambient_authority())?)
+    }
+
+    /// Makes the folder if there is none, and any above it.
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let path = std::path::absolute(path)?;
+        for above in path.ancestors() {
+            let Some(folder) = if_present(Dir::open_ambient_dir(above, ambient_authority()))? else { continue };
+            let rest = path.strip_prefix(above).expect("it is an ancestor");
+            if rest.components().any(|part| part == Component::ParentDir) {
+                return Err(io::Error::other("`..` follows a folder that does not exist; give the path without it"));
+            } else if above == path {
+                return Self::of(folder);
+            }
+            private::check_outside(&folder)?;
+            create_folder(&folder, rest)?;
+            return Self::of(folder.open_dir(rest)?);
+        }
+        Err(ErrorKind::NotFound.into())
+    }
+
+    fn of(root: Dir) -> io::Result<Self> {
+        private::check_apart(&root).map(|()| Self(root))
+    }
+
+    /// A file and its length.
+    fn file(&self, file: &str) -> io::Result<Option<(File, u64)>> {
+        // Opening a pipe would otherwise wait for its writer.
+        let flags = (OFlags::NONBLOCK | OFlags::NOCTTY).bits() as i32;
+        let opened = self.0.open_with(file, OpenOptions::new().read(true).custom_flags(flags));
+        let Some(opened) = if_present(opened).map_err(explained)? else {
+            return self.check_absent(file.as_ref()).map(|()| None);
+        };
+        let about = opened.metadata()?;
+        if !about.is_file() {
+            return Err(io::Error::other("it is not a plain file"));
+        }
+        Ok(Some((opened.into_std(), about.len())))
+    }
+
+    /// A link that leads nowhere is "not found" too, and so is every file of a store that has been removed.
+    fn check_absent(&self, path: &Path) -> io::Result<()> {
+        for part in path.ancestors().filter(|part| !part.as_os_str().is_empty()) {
+            if let Some(about) = if_present(self.0.symlink_metadata(part))? {
+                return if about.is_symlink() { self.is_folder(part).map(drop) } else { Ok(()) };
+            }
+        }
+        // Some file systems count no links to any folder.
+        if self.0.dir_metadata()?.nlink() == 0 && self.0.entries()?.next().is_none() {
+            return Err(io::Error::other("the store is empty, or has been removed"));
+        }
+        Ok(())
+    }
+
+    /// Of a name that is known to be there, or of what it is a link to.
+    fn is_folder(&self, path: &Path) -> io::Result<bool> {
+        let about = if_present(self.0.metadata(path)).map_err(explained);
+        let about = about.and_then(|about| about.ok_or(io::Error::other("it is a link that leads nowhere")));
+        about.map(|about| about.is_dir()).map_err(|why| io::Error::other(format!("{}: {why}", path.display())))
+    }
+
+    /// Also says which of the names are links.
+    fn list(&self, folder: &str) -> io::Result<(Listing, BTreeSet<String>)> {
+        let (mut listing, mut links) = (Listing::default(), BTreeSet::new());
+        for entry in self.0.read_dir(Path::new(".").join(folder)).map_err(explained)? {
+            let entry = entry?;
+            let (name, mut kind) = (entry.file_name().to_string_lossy().into_owned(), entry.file_type()?);
+            // Not every file system gives the kind with the name. A draft may have gone since it was listed.
+            if !kind.is_file() && !kind.is_dir() {
+                let Some(about) = if_present(entry.metadata())? else { continue };
+                kind = about.file_type();
+            }
+            let is_folder = kind.is_dir() || kind.is_symlink() && self.is_folder(&Path::new(folder).join(&name))?;
+            links.extend(kind.is_symlink().then(|| name.clone()));
+            if is_folder { &mut listing.folders } else { &mut listing.files }.insert(name);
+        }
+        Ok((listing, links))
+    }
+
+    /// Gives `place` the name of a durable draft. One that a dead writer leaves is at the top, and no part of any variable.
+    fn with_draft<T>(&self, bytes: &[u8], place: impl FnOnce(&str) -> io::Result<T>) -> io::Result<T> {
+        let draft = format!("{DRAFT}{:016x}", random());
+        let placed = self.write_new(&draft, bytes).and_then(|()| place(&draft));
+        self.0.remove_file(&draft).ok();
+        placed
+    }
+
+    fn write_new(&self, file: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = self.0.open_with(file, OpenOptions::new().write(true).create_new(true))?;
+        file.write_all(bytes).and_then(|()| file.sync_all())
+    }
+}
 
 impl Files for Directory {
     fn read(&self, file: &str, part: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
-        let read_part = |part: Range<u64>| {
-            let (mut file, mut bytes) = (File::open(self.0.join(file))?, Vec::new());
-            file.seek(io::SeekFrom::Start(part.start))?;
-            file.take(part.end - part.start).read_to_end(&mut bytes).map(|_| bytes)
-        };
-        if_present(part.map_or_else(|| fs::read(self.0.join(file)), read_part).map(Bytes::from))
+        let Some((mut file, length)) = self.file(file)? else { return Ok(None) };
+        let (Range { start, end }, mut bytes) = (part.unwrap_or(0..length), Vec::new());
+        let wanted = end.min(length).saturating_sub(start);
+        bytes.try_reserve_exact(wanted as usize)?;
+        file.seek(io::SeekFrom::Start(start))?;
+        file.take(wanted).read_to_end(&mut bytes)?;
+        Ok(Some(bytes.into()))
     }
 
     fn size(&self, file: &str) -> io::Result<Option<u64>> {
-        if_present(fs::metadata(self.0.join(file)).map(|file| file.len()))
+        Ok(self.file(file)?.map(|(_, length)| length))
     }
 
-    fn write(&self, file: &str, bytes: Bytes) -> io::Result<()> {
-        let path = self.0.join(file);
-        let folder = path.parent().expect("it is within the store");
-        create_folder(folder)?;
-        // A writer that dies leaves its draft at the top of the store, where it is no part of any variable.
-        let draft = self.0.join(format!("{SCAFFOLDING}.{:016x}", RandomState::new().hash_one(file)));
-        let written = File::create_new(&draft).and_then(|mut draft| draft.write_all(&bytes).and(draft.sync_all()));
-        written.and_then(|()| fs::rename(&draft, &path)).inspect_err(|_| _ = fs::remove_file(&draft))?;
-        File::open(folder)?.sync_all()
+    fn create(&self, file: &str, bytes: Bytes) -> io::Result<()> {
+        // Some file systems have no hard links. There the file is seen empty for a moment.
+        let link = |draft: &str| self.0.hard_link(draft, &self.0, file).or_else(|_| self.write_new(file, &bytes));
+        match self.with_draft(&bytes, link) {
+            Err(why) if why.kind() == ErrorKind::AlreadyExists => Ok(()),
+            created => created.and_then(|()| sync(&self.0, "".as_ref())),
+        }
+    }
+
+    /// The draft is made before `holds` is asked. So whoever ends that right and then voids the drafts, or removes the
+    /// store, stops this write however long its writer sleeps.
+    fn write_while(&self, file: &str, bytes: Bytes, holds: Holds) -> io::Result<bool> {
+        let folder = Path::new(file).parent().expect("it is within the store");
+        let place = |draft: &str| {
+            if !holds()? {
+                return Ok(Some(false));
+            }
+            create_folder(&self.0, folder)?;
+            let renamed = if_present(self.0.rename(draft, &self.0, file))?;
+            renamed.map(|()| sync(&self.0, folder).map(|()| true)).transpose()
+        };
+        let mut tries = (0..MOST_TRIES).map(|_| self.with_draft(&bytes, place).map_err(explained));
+        tries.find_map(Result::transpose).unwrap_or_else(|| Err(contended()))
+    }
+
+    fn void_drafts(&self) -> io::Result<()> {
+        self.top()?.files.iter().filter(|file| file.starts_with(DRAFT)).try_for_each(|file| self.remove(file))
     }
 
     fn remove(&self, file: &str) -> io::Result<()> {
-        if_present(fs::remove_file(self.0.join(file))).map(drop)
+        if_present(self.0.remove_file(file)).map(drop)
     }
 
     fn top(&self) -> io::Result<Listing> {
-        list(&self.0)
+        Ok(self.list("")?.0)
     }
 
     fn files_under(&self, folder: &str) -> io::Result<BTreeSet<String>> {
-        let Listing { folders, mut files } = list(&self.0.join(folder))?;
-        for name in folders {
-            files.extend(self.files_under(&format!("{folder}/{name}"))?.iter().map(|file| format!("{name}/{file}")));
+        let (mut found, mut unlisted) = (BTreeSet::new(), vec![(String::new(), false)]);
+        while let Some((path, is_linked)) = unlisted.pop() {
+            let (Listing { folders, files }, links) = self.list(&format!("{folder}/{path}"))?;
+            found.extend(files.iter().map(|file| format!("{path}{file}")));
+            for name in folders {
+                // Such links can go round for ever, or double the paths at each step.
+                if is_linked && links.contains(&name) {
+                    return Err(io::Error::other(format!("{path}{name} is a link to a folder, within another such")));
+                }
+                unlisted.push((format!("{path}{name}/"), is_linked || links.contains(&name)));
+            }
         }
-        Ok(files)
+        Ok(found)
     }
-}
-
-fn list(folder: &Path) -> io::Result<Listing> {
-    let mut listing = Listing::default();
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        let names = if entry.path().is_dir() { &mut listing.folders } else { &mut listing.files };
-        names.insert(entry.file_name().to_string_lossy().into_owned());
-    }
-    Ok(listing)
 }
 
 /// Creates a folder and any above it, so that they too outlast a loss of power.
-fn create_folder(folder: &Path) -> io::Result<()> {
-    let Some(parent) = folder.parent().filter(|_| !folder.is_dir()) else { return Ok(()) };
-    create_folder(parent)?;
-    fs::create_dir_all(folder)?;
-    File::open(parent)?.sync_all()
+fn create_folder(root: &Dir, folder: &Path) -> io::Result<()> {
+    let Some(parent) = folder.parent().filter(|_| !root.is_dir(folder)) else { return Ok(()) };
+    create_folder(root, parent)?;
+    root.create_dir_all(folder)?;
+    sync(root, parent)
+}
+
+fn sync(root: &Dir, folder: &Path) -> io::Result<()> {
+    root.open(Path::new(".").join(folder))?.sync_all()
+}
+
+/// `cap-std` refuses a way out with an error of its own making.
+fn explained(error: io::Error) -> io::Error {
+    if error.kind() == ErrorKind::PermissionDenied && error.raw_os_error().is_none() {
+        return io::Error::other(
+            "a link leads out of the store, or has an absolute path; put a copy of what it leads to in its place",
+        );
+    }
+    error
 }

@@ -3,28 +3,50 @@
 //! Only a location's name ever leaves a process. Which machine or server that name leads to is each process's own affair,
 //! so every site may have its own copy under one name.
 
+mod answers;
 mod bucket;
 mod directory;
+mod private;
 
-use std::{collections::BTreeSet, io, ops::Range, path::Path};
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, RandomState},
+    io,
+    ops::Range,
+    path::Path,
+};
 
+use bucket::Bucket;
 pub use bucket::use_s3_endpoint;
 use bytes::Bytes;
+use directory::Directory;
 use freewheel_model::{Error, Hash, Result};
+pub use private::keep_stores_apart_from;
+
+use crate::invalid;
 
 /// Begins the name of each file at the top of a store that only a writer which is still at work needs.
 pub(crate) const SCAFFOLDING: &str = "freewheel-unfinished";
+/// Begins that of a file which is being written.
+pub(crate) const DRAFT: &str = "freewheel-unfinished.";
 
+/// How often a write starts again because another writer came between.
+const MOST_TRIES: usize = 16;
 const S3_SCHEME: &str = "s3://";
 /// Each takes a thread. No model has so many variables.
 const MOST_AT_ONCE: usize = 64;
 
-/// Files are named by their paths within the store, joined by `/`. An absent one is `None`, and not an error.
+/// Whether a writer still has the right to write.
+type Holds<'a> = &'a dyn Fn() -> io::Result<bool>;
+
+/// Files are named by their paths within the store, joined by `/`. One that is known to be absent is `None`, and any
+/// other failure to find it is an error. A file appears whole or not at all, and is durable once it is written.
 trait Files: Send + Sync {
     fn read(&self, file: &str, part: Option<Range<u64>>) -> io::Result<Option<Bytes>>;
     fn size(&self, file: &str) -> io::Result<Option<u64>>;
-    /// The file appears whole or not at all, and is durable once this returns.
-    fn write(&self, file: &str, bytes: Bytes) -> io::Result<()>;
+    fn create(&self, file: &str, bytes: Bytes) -> io::Result<()>;
+    fn write_while(&self, file: &str, bytes: Bytes, holds: Holds) -> io::Result<bool>;
+    fn void_drafts(&self) -> io::Result<()>;
     fn remove(&self, file: &str) -> io::Result<()>;
     fn top(&self) -> io::Result<Listing>;
     /// The paths of all files in a folder and below it, from that folder.
@@ -49,39 +71,72 @@ pub fn is_at_object_store(name: &str) -> bool {
 }
 
 impl Location {
-    pub fn new(name: &str) -> Result<Self> {
+    pub fn open(name: &str) -> Result<Self> {
+        Self::of(name, Directory::open)
+    }
+
+    /// Makes the folder, if there is none.
+    pub fn create(name: &str) -> Result<Self> {
+        Self::of(name, Directory::create)
+    }
+
+    /// `None` if there is no such folder. At an object store every place is there.
+    pub fn if_present(name: &str) -> Result<Option<Self>> {
+        match Self::open(name) {
+            Err(Error::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            opened => opened.map(Some),
+        }
+    }
+
+    fn of(name: &str, open: fn(&Path) -> io::Result<Directory>) -> Result<Self> {
         let files: Box<dyn Files> = match name.strip_prefix(S3_SCHEME) {
-            Some(place) => Box::new(bucket::Bucket::new(place)?),
-            None => Box::new(directory::Directory(name.into())),
+            Some(place) => Box::new(Bucket::new(place)?),
+            None => Box::new(open(name.as_ref()).map_err(|cause| Error::Io { path: name.into(), cause })?),
         };
         Ok(Self { name: name.into(), files })
     }
 
     pub fn read(&self, file: &str) -> Result<Option<Bytes>> {
-        self.files.read(file, None).map_err(self.at(file))
+        self.at(file, |files| files.read(file, None))
     }
 
     pub fn read_part(&self, file: &str, part: Range<u64>) -> Result<Option<Bytes>> {
-        self.files.read(file, Some(part)).map_err(self.at(file))
+        self.at(file, |files| files.read(file, Some(part)))
     }
 
     pub fn size(&self, file: &str) -> Result<Option<u64>> {
-        self.files.size(file).map_err(self.at(file))
+        self.at(file, |files| files.size(file))
     }
 
     pub fn hash(&self, file: &str) -> Result<Option<Hash>> {
         Ok(self.read(file)?.as_deref().map(Hash::of))
     }
 
-    /// Returns the file's hash. It appears whole or not at all, and is durable once this returns.
-    pub fn write(&self, file: &str, bytes: impl Into<Bytes>) -> Result<Hash> {
-        let bytes = bytes.into();
-        let hash = Hash::of(&bytes);
-        self.files.write(file, bytes).map(|()| hash).map_err(self.at(file))
+    /// The file appears whole or not at all, and is durable once this returns.
+    pub fn write(&self, file: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        self.write_while(file, bytes, || Ok(true)).map(drop)
+    }
+
+    /// The same, but it leaves a file that is there as it is.
+    pub fn create_file(&self, file: &str, bytes: impl Into<Bytes>) -> Result<()> {
+        self.at(file, |files| files.create(file, bytes.into()))
+    }
+
+    /// A fenced write: it replaces nothing that was written after `holds` ceased to be true, however late it arrives.
+    /// Whoever makes it cease must then [void the drafts](Self::void_drafts).
+    ///
+    /// Returns false if `holds` did not last. At an object store the file may then have been made, if there was none.
+    pub fn write_while(&self, file: &str, bytes: impl Into<Bytes>, holds: impl Fn() -> Result<bool>) -> Result<bool> {
+        self.at(file, |files| files.write_while(file, bytes.into(), &|| holds().map_err(io::Error::other)))
+    }
+
+    /// Makes every write that is under way ask again whether it may.
+    pub fn void_drafts(&self) -> Result<()> {
+        self.files.void_drafts().map_err(|cause| Error::Io { path: self.name.as_str().into(), cause })
     }
 
     pub fn remove(&self, file: &str) -> Result<()> {
-        self.files.remove(file).map_err(self.at(file))
+        self.at(file, |files| files.remove(file))
     }
 
     pub fn top(&self) -> Result<Listing> {
@@ -89,7 +144,7 @@ impl Location {
     }
 
     pub fn files_under(&self, folder: &str) -> Result<BTreeSet<String>> {
-        self.files.files_under(folder).map_err(self.at(folder))
+        self.at(folder, |files| files.files_under(folder))
     }
 
     /// Does some reading for each of a few names. An object store is slow to answer, so there all wait at once.
@@ -104,9 +159,21 @@ impl Location {
         })
     }
 
-    fn at(&self, file: &str) -> impl Fn(io::Error) -> Error {
-        move |cause| Error::Io { path: Path::new(&self.name).join(file), cause }
+    /// Names come from clients and from a store's own descriptions, and none may lead elsewhere.
+    fn at<T>(&self, file: &str, operation: impl FnOnce(&dyn Files) -> io::Result<T>) -> Result<T> {
+        if file.split('/').any(|part| ["", ".", ".."].contains(&part)) {
+            return Err(invalid!("{file} is no name for a file within {}", self.name));
+        }
+        operation(&*self.files).map_err(|cause| Error::Io { path: Path::new(&self.name).join(file), cause })
     }
+}
+
+pub(crate) fn random() -> u64 {
+    RandomState::new().hash_one(())
+}
+
+fn contended() -> io::Error {
+    io::Error::other("others keep writing here; let one command finish at a time")
 }
 
 /// Takes a file that was not found for one that is absent.

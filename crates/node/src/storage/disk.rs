@@ -36,6 +36,10 @@ impl Disk {
             for entry in fs::read_dir(&self.blobs)? {
                 let path = entry?.path();
                 let Some(name) = name_of(&path).filter(|&name| self.path(name) == path) else { continue };
+                if fs::metadata(&path).is_ok_and(|about| !about.is_file()) {
+                    tracing::warn!("{} is no file of this worker's; remove it", path.display());
+                    continue;
+                }
                 // A worker that was killed may have left files and names that were never synced.
                 match self.read(&path, name.hash).and_then(|_| File::open(&path)?.sync_all()) {
                     Ok(()) => sound.push(name),

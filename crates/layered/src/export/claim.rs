@@ -1,0 +1,165 @@
+//! One writer's hold on a place, from when it is found empty until the store there is finished.
+//!
+//! 1. Rivals race to create one *lock*, which names the winner's *marker*.
+//! 2. The marker is written if the place still holds nothing else. Its name has the export's token, by which the same
+//!    command takes the store up again, and a random *nonce*, which no other place of the same name has.
+//! 3. Every later write is [fenced](Location::write_while), so it has no effect once the claim has ended.
+//! 4. The store's description is written last, and then the lock and the marker are removed.
+
+use bytes::Bytes;
+use freewheel_model::{Error, Hash, Result};
+use serde_json::{Value, json};
+
+use super::{DESCRIPTION, HEAD};
+use crate::{
+    invalid,
+    location::{DRAFT, Listing, Location, SCAFFOLDING, is_at_object_store, random},
+    seal::{SEAL_FILE, Seal},
+};
+
+const LOCK: &str = SCAFFOLDING;
+const TOKEN_ATTRIBUTE: &str = "freewheel_export";
+
+pub(super) struct Claim {
+    pub location: Location,
+    token: Hash,
+    pub nonce: u64,
+}
+
+impl Claim {
+    /// Takes up this token's unfinished store, or else claims an empty place once `prepare` has succeeded.
+    pub fn stake(store: &str, token: Hash, prepare: impl FnOnce() -> Result<()>) -> Result<Self> {
+        let nonce_of = |marker: &str| u64::from_str_radix(marker.strip_prefix(&markers_of(token))?, 16).ok();
+        if let Some(location) = Location::if_present(store)? {
+            let top = location.top()?;
+            if let Some(nonce) = top.files.iter().find_map(|file| nonce_of(file)) {
+                return Ok(Self { location, token, nonce });
+            } else if !is_vacant(&location, &top)? {
+                // Another attempt at this export may have begun while the place was being listed.
+                let nonce = location.top()?.files.iter().find_map(|file| nonce_of(file));
+                return nonce.map(|nonce| Self { location, token, nonce }).ok_or_else(|| taken(store));
+            }
+        }
+        prepare()?;
+        let mut claim = Self { location: Location::create(store)?, token, nonce: random() };
+        claim.location.create_file(LOCK, claim.marker())?;
+        claim.nonce = claim.lock()?.as_deref().and_then(nonce_of).ok_or_else(|| taken(store))?;
+        // A rival may have come and finished since the place was listed. And not every server creates exclusively.
+        let is_ours = || {
+            let is_free = is_vacant(&claim.location, &claim.location.top()?)? || claim.stands()?;
+            Ok(is_free && claim.lock()? == Some(claim.marker()))
+        };
+        if claim.location.write_while(&claim.marker(), "Freewheel has not finished writing this store.\n", is_ours)? {
+            return Ok(claim);
+        }
+        claim.release()?;
+        Err(taken(store))
+    }
+
+    /// A claim that another process has staked. It is not yet known to stand at the place that this one sees.
+    pub fn of(store: &str, token: Hash, nonce: u64) -> Result<Self> {
+        let location = Location::if_present(store)?.ok_or_else(|| lost(store))?;
+        Ok(Self { location, token, nonce })
+    }
+
+    /// It begins the name of every other file that this claim needs only while the store is unfinished.
+    pub fn marker(&self) -> String {
+        format!("{}{:016x}", markers_of(self.token), self.nonce)
+    }
+
+    pub fn stands(&self) -> Result<bool> {
+        Ok(self.location.size(&self.marker())?.is_some())
+    }
+
+    pub fn lost(&self) -> Error {
+        lost(&self.location.name)
+    }
+
+    pub fn is_finished(&self) -> Result<bool> {
+        let root = self.location.read(DESCRIPTION)?.and_then(|root| serde_json::from_slice::<Value>(&root).ok());
+        Ok(root.is_some_and(|root| root["attributes"][TOKEN_ATTRIBUTE] == json!(self.token)))
+    }
+
+    /// Writes a file of a variable, and returns its hash.
+    pub fn write(&self, variable: &str, file: &str, bytes: impl Into<Bytes>) -> Result<Hash> {
+        self.write_while(variable, file, bytes.into(), || self.stands())
+    }
+
+    /// The same, on a condition that cannot hold unless the claim stands.
+    pub fn write_while(
+        &self,
+        variable: &str,
+        file: &str,
+        bytes: Bytes,
+        holds: impl Fn() -> Result<bool>,
+    ) -> Result<Hash> {
+        let (path, hash) = (format!("{variable}/{file}"), Hash::of(&bytes));
+        if self.location.write_while(&path, bytes, holds)? {
+            return Ok(hash);
+        }
+        self.take_back(&path, hash, || match Seal::read(&self.location, variable)? {
+            Some(seal) if file != SEAL_FILE => Ok(seal.check(variable, file, Some(hash)).is_ok()),
+            // Whoever is writing here seals before it looks for strays, so it will yet see this one.
+            _ => Ok(self.location.top()?.files.iter().any(|file| file.starts_with(SCAFFOLDING) || file == DESCRIPTION)),
+        })?;
+        Err(self.lost())
+    }
+
+    /// Writes the description of the whole, which makes it a store. `seal` is the hash of the file that seals the heads.
+    pub fn finish(&self, mut root: Value, seal: Hash) -> Result<()> {
+        root["attributes"][TOKEN_ATTRIBUTE] = json!(self.token);
+        let root = root.to_string();
+        let hash = Hash::of(root.as_bytes());
+        if self.location.write_while(DESCRIPTION, root, || self.stands())? {
+            return Ok(());
+        }
+        self.take_back(DESCRIPTION, hash, || Ok(self.location.hash(&format!("{HEAD}/{SEAL_FILE}"))? == Some(seal)))?;
+        Err(self.lost())
+    }
+
+    /// Removes what only an unfinished store needs. The marker goes last, so that this can be taken up again too.
+    pub fn release(&self) -> Result<()> {
+        let marker = self.marker();
+        for file in self.location.top()?.files.iter().filter(|&file| file.starts_with(&marker) && *file != marker) {
+            self.location.remove(file)?;
+        }
+        if self.lock()?.as_ref() == Some(&marker) {
+            self.location.remove(LOCK)?;
+        }
+        self.location.remove(&marker)?;
+        self.location.void_drafts()
+    }
+
+    /// At an object store a write that came too late replaces nothing, but it may have made a file where there was none.
+    fn take_back(&self, file: &str, hash: Hash, belongs: impl FnOnce() -> Result<bool>) -> Result<()> {
+        if is_at_object_store(&self.location.name) && self.location.hash(file)? == Some(hash) && !belongs()? {
+            self.location.remove(file)?;
+        }
+        Ok(())
+    }
+
+    fn lock(&self) -> Result<Option<String>> {
+        Ok(self.location.read(LOCK)?.map(|marker| String::from_utf8_lossy(&marker).into()))
+    }
+}
+
+fn markers_of(token: Hash) -> String {
+    format!("{SCAFFOLDING}-{token:.32}-")
+}
+
+/// A listing may lag behind what is there, so the description is also asked for by name.
+fn is_vacant(location: &Location, Listing { folders, files }: &Listing) -> Result<bool> {
+    let is_bare = folders.is_empty() && files.iter().all(|file| file == LOCK || file.starts_with(DRAFT));
+    Ok(is_bare && location.size(DESCRIPTION)?.is_none())
+}
+
+fn taken(store: &str) -> Error {
+    invalid!("{store} exists, and nothing is ever written over; remove it, or give another")
+}
+
+fn lost(store: &str) -> Error {
+    invalid!(
+        "{store} is not the store that another worker has begun. All workers must reach one folder or object store by \
+         that name, or with --by-site all those of each site, and nobody else may remove it or write there"
+    )
+}

@@ -1,0 +1,76 @@
+//! What an unfinished store says of one of its states: which vector it is being written from, and whether all of it is.
+//!
+//! A command that is run again may have solved a step again, and its heads then differ in their last digits. It takes
+//! over a state that is half written, which fences off the earlier writers. A state that is recorded stays as it is.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::{Hash, Result};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use super::claim::Claim;
+use crate::invalid;
+
+/// What has been written of one state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    /// What the store will say of where the state came from.
+    pub attributes: Map<String, Value>,
+    /// By their paths within the variable.
+    pub chunks: BTreeMap<String, Hash>,
+    /// Those of them that other sites wrote, to places of their own.
+    #[serde(default)]
+    pub elsewhere: BTreeSet<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct State {
+    pub vector: Hash,
+    pub record: Option<Record>,
+}
+
+impl Claim {
+    pub fn state(&self, state: usize) -> Result<Option<State>> {
+        let damaged = |why| invalid!("{} is damaged, so remove it: {why}", self.location.name);
+        self.location.read(&self.file_of(state))?.map(|it| serde_json::from_slice(&it).map_err(damaged)).transpose()
+    }
+
+    pub fn is_writing(&self, state: usize, vector: Hash) -> Result<bool> {
+        Ok(self.state(state)?.is_some_and(|state| state.vector == vector))
+    }
+
+    /// Lets a state's chunks be written from this vector. Returns false if the store has that state already, from another.
+    pub fn open_state(&self, state: usize, vector: Hash) -> Result<bool> {
+        // In this order, since the states' files are removed once the store is finished.
+        let is_open = || Ok(self.state(state)?.is_none_or(|it| it.record.is_none()) && !self.is_finished()?);
+        if self.is_writing(state, vector)? || self.set(state, State { vector, record: None }, is_open)? {
+            return Ok(true);
+        }
+        match self.state(state)? {
+            Some(state) if state.record.is_some() => Ok(state.vector == vector),
+            _ if self.is_finished()? => Ok(false),
+            _ => Err(self.lost()),
+        }
+    }
+
+    pub fn record_state(&self, state: usize, vector: Hash, record: Record) -> Result<()> {
+        let is_set = self.set(state, State { vector, record: Some(record) }, || self.is_writing(state, vector))?;
+        if is_set || self.is_finished()? { Ok(()) } else { Err(self.lost()) }
+    }
+
+    fn set(&self, state: usize, to: State, holds: impl Fn() -> Result<bool>) -> Result<bool> {
+        let file = self.file_of(state);
+        let is_set = self.location.write_while(&file, json!(to).to_string(), || Ok(holds()? && self.stands()?))?;
+        if is_set {
+            self.location.void_drafts()?;
+        } else if !self.stands()? {
+            self.location.remove(&file)?;
+        }
+        Ok(is_set)
+    }
+
+    fn file_of(&self, state: usize) -> String {
+        format!("{}-{state}.json", self.marker())
+    }
+}
