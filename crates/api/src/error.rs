@@ -7,6 +7,7 @@ use axum::{
     http::StatusCode,
     response::{IntoResponse, Response},
 };
+use freewheel_node::containment::Defect;
 use freewheel_protocol::{BlobName, Dataset, Refusal};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -34,6 +35,8 @@ pub enum ErrorKind {
     Storage,
     /// It needs more memory or disk than the cluster has. The message says how much.
     TooLarge,
+    /// Freewheel itself failed at this work, and would again. The message says how.
+    Defect,
 }
 
 /// The body of every response that is not a success.
@@ -86,10 +89,17 @@ impl From<Refusal> for Error {
             Refusal::Conflict(_) => ErrorKind::Conflict,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::TooLarge(_) => ErrorKind::TooLarge,
+            Refusal::Defect(_) => ErrorKind::Defect,
             Refusal::UploadExpired => ErrorKind::UploadExpired,
             Refusal::Unavailable | Refusal::OutOfReach(_) | Refusal::ManifestWanted(_) => ErrorKind::Unavailable,
         };
         Self::new(kind, refusal)
+    }
+}
+
+impl From<Defect> for Error {
+    fn from(defect: Defect) -> Self {
+        Self::new(ErrorKind::Defect, defect)
     }
 }
 
@@ -110,6 +120,7 @@ impl IntoResponse for Error {
             ErrorKind::UploadExpired => StatusCode::GONE,
             ErrorKind::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
             ErrorKind::TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+            ErrorKind::Defect => StatusCode::INTERNAL_SERVER_ERROR,
             ErrorKind::Storage => StatusCode::INSUFFICIENT_STORAGE,
         };
         (status, Json(Failure { error: self })).into_response()

@@ -14,10 +14,13 @@ pub use client::{
     Access, Afterwards, Client, Cut, Destination, Layered, Progress, ReadBy, Reader, Series, Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
+use freewheel_node::containment::{Suspect, contain};
 pub use server::{Server, openapi};
 
 /// Runs arithmetic or file access off the runtime's thread.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|_| Error::unavailable("the process is stopping"))?
+    let suspect = Suspect::of_this_thread();
+    let outcome = tokio::task::spawn_blocking(move || contain(suspect, work)).await;
+    outcome.map_err(|_| Error::unavailable("the process is stopping"))??
 }
 pub use freewheel_protocol::name_bytes;

@@ -41,7 +41,7 @@ async fn termination() -> Option<()> {
 
 /// The whole command. A program that has [registered](freewheel_model::kind::register) kinds of its own may call it.
 pub fn main() -> ! {
-    abort_on_panic();
+    freewheel_node::containment::abort_on_uncontained_panic();
     freewheel_node::tune_allocator();
     let Cli { command, json } = Cli::parse();
     let output = Output { json };
@@ -65,14 +65,4 @@ pub fn main() -> ! {
     });
     // Without waiting for threads to finish work that nobody wants, or for gigabytes to be freed one by one.
     std::process::exit(exit as i32);
-}
-
-/// A broken invariant on any thread ends the process: a crash only delays a certificate, whereas carrying on could
-/// forge one.
-fn abort_on_panic() {
-    let report = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        std::process::abort()
-    }));
 }

@@ -30,6 +30,8 @@ pub struct Checkup {
     pub certificate_lasts: bool,
     /// How long a linearizable read takes through each member, connecting included, or why it failed.
     pub etcd: Vec<(SocketAddr, Result<Duration, String>)>,
+    /// Whether some member says that etcd has reached its quota.
+    pub etcd_is_full: bool,
 }
 
 pub struct Disk {
@@ -45,6 +47,8 @@ impl Checkup {
         let deadline = tokio::time::Instant::now() + PATIENCE;
         let probe = |&member| (member, tokio::spawn(etcd::time_a_read(options.credentials.clone(), member)));
         let probes: Vec<_> = options.etcd.iter().map(probe).collect();
+        let ask = |&member| tokio::spawn(etcd::is_full(options.credentials.clone(), member));
+        let alarms: Vec<_> = options.etcd.iter().map(ask).collect();
         let call = |&peer| (peer, tokio::spawn(async move { TcpStream::connect(peer).await.is_ok() }));
         let calls: Vec<_> = peers.iter().map(call).collect();
         let folder = options.folder.clone();
@@ -63,7 +67,12 @@ impl Checkup {
         for (member, probe) in probes {
             etcd.push((member, by(deadline, probe).await.unwrap_or_else(|| Err("timed out".into()))));
         }
-        Self { disk, speed, out_of_reach, certificate_lasts: options.credentials.lasts(CERTIFICATE_NOTICE), etcd }
+        let mut etcd_is_full = false;
+        for alarm in alarms {
+            etcd_is_full |= by(deadline, alarm).await == Some(true);
+        }
+        let certificate_lasts = options.credentials.lasts(CERTIFICATE_NOTICE);
+        Self { disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }
     }
 }
 

@@ -4,6 +4,7 @@
 //! services. Either way, all that the rest of the program sees of a worker is its [`Handle`].
 
 mod checkup;
+pub mod containment;
 mod credentials;
 mod error;
 pub mod etcd;
@@ -17,5 +18,7 @@ mod transport;
 pub use checkup::Checkup;
 pub use credentials::{Credentials, provider as tls_provider};
 pub use error::{Error, Result};
-pub use runtime::{Handle, NodeOptions, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly};
+pub use runtime::{
+    Handle, NodeOptions, memory_limit, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly,
+};
 pub use storage::{MAX_BLOB_BYTES, blobs_in};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlobName, Bundle, Computed, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
+    BlobName, Bundle, Computed, Culprit, Lineage, Refusal, Reply, Request, RequestId, Room, Task, TransactionId,
     UnreadableEntry, WorkerId,
 };
 
@@ -52,6 +52,9 @@ pub enum Input {
     /// The connection to a peer broke or was refused. Only a hint, which saves waiting for a timeout.
     Disconnected(WorkerId),
     Computed(Computed),
+    /// An earlier start of this worker crashed by its own doing, in a task for this culprit. Given once for each crash,
+    /// at its start.
+    Crashed(Culprit, String),
     /// A blob is synced on this worker's disk: one that it saved, or that a peer or a client sent.
     Saved(BlobName),
     /// A blob could not be written, whoever sent it.
@@ -152,6 +155,21 @@ pub struct Outcome {
     /// The store's revision afterwards. Each transaction that changes anything raises it.
     pub revision: u64,
     pub entries: Vec<Entry>,
+    /// As the driver last measured it, if the store has a limit.
+    pub space: Option<StoreSpace>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct StoreSpace {
+    pub used_bytes: u64,
+    pub quota_bytes: u64,
+}
+
+impl StoreSpace {
+    /// The other half is for work that is under way, for old versions of entries, and for gaps in the store's file.
+    pub fn is_short(&self) -> bool {
+        self.used_bytes > self.quota_bytes / 2
+    }
 }
 
 #[derive(Clone, Debug)]

@@ -13,6 +13,7 @@
 
 mod catalog;
 mod coordinator;
+mod defect;
 mod driver;
 mod footprint;
 mod host;
@@ -26,6 +27,7 @@ mod room;
 mod worker;
 
 pub use catalog::*;
+pub use defect::{Culprit, MOST_DEATHS};
 pub use driver::*;
 pub use host::{Computed, Effort, Task};
 pub use ids::*;

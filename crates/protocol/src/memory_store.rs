@@ -24,7 +24,7 @@ impl MemoryStore {
             }
         }
         let entries = if held { reads } else { otherwise }.iter().flat_map(|prefix| self.read(prefix)).collect();
-        Outcome { held, revision: self.revision, entries }
+        Outcome { held, revision: self.revision, entries, space: None }
     }
 
     pub fn read(&self, prefix: &str) -> Vec<Entry> {

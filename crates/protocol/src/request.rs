@@ -220,6 +220,9 @@ pub enum Refusal {
     /// The request may have taken effect, or may yet.
     #[error("the cluster did not answer in time; it is safe to ask again")]
     Unavailable,
+    /// The program failed at this work, and would again.
+    #[error("{0}")]
+    Defect(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -108,17 +108,23 @@ impl Scenario {
 impl BatchPlan {
     /// So that an extract fits in one entry of the store.
     const MOST_VALUES_KEPT: usize = SeriesSpec::MOST_EXTRACT_BYTES / 32;
+    /// So that the extracts of any one batch leave most of the store free.
+    const MOST_VALUES_KEPT_IN_ALL: usize = 10_000_000;
 
     pub(crate) fn check(&self, layout: &Layout) -> Result<()> {
         self.each.tolerance().map_err(Error::invalid)?;
         let zones = self.keep_only.iter().map(|zone| Ok(zone.within(layout)?.unknowns().take(1 << 16).count()));
+        let kept = zones.sum::<Result<usize>>()?;
         if json!(self.each) != json!(Submission { from_job: self.each.from_job, ..self.each.options_only() }) {
             Err(Error::invalid("all members of a batch share only a model, tolerances, options and `from_job`"))
         } else if self.members.iter().any(|member| member.duration.is_some()) {
             Err(Error::invalid("no member of a batch has a `duration`"))
-        } else if zones.sum::<Result<usize>>()? > Self::MOST_VALUES_KEPT {
+        } else if kept > Self::MOST_VALUES_KEPT {
             let most = Self::MOST_VALUES_KEPT;
             Err(Error::invalid(format!("at most {most} values of each member can be kept; keep the whole results")))
+        } else if kept * self.members.len() > Self::MOST_VALUES_KEPT_IN_ALL {
+            let most = Self::MOST_VALUES_KEPT_IN_ALL;
+            Err(Error::invalid(format!("at most {most} values of one batch can be kept; split it, or keep fewer")))
         } else {
             Scenario::check_all(&self.members, layout)
         }

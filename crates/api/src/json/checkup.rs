@@ -29,6 +29,8 @@ pub struct Checkup {
     pub out_of_reach: Vec<String>,
     /// The members that it was told of, the nearest first.
     pub etcd: Vec<EtcdMember>,
+    /// Whether etcd has reached its quota, and takes no write.
+    pub etcd_is_full: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
@@ -49,7 +51,7 @@ pub struct EtcdMember {
 
 impl From<freewheel_node::Checkup> for Checkup {
     fn from(
-        freewheel_node::Checkup { disk, speed, out_of_reach, certificate_lasts, etcd }: freewheel_node::Checkup,
+        freewheel_node::Checkup { disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }: freewheel_node::Checkup,
     ) -> Self {
         let members = etcd.into_iter().map(|(address, read)| EtcdMember {
             address: address.to_string(),
@@ -69,6 +71,7 @@ impl From<freewheel_node::Checkup> for Checkup {
             speed,
             out_of_reach: out_of_reach.iter().map(ToString::to_string).collect(),
             etcd: members.collect(),
+            etcd_is_full,
         }
     }
 }

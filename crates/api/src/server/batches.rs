@@ -127,6 +127,14 @@ impl Gateway {
         catalog.series.remove(&SeriesId(id)).filter(|series| !series.spec.is_chain).ok_or_else(|| no_such_batch(id))
     }
 
+    /// That of a batch is not in its record.
+    pub(super) async fn plan_of(&self, series: &SeriesRecord) -> Result<SeriesPlan> {
+        match series.spec.is_chain {
+            true => SeriesPlan::of(series),
+            false => SeriesPlan::of(&*self.batch(series.id.0, &[keys::series, keys::plan]).await?),
+        }
+    }
+
     pub(super) async fn note_refusal(
         self: Arc<Self>,
         batch: Arc<SeriesRecord>,

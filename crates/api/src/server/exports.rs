@@ -4,6 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{Extension, Json, body::Body, extract::State};
 use freewheel_model::{Slab, Tile};
+use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, TryFutureExt};
 use tokio::time::timeout;
@@ -29,8 +30,10 @@ pub(super) fn routes() -> Routes {
 async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Json(order): Json<ExportOrder>) -> Body {
     // A client asks a second worker if the first is slow to begin its answer, and a chunk should have one writer. So the
     // answer begins at once, and its body says how the work went.
+    let suspect = Suspect::of_this_thread();
     let outcome = async move {
-        let outcome = timeout(WRITING_LIMIT, carry_out(&gateway, client, order)).await;
+        let work = async { contain_future(suspect, carry_out(&gateway, client, order)).await? };
+        let outcome = timeout(WRITING_LIMIT, work).await;
         outcome.unwrap_or(Err(Error::unavailable("writing takes too long"))).map_err(|error| gateway.locate(error))
     };
     Body::from_stream(outcome.map(|outcome| Ok::<_, Infallible>(serde_json::json!(outcome).to_string())).into_stream())

@@ -6,6 +6,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use freewheel_node::containment::{Suspect, contain, contain_future};
 use freewheel_protocol::{JobState, Member, Membership, SeriesRecord, SeriesState};
 use futures::FutureExt;
 use tokio::{
@@ -32,8 +33,17 @@ pub(super) async fn feed_series(gateway: Arc<Gateway>, client: Client) {
         let mut former = std::mem::take(&mut feeders);
         for series in gateway.handle.running_series().await {
             let attempt = (series.id, series.spec.attempt);
-            let mut feeder = former.remove(&attempt).unwrap_or_else(|| Feeder::new(&gateway, &client, &series));
-            feeder.look_at(&series);
+            let mut feeder = match former.remove(&attempt) {
+                Some(feeder) => feeder,
+                None => match gateway.plan_of(&series).await {
+                    Err(error) if is_obstacle(&error) => continue,
+                    plan => Feeder::new(&gateway, &client, &series, plan),
+                },
+            };
+            // Every later coordinator would meet the same panic, so the series must end.
+            if let Err(defect) = contain(Suspect::Nobody, || feeder.look_at(&series)) {
+                feeder.plan = Err(defect.into());
+            }
             feeder.collect_outcomes();
             feeders.insert(attempt, feeder);
         }
@@ -46,14 +56,17 @@ pub(super) async fn feed_series(gateway: Arc<Gateway>, client: Client) {
 struct Feeder {
     gateway: Arc<Gateway>,
     client: Client,
+    /// Which attempt at which series.
+    name: String,
     tasks: JoinSet<(Chore, Result<()>)>,
     chores: BTreeMap<Chore, Progress>,
+    /// Or why the series cannot go on at all.
     plan: Result<Arc<SeriesPlan>>,
     /// How many members had been certified when it last looked.
     certified: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Submit(u32),
     Refuse(u32),
@@ -68,13 +81,14 @@ enum Progress {
 }
 
 impl Feeder {
-    fn new(gateway: &Arc<Gateway>, client: &Client, series: &SeriesRecord) -> Self {
+    fn new(gateway: &Arc<Gateway>, client: &Client, series: &SeriesRecord, plan: Result<SeriesPlan>) -> Self {
         Self {
             gateway: gateway.clone(),
             client: client.clone(),
+            name: format!("series-{}-{}", series.id, series.spec.attempt),
             tasks: JoinSet::new(),
             chores: BTreeMap::new(),
-            plan: SeriesPlan::of(series).map(Arc::new),
+            plan: plan.map(Arc::new),
             certified: 0,
         }
     }
@@ -91,7 +105,7 @@ impl Feeder {
         }
         for index in series.vacancies(plan.window()) {
             let (client, member) = (self.client.clone(), Some(Membership { series: series.id, index }));
-            let key = Some(format!("series-{}-{}-member-{index}", series.id, series.spec.attempt));
+            let key = Some(format!("{}-member-{index}", self.name));
             let submission = Submission { key, member, ..plan.member(index) };
             self.see_to(Chore::Submit(index), async move { client.submit_stored(&submission).await.map(drop) });
             if let Some(refusal) = self.refusal_of(series, index) {
@@ -154,6 +168,12 @@ impl Feeder {
     /// To be called after looking at a record, so that a chore which is done is not begun again on one from before it.
     fn collect_outcomes(&mut self) {
         while let Some(Ok((chore, outcome))) = self.tasks.try_join_next() {
+            // That of a submission is one member's failure. No other has a member to fail with it.
+            if let Err(error @ Error { kind: ErrorKind::Defect, .. }) = &outcome
+                && !matches!(chore, Chore::Submit(_))
+            {
+                self.plan = Err(error.clone());
+            }
             match outcome {
                 Ok(()) => self.chores.remove(&chore),
                 Err(error) => self.chores.insert(chore, Progress::Failed(error, Instant::now())),
@@ -173,6 +193,8 @@ impl Feeder {
             Some(_) => return,
         };
         self.chores.insert(chore, Progress::UnderWay(last_error));
+        let suspect = Suspect::request(&[format!("{} {chore:?}", self.name).as_bytes()]);
+        let work = async move { contain_future(suspect, work).await? };
         self.tasks.spawn(work.map(move |outcome| (chore, outcome)));
     }
 
@@ -198,6 +220,8 @@ async fn discard(
 ) -> Result<()> {
     let model = gateway.numbered_model(series.spec.model).await?;
     let rows_of_step = rows_of_step(&*gateway.layout(model.id).await?).await?;
-    let discarded = client.discard_step(&model.name, member.job.0, &rows_of_step[step as usize + 1..]).await;
+    // The store may have fewer times by now. The first step that it lacks will say so.
+    let later_rows = rows_of_step.get(step as usize + 1..).unwrap_or_default();
+    let discarded = client.discard_step(&model.name, member.job.0, later_rows).await;
     discarded.inspect_err(|error| tracing::warn!("job {} has not been deleted: {error}", member.job))
 }

@@ -1,24 +1,46 @@
 //! What every request and response passes through.
 
 use axum::{
+    body::{Body, HttpBody},
     extract::{Request, State},
-    http::{StatusCode, header},
+    http::{HeaderMap, StatusCode, header},
     middleware::Next,
     response::{IntoResponse, Response},
 };
 use freewheel_model::Hash;
+use freewheel_node::containment::{Suspect, contain_future};
 
-use crate::{Error, ErrorKind};
+use super::MAX_JSON_BYTES;
+use crate::{Error, ErrorKind, Result};
 
 /// Hashes are compared, so the time that it takes says nothing about the token.
+pub(super) fn shows_token(headers: &HeaderMap, expected: Hash) -> bool {
+    let token = headers.get(header::AUTHORIZATION).and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
+    token.is_some_and(|token| Hash::of(token) == expected)
+}
+
 pub(super) async fn require_token(State(expected): State<Hash>, request: Request, next: Next) -> Response {
-    let header = request.headers().get(header::AUTHORIZATION);
-    let token = header.and_then(|header| header.as_bytes().strip_prefix(b"Bearer "));
-    if token.is_some_and(|token| Hash::of(token) == expected) || request.uri().path() == "/v1/health" {
+    if shows_token(request.headers(), expected) || request.uri().path() == "/v1/health" {
         return next.run(request).await;
     }
     let advice = "send `Authorization: Bearer TOKEN`, with the token from this cluster's credentials folder";
     ([(header::WWW_AUTHENTICATE, "Bearer")], Error::new(ErrorKind::Unauthorized, advice)).into_response()
+}
+
+/// A handler that panics answers with the reason, and a request that keeps crashing this worker is refused.
+pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Response> {
+    let (head, mut body) = request.into_parts();
+    let (mut text, length) = (Default::default(), body.size_hint().exact());
+    // A block is not waited for, since its route decides when there is memory for it.
+    let is_json = head.headers.get(header::CONTENT_TYPE).is_some_and(|kind| kind == "application/json");
+    if is_json && head.method == "POST" && length.is_some_and(|length| length <= MAX_JSON_BYTES as u64) {
+        let broken = |why| Error::unavailable(format!("the request broke off: {why}"));
+        text = axum::body::to_bytes(body, MAX_JSON_BYTES).await.map_err(broken)?;
+        body = Body::from(text.clone());
+    }
+    let line = format!("{} {} {length:?}", head.method, head.uri);
+    let suspect = Suspect::request(&[line.as_bytes(), &text]);
+    Ok(contain_future(suspect, next.run(Request::from_parts(head, body))).await?)
 }
 
 /// Gives the framework's own refusals, such as of a malformed body, the same shape as ours.

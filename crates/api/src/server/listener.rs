@@ -1,26 +1,40 @@
 //! The routes behind TLS and a token.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{Extension, Router, middleware};
 use freewheel_model::Hash;
-use freewheel_node::{Handle, NodeOptions};
-use hyper_util::{
-    rt::{TokioIo, TokioTimer},
-    service::TowerToHyperService,
+use freewheel_node::{
+    Handle, NodeOptions,
+    containment::{Suspect, contain_future},
 };
+use hyper::{Request, body::Incoming, service::service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
+    sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
+    task::AbortHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
+use tower::{BoxError, ServiceExt};
 
 use super::{Gateway, feeder::feed_series, guard, page, router};
 use crate::{Access, Client};
 
-/// Further connections wait in the kernel's queue.
-const MAX_CONNECTIONS: usize = 512;
+/// Connections that have shown the token. While there are so many, further ones wait in the kernel's queue.
+const MAX_CLIENTS: usize = 512;
+/// Those that have not. The oldest makes way, so they cannot keep a client out, whatever they send.
+const MAX_STRANGERS: usize = 1024;
+/// What a stranger can make us hold by a request that never ends.
+const MAX_BUFFER_BYTES: usize = 128 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const IDLE_LIMIT: Duration = Duration::from_secs(30);
 
@@ -29,6 +43,7 @@ pub struct Server {
     client: Client,
     router: Router,
     tls: TlsAcceptor,
+    token: Hash,
 }
 
 impl Server {
@@ -43,7 +58,7 @@ impl Server {
             .layer(Extension(Arc::new(options)))
             .layer(middleware::from_fn_with_state(token, guard::require_token))
             .merge(page::router());
-        Self { gateway, client: own_client, router, tls: credentials.api_server().into() }
+        Self { gateway, client: own_client, router, tls: credentials.api_server().into(), token }
     }
 
     /// Serves until a client has had the worker drained.
@@ -57,17 +72,27 @@ impl Server {
     }
 
     async fn accept(&self, listener: TcpListener) {
-        let room = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-        while let Ok(place) = room.clone().acquire_owned().await {
-            match listener.accept().await {
+        let seats = Arc::new(Semaphore::new(MAX_CLIENTS));
+        let mut strangers = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
+        loop {
+            drop(seats.acquire().await);
+            let accepted = listener.accept().await;
+            strangers.retain(|(task, is_known)| !task.is_finished() && !is_known.load(Relaxed));
+            if accepted.is_err() || strangers.len() >= MAX_STRANGERS {
+                strangers.pop_front().inspect(|(oldest, _)| oldest.abort());
+            }
+            match accepted {
                 Ok((socket, peer)) => {
-                    let conversation = converse(socket, self.tls.clone(), self.router.clone());
-                    tokio::spawn(async move {
-                        if let Err(error) = conversation.await {
+                    let (token, seats, is_known) = (self.token, seats.clone(), Arc::new(AtomicBool::new(false)));
+                    let caller = Arc::new(Caller { token, is_known: is_known.clone(), seats, seat: OnceCell::new() });
+                    let conversation = converse(socket, self.tls.clone(), self.router.clone(), caller);
+                    let task = tokio::spawn(async move {
+                        // An answer that is streamed is made here, after its handler has returned.
+                        if let Ok(Err(error)) = contain_future(Suspect::Nobody, conversation).await {
                             tracing::debug!(%peer, %error, "a client's connection broke");
                         }
-                        drop(place);
                     });
+                    strangers.push_back((task.abort_handle(), is_known));
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a client");
@@ -78,10 +103,28 @@ impl Server {
     }
 }
 
-async fn converse(socket: TcpStream, tls: TlsAcceptor, router: Router) -> Result<(), tower::BoxError> {
+/// The other end of one connection. It is a *stranger* until it has shown the token, and then takes a client's seat.
+struct Caller {
+    token: Hash,
+    is_known: Arc<AtomicBool>,
+    seats: Arc<Semaphore>,
+    seat: OnceCell<OwnedSemaphorePermit>,
+}
+
+async fn converse(socket: TcpStream, tls: TlsAcceptor, router: Router, caller: Arc<Caller>) -> Result<(), BoxError> {
     socket.set_nodelay(true)?;
     let stream = TokioIo::new(timeout(HANDSHAKE_LIMIT, tls.accept(socket)).await??);
+    let answer = service_fn(move |request: Request<Incoming>| {
+        let (caller, router) = (caller.clone(), router.clone());
+        async move {
+            if guard::shows_token(request.headers(), caller.token) {
+                caller.is_known.store(true, Relaxed);
+                caller.seat.get_or_try_init(|| caller.seats.clone().acquire_owned()).await.ok();
+            }
+            router.oneshot(request).await
+        }
+    });
     let mut http = hyper::server::conn::http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT);
-    Ok(http.serve_connection(stream, TowerToHyperService::new(router)).await?)
+    http.timer(TokioTimer::new()).header_read_timeout(IDLE_LIMIT).max_buf_size(MAX_BUFFER_BYTES);
+    Ok(http.serve_connection(stream, answer).await?)
 }

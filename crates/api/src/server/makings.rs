@@ -6,6 +6,7 @@ use axum::{Extension, Json, extract::State};
 use bytes::Bytes;
 use freewheel_layered::{Intake, Night, Stresses};
 use freewheel_model::{BlockId, Edit, Editor, Gallery, Hash, Layout, Outline, Patch, StoredRhs, TimeStep};
+use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::{BlobName, DatasetId, ModelId, WorkerId};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, future::try_join_all, stream};
 use tokio::sync::Mutex;
@@ -30,8 +31,14 @@ async fn make(
     Extension(client): Extension<Client>,
     Json(Making { recipe, datasets, blocks }): Json<Making>,
 ) -> Result<Json<Made>> {
+    // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe.
+    let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes()]);
     let batch = Batch { gateway: &gateway, datasets, blocks };
-    let made = match recipe {
+    contain_future(suspect, follow(gateway.clone(), client, recipe, batch)).await?.map(Json)
+}
+
+async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Batch<'_>) -> Result<Made> {
+    match recipe {
         Recipe::Model { model, edits, step } => {
             let edited = Edited::open(&gateway, model, edits, step).await?;
             batch.each(&edited.layout, |block| edited.clone().model(block)).await
@@ -71,8 +78,7 @@ async fn make(
             };
             make.await.map_err(|error| gateway.locate_in(&layout, error))
         }
-    };
-    made.map(Json)
+    }
 }
 
 /// The blocks that one request asks for, each with its mirror.

@@ -73,6 +73,7 @@ pub(crate) fn router(gateway: Arc<Gateway>) -> Router {
     Router::from(routes().with_state::<()>(gateway))
         .fallback(async || StatusCode::NOT_FOUND)
         .layer(DefaultBodyLimit::max(MAX_JSON_BYTES))
+        .layer(middleware::from_fn(guard::contain_failures))
         .layer(middleware::map_response(guard::errors_in_json))
 }
 

@@ -7,11 +7,16 @@ use std::{
     process,
 };
 
-use freewheel_node::{Credentials, etcd::replace_member};
+use freewheel_node::{
+    Credentials,
+    etcd::{make_room, replace_member},
+};
+use serde_json::json;
 
 use crate::{
     cluster_file::ClusterFile,
-    exit::{Context, Failure, Result},
+    display::{self, Output},
+    exit::{Context, Exit, Failure, Result},
 };
 
 /// Run one site's member of etcd
@@ -20,6 +25,7 @@ use crate::{
 Examples:
   freewheel etcd --cluster /etc/freewheel/cluster.toml
   freewheel etcd --cluster /etc/freewheel/cluster.toml --replace     After its disk was lost
+  freewheel etcd --cluster /etc/freewheel/cluster.toml --make-room   If `doctor` says that it is full
 
 The process becomes etcd, which must be installed.")]
 pub struct Etcd {
@@ -32,11 +38,21 @@ pub struct Etcd {
     /// Join as a new member, in place of one whose disk was lost or rolled back. The others must be running
     #[arg(long)]
     replace: bool,
+    /// Start nothing, but bring back an etcd that is full. Every member must be running
+    #[arg(long, conflicts_with_all = ["replace", "site"])]
+    make_room: bool,
 }
 
 impl Etcd {
-    pub async fn run(self) -> Result {
+    pub async fn run(self, output: Output) -> Result {
         let file = ClusterFile::read(&self.cluster)?;
+        if self.make_room {
+            let members = Vec::from_iter(file.members()?.iter().map(|member| member.client));
+            let was_full = make_room(&Credentials::load(&file.credentials)?, &members).await?;
+            let news = if was_full { "etcd takes writes again." } else { "etcd is not full, so nothing was done." };
+            output.result(&json!({ "was_full": was_full }), || display::done(news));
+            return Ok(Exit::Done);
+        }
         let (members, (member, folder)) = (file.members()?, file.member(self.site.as_deref())?);
         let (program, credentials) = (find_etcd()?, Credentials::load(&file.credentials)?);
         if self.replace {

@@ -108,7 +108,7 @@ impl Command {
             Self::Gallery(command) => command.run(output).await,
             Self::Cluster(command) => command.run(output).await,
             Self::Authority(command) => command.run(output),
-            Self::Etcd(command) => command.run().await,
+            Self::Etcd(command) => command.run(output).await,
             Self::Worker(command) => command.run(output).await,
             Self::Workers(command) => command.run(output).await,
             Self::Drain(command) => command.run(output).await,

@@ -48,7 +48,7 @@ Examples:
   freewheel cluster up --sites 3 --workers 12 --dir /scratch/freewheel
 
 On a folder that has been used before, it starts whatever is not running, with its models and jobs.
-A member of etcd that has lost its data is replaced.
+A member of etcd that has lost its data is replaced, and room is made in an etcd that is full.
 Every worker is told that it has a machine to itself, so two copies here are no
 safer than this machine's disk.")]
 pub struct Up {
@@ -83,7 +83,9 @@ impl Up {
                 .start(&process, &freewheel, plan.arguments(worker, &process.data(), &address.credentials))
                 .await?;
         }
-        wait_for_workers(&address, &plan, &newcomers.0, &steps).await?;
+        let members = Vec::from_iter(plan.members.iter().map(|member| member.client));
+        let room = async { Ok(etcd::make_room(&credentials, &members).await?) };
+        tokio::try_join!(wait_for_workers(&address, &plan, &newcomers.0, &steps), room)?;
         newcomers.0.clear();
         drop(steps);
 

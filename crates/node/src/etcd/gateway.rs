@@ -57,6 +57,11 @@ impl Gateway {
         Self { endpoints: members.iter().map(endpoint).collect() }
     }
 
+    /// The member that a call would go to first.
+    pub fn best(&self) -> &Endpoint {
+        self.endpoints.iter().min_by_key(|endpoint| endpoint.disgraced_until()).expect("there is at least one member")
+    }
+
     pub async fn call<T: DeserializeOwned>(
         &self,
         method: &str,
@@ -95,10 +100,34 @@ impl Endpoint {
     }
 
     pub async fn call<T: DeserializeOwned>(&self, method: &str, body: &impl Serialize) -> Result<T, Failure> {
+        self.call_within(method, body, CALL_TIMEOUT).await
+    }
+
+    pub async fn call_within<T: DeserializeOwned>(
+        &self,
+        method: &str,
+        body: &impl Serialize,
+        patience: Duration,
+    ) -> Result<T, Failure> {
+        let body = serde_json::to_vec(body).expect("calls have a JSON form");
+        self.exchange(&format!("/v3/{method}"), body, patience, |text| Ok(serde_json::from_slice(text)?)).await
+    }
+
+    pub async fn metrics(&self) -> Result<String, Failure> {
+        self.exchange("/metrics", Vec::new(), CALL_TIMEOUT, |text| Ok(String::from_utf8_lossy(text).into())).await
+    }
+
+    async fn exchange<T>(
+        &self,
+        path: &str,
+        body: Vec<u8>,
+        patience: Duration,
+        parse: fn(&[u8]) -> Result<T, Cause>,
+    ) -> Result<T, Failure> {
         let started = Instant::now();
         let answer = match self.connection().await {
             Ok(connection) => {
-                let answer = self.post(connection, method, serde_json::to_vec(body).expect("calls have a JSON form"));
+                let answer = async { parse(&self.post(connection, path, body, patience).await?) };
                 answer.await.map_err(|cause| Failure::Unknown(self.address, cause.to_string()))
             }
             Err(cause) => Err(Failure::Unsent(self.address, cause.to_string())),
@@ -124,14 +153,15 @@ impl Endpoint {
         Ok(connection)
     }
 
-    async fn post<T: DeserializeOwned>(
+    async fn post(
         &self,
         mut connection: Connection,
-        method: &str,
+        path: &str,
         body: Vec<u8>,
-    ) -> Result<T, Cause> {
-        let patience = CALL_TIMEOUT + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_SECOND);
-        let request = hyper::Request::post(format!("/v3/{method}")).header("host", self.address.to_string());
+        patience: Duration,
+    ) -> Result<Vec<u8>, Cause> {
+        let patience = patience + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_SECOND);
+        let request = hyper::Request::post(path).header("host", self.address.to_string());
         let response = timeout(patience, connection.send_request(request.body(body.into())?)).await;
         let (head, body) = response.map_err(|_| "timed out")??.into_parts();
 
@@ -146,6 +176,6 @@ impl Endpoint {
         if idle.len() < MAX_IDLE_CONNECTIONS {
             idle.push(connection);
         }
-        Ok(serde_json::from_slice(&text)?)
+        Ok(text)
     }
 }

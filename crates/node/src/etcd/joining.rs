@@ -43,7 +43,14 @@ impl Etcd {
             let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity.cluster);
             (identity, revision) = identity_after(&gateway, &prefix, &raise, Some(identity.cluster)).await?;
         }
-        Ok(Self { gateway, prefix, identity, revision: revision.into(), leadership: Leadership::default() })
+        Ok(Self {
+            gateway,
+            prefix,
+            identity,
+            revision: revision.into(),
+            leadership: Leadership::default(),
+            upkeep: Arc::default(),
+        })
     }
 }
 

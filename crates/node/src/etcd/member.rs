@@ -58,8 +58,10 @@ impl Member {
             // A member that was cut off must not depose the leader when it returns.
             "--pre-vote",
             "--auto-compaction-mode=revision",
-            // Nothing reads an old revision, and each may hold half a megabyte of manifests.
+            // That is done only every five minutes, so the coordinator compacts too.
             "--auto-compaction-retention=100",
+            // Its memory holds this many of the latest writes, and 5,000 more. The default is 100,000.
+            "--snapshot-count=2000",
             "--max-txn-ops=4096",
             "--max-request-bytes=10485760",
             "--logger=zap",

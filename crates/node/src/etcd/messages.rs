@@ -47,8 +47,8 @@ impl Operation {
     }
 
     /// A transaction whose reads are all `serializable` is answered without a word to the other members.
-    pub fn get_prefix(prefix: &str, serializable: bool) -> Self {
-        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit: 0 }
+    pub fn get_prefix(prefix: &str, serializable: bool, limit: u32) -> Self {
+        Self::Range { key: prefix.into(), range_end: Base64::beyond(prefix), serializable, limit }
     }
 
     /// The first `limit` entries with this prefix, beginning at the key `from`.
@@ -71,7 +71,7 @@ pub struct TxnResponse {
     #[serde(default)]
     pub succeeded: bool,
     #[serde(default)]
-    responses: Vec<Response>,
+    pub responses: Vec<Response>,
 }
 
 impl TxnResponse {
@@ -93,22 +93,25 @@ pub struct Header {
 }
 
 #[derive(Deserialize)]
-struct Response {
+pub struct Response {
     #[serde(default)]
-    response_range: Range,
+    pub response_range: Range,
 }
 
 #[derive(Default, Deserialize)]
-struct Range {
+pub struct Range {
     #[serde(default)]
-    kvs: Vec<Pair>,
+    pub kvs: Vec<Pair>,
+    /// Whether its limit left some out.
+    #[serde(default)]
+    pub more: bool,
 }
 
 #[derive(Deserialize)]
-struct Pair {
-    key: Base64,
+pub struct Pair {
+    pub key: Base64,
     #[serde(default)]
-    value: Base64,
+    pub value: Base64,
     #[serde(deserialize_with = "number")]
     mod_revision: u64,
 }
@@ -118,6 +121,27 @@ pub struct Status {
     pub header: Header,
     #[serde(default, deserialize_with = "number")]
     pub leader: u64,
+    #[serde(default, rename = "dbSize", deserialize_with = "number")]
+    pub file_bytes: u64,
+    #[serde(default, rename = "dbSizeInUse", deserialize_with = "number")]
+    pub used_bytes: u64,
+    /// Its alarms are among them.
+    #[serde(default)]
+    pub errors: Vec<String>,
+}
+
+#[derive(Deserialize)]
+pub struct Alarms {
+    #[serde(default)]
+    pub alarms: Vec<Alarm>,
+}
+
+#[derive(Deserialize)]
+pub struct Alarm {
+    #[serde(default, rename = "memberID", deserialize_with = "number")]
+    pub member: u64,
+    #[serde(default)]
+    pub alarm: String,
 }
 
 #[derive(Deserialize)]
@@ -138,9 +162,14 @@ fn number<'de, D: Deserializer<'de>>(deserializer: D) -> Result<u64, D::Error> {
 }
 
 #[derive(Default)]
-pub struct Base64(Bytes);
+pub struct Base64(pub Bytes);
 
 impl Base64 {
+    /// The first key after this one.
+    pub fn successor(&self) -> Self {
+        Self([&self.0[..], &[0]].concat().into())
+    }
+
     /// Comes after every key with this prefix. Keys are UTF-8, in which the added byte never occurs.
     fn beyond(prefix: &str) -> Self {
         Self([prefix.as_bytes(), &[0xff]].concat().into())

@@ -10,6 +10,8 @@ mod joining;
 mod leadership;
 mod member;
 pub(crate) mod messages;
+mod paging;
+mod space;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +32,9 @@ pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
 pub use member::{Member, replace_member};
 use messages::{Compare, Operation, Txn, TxnResponse};
+use paging::FIRST_PAGE;
+use space::Upkeep;
+pub use space::make_room;
 
 use crate::{Credentials, Error, Result, format};
 
@@ -43,6 +48,12 @@ pub(crate) async fn time_a_read(credentials: Credentials, member: SocketAddr) ->
     }
 }
 
+/// Whether this member says that etcd has run out of space.
+pub(crate) async fn is_full(credentials: Credentials, member: SocketAddr) -> bool {
+    let status = leadership::status(Gateway::new(&credentials, &[member]).best()).await;
+    status.is_ok_and(|status| status.errors.iter().any(|error| error.contains(space::ALARM)))
+}
+
 pub(crate) struct Etcd {
     gateway: Arc<Gateway>,
     prefix: String,
@@ -50,6 +61,7 @@ pub(crate) struct Etcd {
     /// The latest that an answer has shown.
     revision: AtomicU64,
     leadership: Leadership,
+    upkeep: Arc<Upkeep>,
 }
 
 impl Etcd {
@@ -63,7 +75,7 @@ impl Etcd {
         let writes = !transaction.writes.is_empty();
         let (repeat, _steady) =
             if writes { (Repeat::Never, Some(self.leadership.steady().await)) } else { (Repeat::Harmless, None) };
-        let response: TxnResponse = match self.gateway.call("kv/txn", &self.translate(transaction), repeat).await {
+        let response = match self.gateway.transact_in_pages(&self.translate(transaction), repeat).await {
             Ok(response) => response,
             Err(error) => {
                 tracing::warn!("no answer from etcd: {error}");
@@ -91,13 +103,15 @@ impl Etcd {
         // Only the coordinator makes this write, so two sites never pull for long.
         if held && transaction.writes.iter().any(|(key, _)| key == keys::RESERVATION) {
             self.leadership.attract(&self.gateway);
+            let sizes = transaction.writes.iter().map(|(_, value)| value.as_ref().map_or(0, |value| value.len()));
+            self.upkeep.note_write(&self.gateway, revision, sizes);
         }
-        Ok(Some(Outcome { held, revision, entries: entries.collect() }))
+        Ok(Some(Outcome { held, revision, entries: entries.collect(), space: self.upkeep.space() }))
     }
 
     fn translate(&self, Transaction { guard, writes, reads, otherwise, may_lag }: &Transaction) -> Txn {
         let full = |key: &str| format!("{}{key}", self.prefix);
-        let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag);
+        let read = |prefix: &String| Operation::get_prefix(&full(prefix), *may_lag, FIRST_PAGE);
         let write = |(key, value): &(String, Option<_>)| match value.clone() {
             Some(value) => Operation::put(&full(key), value),
             None => Operation::delete(&full(key)),
@@ -107,7 +121,7 @@ impl Etcd {
         Txn {
             compare: [ours].into_iter().chain(guard).collect(),
             success: writes.iter().map(write).chain(reads.iter().map(read)).collect(),
-            failure: [Operation::get_prefix(&full(identity::KEY), *may_lag)]
+            failure: [Operation::get_prefix(&full(identity::KEY), *may_lag, 1)]
                 .into_iter()
                 .chain(otherwise.iter().map(read))
                 .collect(),

@@ -131,6 +131,23 @@ async fn etcd_behaves_as_the_store_that_the_simulator_uses() {
 }
 
 #[tokio::test]
+async fn a_read_of_many_pages_gives_every_entry_as_it_was_at_one_revision() {
+    let cluster = Cluster::start(1);
+    let etcd = cluster.join(&[0], "", None).await.unwrap();
+    let all_at = |version: usize| {
+        let entry = |at: usize| (format!("k/{at:04}"), Some(vec![version as u8; 1 + at / 995 * (700 << 10)].into()));
+        Transaction { writes: (0..1000).map(entry).collect(), ..Transaction::default() }
+    };
+    insist(&etcd, all_at(0)).await.unwrap();
+    for version in 1..5 {
+        let (read, _) = tokio::join!(insist(&etcd, get("k/")), insist(&etcd, all_at(version)));
+        let entries = read.unwrap().entries;
+        assert!(entries.iter().map(|entry| entry.key.clone()).eq((0..1000).map(|at| format!("k/{at:04}"))));
+        assert!(entries.iter().all(|entry| entry.value[0] == entries[0].value[0]));
+    }
+}
+
+#[tokio::test]
 async fn etcd_serves_only_callers_with_a_certificate_from_the_authority() {
     let cluster = Cluster::start(1);
     cluster.join(&[0], "", None).await.unwrap();

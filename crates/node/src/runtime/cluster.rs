@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use freewheel_protocol::{Config, WorkerId};
+use freewheel_protocol::{Config, Input, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
@@ -10,6 +10,7 @@ use super::{
     compute::ComputeThread,
     driver::{Inbox, launch},
     handle::ProtocolThread,
+    memory_limit,
     room::Surveyor,
     scheduling,
     services::{Network, Services, Store},
@@ -17,6 +18,7 @@ use super::{
 };
 use crate::{
     Credentials, Error, Result,
+    containment::recall_crashes,
     credentials::random,
     error::Context,
     etcd::Etcd,
@@ -79,6 +81,10 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
 
     let surveyor = Surveyor::start(options.folder.clone(), options.memory_bytes, inbox.senders.completions.clone())?;
+
+    for (culprit, why) in recall_crashes(&options.folder, memory_limit(options.memory_bytes)) {
+        inbox.senders.completions.send(Input::Crashed(culprit, why)).ok();
+    }
 
     let NodeOptions { site, machine, api, copies, checkpoint_interval, scrub_interval, .. } = options;
     let (speed, nonce) = (speedometer.speed(), u64::from_le_bytes(random().0.as_chunks().0[0]));

@@ -10,13 +10,17 @@ use freewheel_protocol::{Computed, Task};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
 use super::speed;
-use crate::{Result, error::Context};
+use crate::{
+    Result,
+    containment::{Suspect, contain},
+    error::Context,
+};
 
 /// How often the processor's rate is measured again between tasks. That takes under a thousandth of the time.
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum Work {
-    Task(Task),
+    Task(Task, Suspect),
     Probe,
 }
 
@@ -47,7 +51,10 @@ impl ComputeThread {
             let mut next = None;
             while let Some(work) = next.take().or_else(|| to_do.recv().ok()) {
                 let finished = match work {
-                    Work::Task(task) => Some(Finished::Task(task.run())),
+                    Work::Task(task, suspect) => {
+                        let computed = contain(suspect, || task.run());
+                        Some(Finished::Task(computed.unwrap_or_else(|defect| Computed::panicked(defect.0))))
+                    }
                     Work::Probe => speed::probe(|| {
                         next = to_do.try_recv().ok();
                         next.is_some()
@@ -64,9 +71,9 @@ impl ComputeThread {
         Ok(Self { work, finished, busy_since: None, busy_before: Duration::ZERO, rate })
     }
 
-    pub fn run(&mut self, task: Task) {
+    pub fn run(&mut self, task: Task, suspect: Suspect) {
         self.busy_since = Some(Instant::now());
-        self.work.send(Work::Task(task)).ok();
+        self.work.send(Work::Task(task, suspect)).ok();
     }
 
     /// A probe gives way to a task at once, and then reports nothing.

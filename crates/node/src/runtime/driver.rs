@@ -18,7 +18,7 @@ use super::{
     speed::Speedometer,
     vitals::Gauge,
 };
-use crate::Error;
+use crate::{Error, containment::Suspect};
 
 /// Frames waiting for the worker. When full, sockets are left unread, and channels drop frames.
 const WAITING_FRAMES: usize = 512;
@@ -198,7 +198,9 @@ impl Driver {
         match output {
             Output::Send { to, frame } => services.network.send(to, frame),
             Output::Hand { to, bundle } => services.network.hand(to, bundle),
-            Output::Compute(task) => self.compute.run(task),
+            Output::Compute(task) => {
+                self.compute.run(task, self.worker.culprit_computing().map_or(Suspect::Nobody, Suspect::Task))
+            }
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),

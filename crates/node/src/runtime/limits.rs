@@ -29,6 +29,11 @@ pub fn memory(given: Option<u64>) -> Vec<Pool> {
     pools.map(|pool| Pool { bytes: (USABLE * pool.bytes as f64) as u64, ..pool }).collect()
 }
 
+/// The tightest of them, were this process alone under it.
+pub fn memory_limit(given: Option<u64>) -> u64 {
+    memory(given).iter().map(|pool| pool.bytes).min().unwrap_or(u64::MAX)
+}
+
 /// A limit that is this process's alone.
 pub fn own_pool(bytes: u64) -> Pool {
     pool(format_args!("process {} {:?} {bytes}", std::process::id(), fs::read_link("/proc/self/ns/pid").ok()), bytes)

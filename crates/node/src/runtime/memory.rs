@@ -23,16 +23,28 @@ fn is_small(size: usize) -> bool {
     size <= SMALL_BYTES
 }
 
+/// A failure is followed by an abort, whose cause the next start should know.
+fn noted(block: *mut u8, size: usize) -> *mut u8 {
+    if block.is_null() {
+        crate::containment::note_failed_allocation(size);
+    }
+    block
+}
+
 // SAFETY: a block is always freed with the size that it was last given, and so by the allocator that it came from.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         // SAFETY: the caller's promises are passed on.
-        unsafe { if is_small(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+        let block = unsafe { if is_small(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } };
+        noted(block, layout.size())
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         // SAFETY: as above.
-        unsafe { if is_small(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
+        let block = unsafe {
+            if is_small(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
+        };
+        noted(block, layout.size())
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
@@ -44,8 +56,8 @@ unsafe impl GlobalAlloc for BySize {
         // SAFETY: as above. A block that changes allocator is copied into a new one, no further than the shorter's end.
         unsafe {
             match (is_small(layout.size()), is_small(size)) {
-                (true, true) => System.realloc(block, layout, size),
-                (false, false) => MiMalloc.realloc(block, layout, size),
+                (true, true) => noted(System.realloc(block, layout, size), size),
+                (false, false) => noted(MiMalloc.realloc(block, layout, size), size),
                 _ => {
                     let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
                     if !moved.is_null() {

@@ -23,6 +23,7 @@ pub use embedded::start_embedded;
 pub use handle::Handle;
 
 pub use huge_pages::try_huge_pages;
+pub use limits::memory_limit;
 pub use memory::tune_allocator;
 pub use scheduling::wake_promptly;
 pub(crate) use speed::present_speed;

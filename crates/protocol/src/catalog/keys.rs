@@ -1,10 +1,10 @@
-//! Where things are in the store. Numbers have a fixed width, so that no key is a prefix of another.
+//! Where things are in the store. Numbers have a fixed width, so that a key is a prefix only of its own pages.
 
 use crate::{DatasetId, JobId, Membership, ModelId, SeriesId, WorkerId};
 
 pub const CATALOG: &str = "catalog/";
 pub const JOBS: &str = "catalog/job/";
-/// The plan of a batch is large and never changes, so it is kept apart from its record.
+/// The plan of a batch is large and never changes, so it is kept apart from its record. No coordinator reads these.
 pub const PLANS: &str = "catalog/plan/";
 /// What is kept of a batch's members in place of their jobs. No coordinator reads these.
 pub const EXTRACTS: &str = "catalog/extract/";
@@ -20,8 +20,10 @@ pub const LINEAGE: &str = "catalog/lineage";
 /// The entries that can each be decoded alone. The rest are text.
 pub const RECORDS: [&str; 8] = [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS];
 
-/// What a new coordinator reads with its claim. It leaves out the two things that are large: manifests and old records.
-pub(crate) const WORKING_SET: [&str; 7] = [JOBS, SERIES, PLANS, MODELS, LAYOUTS, ARCHIVE_INDEX, LINEAGE];
+/// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
+pub(crate) const CLAIMED: [&str; 3] = [JOBS, MODELS, LINEAGE];
+/// What it reads once it is in office, however long that takes.
+pub(crate) const BULK: [&str; 4] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -46,6 +48,11 @@ pub(crate) fn archive_page(first: JobId) -> String {
 
 pub fn series(id: SeriesId) -> String {
     format!("{SERIES}{:020}", id.0)
+}
+
+/// Beneath the series' own key, so that whoever reads that gets its members too.
+pub(crate) fn series_page(id: SeriesId, page: usize) -> String {
+    format!("{}/{page:05}", series(id))
 }
 
 pub fn plan(id: SeriesId) -> String {

@@ -8,10 +8,14 @@
 mod index;
 pub mod keys;
 mod lineage;
+mod members;
 mod records;
 mod series;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use freewheel_model::Layout;
@@ -30,7 +34,10 @@ pub struct Catalog {
     pub models: BTreeMap<ModelId, Arc<ModelRecord>>,
     pub layouts: BTreeMap<ModelId, Arc<Layout>>,
     pub jobs: BTreeMap<JobId, Arc<JobRecord>>,
+    /// A batch has its plan only if that was read too.
     pub series: BTreeMap<SeriesId, Arc<SeriesRecord>>,
+    /// Those that an earlier version stored with all their [members] in one entry.
+    unpaged: BTreeSet<SeriesId>,
     /// By their keys, and only as they are read. They are written [past the catalog](Member::has_extract).
     pub extracts: BTreeMap<String, Bytes>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
@@ -58,6 +65,9 @@ impl Catalog {
         if key == keys::LINEAGE {
             return serde_json::from_slice(value).ok().map(|lineage| self.lineage = lineage);
         }
+        if let Some(name) = key.strip_prefix(keys::SERIES) {
+            return self.include_series(name, value);
+        }
         let (kind, number) = key.split_at(key.rfind('/')? + 1);
         let number = number.parse().ok()?;
         match kind {
@@ -66,7 +76,6 @@ impl Catalog {
             keys::JOBS | keys::ARCHIVED_JOBS => {
                 drop(self.jobs.insert(JobId(number), serde_json::from_slice(value).ok()?))
             }
-            keys::SERIES => drop(self.series.insert(SeriesId(number), serde_json::from_slice(value).ok()?)),
             keys::PLANS => {
                 Arc::make_mut(self.series.get_mut(&SeriesId(number))?).spec.plan =
                     String::from_utf8(value.to_vec()).ok()?
@@ -95,20 +104,16 @@ impl Catalog {
             || self.archive != before.archive
     }
 
-    fn batches_beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<SeriesRecord>> {
-        self.series.values().filter(|series| !series.spec.is_chain && !other.series.contains_key(&series.id))
+    /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.
+    pub(crate) fn with_bulk(self, entries: &[Entry]) -> Result<Self, UnreadableEntry> {
+        Ok(Self { models: self.models, jobs: self.jobs, lineage: self.lineage, ..Self::decode(entries)? })
     }
 
     /// The writes that turn `before` into this.
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
-        fn json(record: &impl Serialize) -> Bytes {
-            serde_json::to_vec(record).expect("records have a JSON form").into()
-        }
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
-        writes.extend(changes(&before.series, &self.series, keys::series, |series| json(&series.as_stored())));
-        writes.extend(self.batches_beyond(before).map(|it| (keys::plan(it.id), Some(it.spec.plan.clone().into()))));
-        writes.extend(before.batches_beyond(self).map(|batch| (keys::plan(batch.id), None)));
+        writes.extend(self.series_changes_since(before));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
         // A job is archived only once its end is committed, so `before` has its last record.
         let archived = self.archive.beyond(&before.archive);
@@ -119,6 +124,10 @@ impl Catalog {
         writes.extend((self.lineage != before.lineage).then(|| (keys::LINEAGE.into(), Some(json(&self.lineage)))));
         writes
     }
+}
+
+fn json(record: &impl Serialize) -> Bytes {
+    serde_json::to_vec(record).expect("records have a JSON form").into()
 }
 
 /// An unchanged entry is the very same allocation, so nothing needs comparing.

@@ -26,7 +26,8 @@ pub struct SeriesSpec {
     /// Counts from 0, and rises by one whenever a series of this name is begun again.
     pub attempt: u32,
     pub model: ModelId,
-    /// How the API is to make each member. The protocol never reads it.
+    /// How the API is to make each member. The protocol never reads it. That of a batch is [stored
+    /// apart](super::keys::PLANS) and never compared, so a batch's name must follow from all that it asks for.
     pub plan: String,
     pub length: u32,
     /// Whether each member after the first is a time step from the result of the one before.
@@ -54,7 +55,7 @@ pub struct Member {
     pub has_extract: bool,
 }
 
-/// A member as it is stored. A series is written whole at every change, so its members do without the names of their fields.
+/// A member as it is stored. Its page is written whole at every change, so members do without the names of their fields.
 type Row = (JobId, Option<JobState>, bool, bool);
 
 /// A job's place in a series.
@@ -70,6 +71,12 @@ impl SeriesSpec {
     pub const MOST_PLAN_BYTES: usize = 768 << 10;
     pub const MOST_EXTRACT_BYTES: usize = 64 << 10;
 
+    /// As the catalog has it.
+    pub(crate) fn as_recorded(&self) -> Self {
+        let plan = if self.is_chain { self.plan.clone() } else { String::new() };
+        Self { name: self.name.clone(), plan, ..*self }
+    }
+
     /// Whether the two ask for the same members, at whatever attempt.
     pub fn is_same_work(&self, other: &Self) -> bool {
         *self == Self { attempt: self.attempt, ..other.clone() }
@@ -77,14 +84,6 @@ impl SeriesSpec {
 }
 
 impl SeriesRecord {
-    /// Without the plan, if that is [stored apart](super::keys::PLANS).
-    pub(super) fn as_stored(&self) -> Self {
-        let mut stored = self.clone();
-        if !self.spec.is_chain {
-            stored.spec.plan.clear();
-        }
-        stored
-    }
     pub fn member(&self, index: u32) -> Option<Member> {
         *self.members.get(index as usize)?
     }

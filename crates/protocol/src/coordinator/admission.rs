@@ -26,6 +26,7 @@ impl Coordinator {
         }
         let layout = self.ledger.wanted.layouts[&model.id].clone();
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
+        self.ledger.check_room_in_store()?;
         sites.check_room_for_job(&layout, method, self.copies)?;
         let reserved = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
         let mut manifests = BTreeMap::new();

@@ -45,7 +45,7 @@ impl Coordinator {
             if batch.spec.is_chain || !batch.is_over() {
                 return Err(Refusal::Conflict(format!("{id} is not a batch that has ended; cancel it first")));
             } else if self.drop_extracts(id, |_| true) {
-                self.ledger.edit().series.remove(&id);
+                self.ledger.delete_series(id);
             }
         }
         Ok((!self.ledger.agreed.series.contains_key(&id)).then_some(Reply::Done))
@@ -73,7 +73,7 @@ impl Coordinator {
         };
         let empty = self.ledger.agreed.series.values().find(|batch| is_empty(batch)).map(|batch| batch.id);
         if let Some(id) = empty.filter(|&id| self.series(id).is_ok_and(is_empty) && self.ledger.has_room()) {
-            self.ledger.edit().series.remove(&id);
+            self.ledger.delete_series(id);
         }
     }
 }

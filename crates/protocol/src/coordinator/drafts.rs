@@ -75,6 +75,9 @@ impl Wait {
         needs: &[DatasetId],
         copies: usize,
     ) -> Result<(), Refusal> {
+        if let Some(why) = needs.iter().find_map(|&dataset| sites.defect(dataset)) {
+            return Err(Refusal::Defect(why));
+        }
         let missing = sites.missing(layout, needs);
         let lost = || {
             format!(

@@ -13,8 +13,8 @@ use std::{
 use bytes::Bytes;
 
 use crate::{
-    ArchivedJob, Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Term, Transaction, TransactionId,
-    keys, worker::Outputs,
+    ArchivedJob, Catalog, Dataset, DatasetId, JobId, JobRecord, Manifest, Outcome, Output, Refusal, SeriesId,
+    StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes, worker::Outputs,
 };
 
 /// A write at revision `r` reserves this many numbers, from `r` times this. A later coordinator has a later revision.
@@ -23,11 +23,12 @@ const NUMBERS_PER_REVISION: u64 = 100;
 const NUMBERS_PER_STEP: u64 = 8;
 /// Keeps a write well within what the store accepts.
 const MOST_CHANGES: usize = 32;
+/// What is large counts as one change for each so many bytes.
+const BYTES_PER_CHANGE: usize = 64 << 10;
 /// A write is given no more manifests once it has so many new hashes.
 const MOST_HASHES: usize = 4096;
 /// Records that have been read back from the archive are kept until there are this many.
 const MOST_RECALLED: usize = 256;
-const MOST_READS: usize = 4000;
 
 pub(super) struct Ledger {
     pub term: Term,
@@ -47,15 +48,18 @@ pub(super) struct Ledger {
     pub writes_confirmed: u64,
     numbers: std::ops::Range<u64>,
     opening: Opening,
+    /// As the latest answer from the store had it.
+    space: Option<StoreSpace>,
     /// Records from the archive, and those that the next write is to read.
     pub recalled: BTreeMap<JobId, Arc<JobRecord>>,
     to_recall: BTreeSet<JobId>,
 }
 
-/// A claim reads the records. Only then is it known which manifests are needed.
+/// A claim reads only the records of models and jobs. The [bulk](keys::BULK) is read in office.
 enum Opening {
     Due,
     Reading(TransactionId),
+    Unreadable(UnreadableEntry),
     Done,
 }
 
@@ -77,20 +81,22 @@ impl Ledger {
             writes_confirmed: 0,
             numbers,
             opening,
+            space: None,
             recalled: BTreeMap::new(),
             to_recall: BTreeSet::new(),
         }
     }
 
-    /// Whether the manifests have been read, without which nothing else may be done. They never change, so the nearest
-    /// member of the store can answer by itself.
+    /// Whether the whole catalog has been read, without which nothing else may be done. The nearest member of the store
+    /// can answer by itself, since the guard shows that nothing has been written since the claim.
     pub fn open(&mut self, out: &mut Outputs) -> bool {
         if let Opening::Due = self.opening {
-            let needed = BTreeSet::from_iter(self.agreed.datasets().map(|(dataset, _)| keys::manifest(dataset)));
-            // The store takes only so many reads at once.
-            let reads = if needed.len() <= MOST_READS { Vec::from_iter(needed) } else { vec![keys::MANIFESTS.into()] };
-            self.opening =
-                Opening::Reading(out.transact(|_| Transaction { reads, may_lag: true, ..Transaction::default() }));
+            let (guard, reads) = (Some((keys::RESERVATION.into(), self.revision)), keys::BULK.map(String::from).into());
+            let read = Transaction { guard, reads, may_lag: true, ..Transaction::default() };
+            self.opening = Opening::Reading(out.transact(|_| read));
+        }
+        if let Opening::Unreadable(entry) = &self.opening {
+            out.push(Output::StoreUnreadable(entry.clone()));
         }
         matches!(self.opening, Opening::Done)
     }
@@ -119,6 +125,23 @@ impl Ledger {
         self.recalled.remove(&id);
     }
 
+    pub fn delete_series(&mut self, id: SeriesId) {
+        // Its pages go in the same write.
+        let series = self.edit().series.remove(&id);
+        self.count_bytes(series.map_or(0, |series| series.most_stored_bytes()));
+        self.attachments.remove(&keys::plan(id));
+    }
+
+    /// Refuses new work while there is still room to end and delete the old. A store that is full takes no write at all.
+    pub fn check_room_in_store(&self) -> Result<(), Refusal> {
+        let Some(space) = self.space.filter(StoreSpace::is_short) else { return Ok(()) };
+        let [used, quota] = [space.used_bytes, space.quota_bytes].map(name_bytes);
+        Err(Refusal::Storage(format!(
+            "etcd holds {used}, which is over half of its quota of {quota}, so no new work is taken; delete old batches, \
+             jobs and models"
+        )))
+    }
+
     /// Whether there are numbers left, and room in the next write, for one more step.
     pub fn has_room(&self) -> bool {
         self.numbers.end - self.numbers.start >= NUMBERS_PER_STEP && self.changes < MOST_CHANGES
@@ -138,9 +161,15 @@ impl Ledger {
         &mut self.wanted
     }
 
-    /// Sets or deletes an entry with the next write. It may be as large as a few records.
+    /// To be called for anything large that the next write is to hold.
+    pub fn count_bytes(&mut self, bytes: usize) {
+        self.changes += bytes / BYTES_PER_CHANGE;
+    }
+
+    /// Sets or deletes an entry with the next write.
     pub fn attach(&mut self, key: String, value: Option<Bytes>) {
         self.changes += 2;
+        self.count_bytes(value.as_ref().map_or(0, Bytes::len));
         self.attachments.insert(key, value);
     }
 
@@ -198,6 +227,7 @@ impl Ledger {
             Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
         }
         let mut writes = self.wanted.changes_since(&self.agreed);
+        self.wanted.note_paging(&self.agreed);
         writes.extend(std::mem::take(&mut self.attachments));
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
         let guard = Some((keys::RESERVATION.into(), self.revision));
@@ -210,8 +240,9 @@ impl Ledger {
 
     /// False if this was the outstanding write, and it is not known to have been made.
     pub fn handle_outcome(&mut self, id: TransactionId, held: Option<&Outcome>) -> bool {
+        self.space = held.map_or(self.space, |outcome| outcome.space);
         if matches!(self.opening, Opening::Reading(reading) if reading == id) {
-            return held.is_some_and(|outcome| self.handle_manifests(outcome));
+            return held.is_some_and(|outcome| self.handle_bulk(outcome));
         }
         let Some((_, catalog)) = self.writing.take_if(|(writing, _)| *writing == id) else { return true };
         let Some(outcome) = held else { return false };
@@ -229,10 +260,16 @@ impl Ledger {
         true
     }
 
-    /// False if one is gone, which only a later coordinator can have caused.
-    fn handle_manifests(&mut self, outcome: &Outcome) -> bool {
-        self.agreed.manifests = Catalog::decode(&outcome.entries).map(|read| read.manifests).unwrap_or_default();
-        (self.wanted, self.opening) = (self.agreed.clone(), Opening::Done);
+    /// False if a manifest is missing.
+    fn handle_bulk(&mut self, outcome: &Outcome) -> bool {
+        let catalog = match self.agreed.clone().with_bulk(&outcome.entries) {
+            Ok(catalog) => catalog,
+            Err(entry) => {
+                self.opening = Opening::Unreadable(entry);
+                return true;
+            }
+        };
+        (self.agreed, self.wanted, self.opening) = (catalog.clone(), catalog, Opening::Done);
         self.agreed.datasets().all(|(dataset, _)| self.agreed.manifests.contains_key(&dataset))
     }
 

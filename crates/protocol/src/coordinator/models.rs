@@ -49,6 +49,7 @@ impl Coordinator {
                 return Err(name_is_taken(name));
             }
             _ => {
+                self.ledger.check_room_in_store()?;
                 sites.check_room_for_model(layout, self.copies)?;
                 let mut number = || self.ledger.take_number();
                 (ModelId(number()), DatasetId(number()), DatasetId(number()))
@@ -114,12 +115,18 @@ impl Coordinator {
         if let Some(batch) = batches.find(|batch| has_answers(batch)) {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
+        for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {
+            // There may be more of them than one write can delete.
+            if !self.ledger.has_room() {
+                return Ok(None);
+            }
+            self.ledger.delete_series(series.id);
+        }
         self.drafts.loads.remove(&id);
         self.drafts.uploads.retain(|_, uploads| uploads.model != id);
         if self.ledger.wanted.models.contains_key(&id) {
             self.ledger.edit().models.remove(&id);
             self.ledger.edit().layouts.remove(&id);
-            self.ledger.edit().series.retain(|_, series| series.spec.model != id);
         }
         Ok((!self.ledger.agreed.models.contains_key(&id)).then_some(Reply::Done))
     }

@@ -43,7 +43,7 @@ impl Coordinator {
                 waiting.reply.get_or_insert(Err(refusal.clone()));
             } else if waiting.reply.is_none() && self.ledger.has_room() {
                 waiting.reply = self.evaluate(now, request, sites).transpose();
-                if let Some(Err(refusal @ Refusal::Storage(_))) = &waiting.reply {
+                if let Some(Err(refusal @ (Refusal::Storage(_) | Refusal::Defect(_)))) = &waiting.reply {
                     refused.push((request.clone(), refusal.clone()));
                 }
             }

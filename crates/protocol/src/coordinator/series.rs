@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec,
-    SeriesState,
+    SeriesState, keys,
 };
 
 const MOST_NOTE_BYTES: usize = 16 << 10;
@@ -22,6 +22,7 @@ impl Coordinator {
     pub(super) fn begin_series(&mut self, spec: &SeriesSpec) -> Answer {
         check_spec(spec)?;
         self.model(spec.model)?;
+        let (plan, spec) = (&spec.plan, &spec.as_recorded());
         let former = self.ledger.wanted.series.values().find(|series| series.spec.name == spec.name).cloned();
         let (id, mut members) = match &former {
             Some(former) if former.spec == *spec => return Ok(self.agreed_series(former.id, |it| it.spec == *spec)),
@@ -29,6 +30,7 @@ impl Coordinator {
                 return Err(Refusal::Conflict(format!("{} has just been begun by somebody else", spec.name)));
             }
             Some(former) if !former.is_over() => return Ok(None),
+            _ if let Err(refusal) = self.ledger.check_room_in_store() => return Err(refusal),
             // Its extracts are numbered as the new members' would be.
             Some(former)
                 if !self
@@ -41,6 +43,10 @@ impl Coordinator {
         };
         members.resize(spec.length as usize, None);
         let record = SeriesRecord { id, spec: spec.clone(), state: SeriesState::Running, note: None, members };
+        self.ledger.count_bytes(record.most_stored_bytes());
+        if !spec.is_chain {
+            self.ledger.attach(keys::plan(id), Some(plan.clone().into()));
+        }
         let series = &mut self.ledger.edit().series;
         series.retain(|_, series| series.spec.name != spec.name);
         series.insert(id, Arc::new(record));

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_model::{BlockId, Layout};
 
 use crate::{
-    DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId, name_blocks,
+    Culprit, DatasetId, JobId, Manifest, Refusal, RunId, SiteView, SnapshotNumber, Time, WorkerId,
+    defect::Defects,
+    name_blocks,
     notice::{Progress, RunOrder, SiteState, Tallied},
     post::Post,
     worker::Directory,
@@ -55,6 +57,12 @@ impl Sites {
     /// The highest-ranking run that each site has seen on each track.
     pub fn runs(&self) -> impl Iterator<Item = RunOrder> {
         self.0.values().flat_map(|site| &site.state).flat_map(|state| state.runs.values().copied())
+    }
+
+    /// Why the workers have given this work up, if they have.
+    pub fn defect(&self, culprit: impl Into<Culprit>) -> Option<String> {
+        let states = self.0.values().flat_map(|site| &site.state);
+        Defects::sum(states.map(|state| &state.defects)).verdict(culprit).map(Into::into)
     }
 
     pub fn unreachable<'a>(&self, layout: &'a Layout) -> Option<&'a str> {

@@ -22,6 +22,8 @@ pub(super) struct Track {
     learnt_bias: Option<(SetupId, f64)>,
     /// The latest run that the workers were allowed to begin before it was ordered.
     foretold: Option<RunOrder>,
+    /// A set-up of which some unit has failed, and which no later job may take over.
+    spoilt: Option<SetupId>,
 }
 
 impl Track {
@@ -57,7 +59,8 @@ impl Tracks {
 
     /// Does nothing unless the run outranks the track's latest.
     pub fn order(&mut self, now: Time, run: RunOrder) {
-        let new = Track { latest: run, used_at: now, is_proven: false, learnt_bias: None, foretold: None };
+        let new =
+            Track { latest: run, used_at: now, is_proven: false, learnt_bias: None, foretold: None, spoilt: None };
         let track = self.0.entry(run.track).or_insert(new);
         if run.rank() > track.latest.rank() {
             let last = std::mem::replace(&mut track.latest, run);
@@ -78,6 +81,14 @@ impl Tracks {
 
     pub fn was_foretold(&self, run: &RunOrder) -> bool {
         self.0.get(&run.track).is_some_and(|track| track.foretold == Some(*run))
+    }
+
+    pub fn spoil(&mut self, run: &RunOrder) {
+        self.0.entry(run.track).and_modify(|track| track.spoilt = Some(run.setup));
+    }
+
+    pub fn is_spoilt(&self, run: &RunOrder) -> bool {
+        self.0.get(&run.track).is_some_and(|track| track.spoilt == Some(run.setup))
     }
 
     pub fn note_use(&mut self, now: Time, track: TrackId) {

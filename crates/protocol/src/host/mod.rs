@@ -37,7 +37,8 @@ pub use task::{Computed, Task};
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, DatasetId, Input, Lineage, Output, Room, Time, TrackId, Vitals, WorkerId,
+    BlobName, Config, Culprit, DatasetId, Input, Lineage, Output, Room, Time, TrackId, Vitals, WorkerId,
+    defect::Defects,
     notice::{Briefing, Holdings},
     post::{Mailboxes, Post},
     worker::{Holder, Outputs},
@@ -59,6 +60,8 @@ pub(crate) struct Host {
     /// Blobs to be saved at the next poll, each perhaps with a mirror to copy it to.
     unsaved: Vec<(BlobName, Bytes, Option<WorkerId>)>,
     computing: Option<Computing>,
+    /// It does no more for a culprit that has a verdict here.
+    defects: Defects,
     /// The [virtual clock](fair_share) of the troupe that last went in its turn.
     level: f64,
     /// The latest, and when they were taken.
@@ -79,6 +82,7 @@ struct Computing {
     track: Option<TrackId>,
     /// Cleared if the unit is taken away meanwhile.
     unit: Option<UnitId>,
+    culprit: Culprit,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -104,6 +108,7 @@ impl Host {
             made: BTreeMap::new(),
             unsaved: Vec::new(),
             computing: None,
+            defects: Defects::default(),
             level: 0.0,
             vitals: Default::default(),
             longest_disk_wait: (0.0, Time::ZERO),
@@ -143,6 +148,10 @@ impl Host {
         self.computing.as_ref()?.unit
     }
 
+    pub fn culprit_computing(&self) -> Option<Culprit> {
+        Some(self.computing.as_ref()?.culprit)
+    }
+
     pub fn next_wake(&self) -> Option<Time> {
         self.wake
     }
@@ -157,6 +166,9 @@ impl Host {
             Input::SaveFailed { reason } => self.shelf.handle_failure(now, reason),
             Input::Loaded(name, bytes) => self.shelf.handle_loaded(name, bytes),
             Input::Lost(name) => self.unsaved.extend(self.shelf.handle_lost(name).map(|bytes| (name, bytes, None))),
+            Input::Crashed(culprit, why) => {
+                self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));
+            }
             Input::Speed(speed) => self.speed = speed,
             Input::Room(room) => self.room = room,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
@@ -212,7 +224,12 @@ impl Host {
             match self.choose(now, &post.library, mailboxes, out) {
                 Some((owner, work)) => {
                     let (track, unit) = owner.unzip();
-                    self.computing = Some(Computing { since: now, track, unit });
+                    let culprit = match &work {
+                        task::Work::Make(make, _) => make.dataset.into(),
+                        task::Work::Check(name, ..) => name.dataset.into(),
+                        _ => self.troupes[&track.expect("other work is a unit's")].work.run.job.into(),
+                    };
+                    self.computing = Some(Computing { since: now, track, unit, culprit });
                     out.push(Output::Compute(Task(Box::new(work))));
                 }
                 None => self.wake = self.running().map(|troupe| troupe.next_look(now)).min(),

@@ -21,7 +21,7 @@ const MOST_CREDIT_S: f64 = 0.05;
 
 impl Host {
     pub fn handle_computed(&mut self, now: Time, Computed(done): Computed, mailboxes: &mut Mailboxes) {
-        let Computing { since, track, unit } = self.computing.take().expect("a task was outstanding");
+        let Computing { since, track, unit, culprit } = self.computing.take().expect("a task was outstanding");
         let (took, index) = (now.saturating_sub(since), unit.map(|unit| unit.index));
         tracing::debug!(target: "timeline", seconds = took.as_secs_f64(), unit = index, "{}", done.describe(unit));
         self.steps += u64::from(matches!(*done, Done::Stepped(..)) && unit.is_some_and(|unit| unit.block().is_some()));
@@ -45,6 +45,15 @@ impl Host {
                 }
             }
             Done::Checked(name, patch) => drop(self.shelf.patches.insert(name, patch)),
+            Done::Panicked(why) => {
+                self.defects.note_panic(culprit, &format!("on machine {}, {why}", self.machine));
+                self.changed = true;
+                // Its unit is gone with the task, so any later run must begin it from nothing.
+                let residents = track.and_then(|track| self.troupes.get_mut(&track)).map(|it| &mut it.residents);
+                if let Some(resident) = residents.zip(unit).and_then(|(residents, unit)| residents.get_mut(&unit)) {
+                    (resident.unit, resident.progress) = (None, Progress::default());
+                }
+            }
             done => {
                 let Some((track, unit)) = track.zip(unit) else { return };
                 let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
@@ -59,7 +68,7 @@ impl Troupe {
     fn handle_done(&mut self, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
         let Some(resident) = self.residents.get_mut(&unit) else { return };
         match done {
-            Done::Made(..) | Done::Checked(..) => unreachable!("these are for no unit"),
+            Done::Made(..) | Done::Checked(..) | Done::Panicked(_) => unreachable!("the host takes these in"),
             Done::Begun(Ok(begun)) => resident.handle_begun(*begun, mailbox),
             Done::Begun(Err(reason)) => {
                 resident.progress = Progress::default();
@@ -98,7 +107,7 @@ impl Troupe {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
-            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) => {}
+            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Panicked(_) => {}
         }
         self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
     }

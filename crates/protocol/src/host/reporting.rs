@@ -32,6 +32,7 @@ impl Host {
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now),
             failure: self.running().find_map(Troupe::failure),
+            defects: self.defects.clone(),
             detours: post.detours(now),
             tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),
         }

@@ -29,7 +29,8 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<Choice> {
         self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
-        let mut queue = Vec::from_iter(self.running().map(|it| (it.share.clock(self.level), it.work.run.track)));
+        let sound = self.running().filter(|troupe| self.defects.verdict(troupe.work.run.job).is_none());
+        let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
         queue.sort_by(|one, other| one.0.total_cmp(&other.0));
         let Some(&(earliest, _)) = queue.first() else {
             return self.make(now, library).or_else(|| self.check(library)).map(|work| (None, work));
@@ -146,13 +147,13 @@ impl Host {
             Some((None, _)) => false,
             None => true,
         };
-        let mut due = self.briefing.makes.iter().filter(is_due);
+        let mut due = self.briefing.makes.iter().filter(is_due).filter(|it| self.defects.verdict(it.dataset).is_none());
         due.find_map(|make| Some(Work::Make(make.clone(), library.layouts.get(&make.model)?.clone())))
     }
 
     /// Checks that stored rows are well formed as soon as they are loaded, and not when a job is waiting.
     fn check(&self, library: &Library) -> Option<Work> {
-        let warm = self.briefing.warm.as_ref()?;
+        let warm = self.briefing.warm.as_ref().filter(|warm| self.defects.verdict(warm.datasets.rows).is_none())?;
         let (name, rows) = self.shelf.unchecked(warm.datasets.rows)?;
         Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }

@@ -43,6 +43,7 @@ pub(super) enum Done {
     Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
+    Panicked(String),
 }
 
 pub(super) struct Beginning {
@@ -118,6 +119,13 @@ impl Task {
     }
 }
 
+impl Computed {
+    /// Stands for a task that panicked. A task owns all that it changes, so nothing half done outlives it.
+    pub fn panicked(why: String) -> Self {
+        Self(Box::new(Done::Panicked(why)))
+    }
+}
+
 impl Done {
     /// For `bench/timeline`, which counts the tasks that read alike together.
     pub fn describe(&self, unit: Option<UnitId>) -> String {
@@ -131,6 +139,7 @@ impl Done {
             Self::Gauged(..) => "gauged the flows".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
+            Self::Panicked(_) => "panicked".into(),
         }
     }
 }

@@ -7,6 +7,7 @@ use freewheel_model::{BlockId, Hash};
 use super::{Lead, cast::Cast, members::Members};
 use crate::{
     DatasetId, Time, WorkerId,
+    defect::Defects,
     notice::{Notice, Profile, Progress, SiteState, Tallied},
     post::Post,
 };
@@ -70,6 +71,7 @@ impl Lead {
             latest_upset: self.latest_upset.clone(),
             silent_sites: self.silent_sites.clone(),
             trouble: self.members.fit().find_map(troubled),
+            defects: Defects::sum(self.members.usable().map(|(_, profile)| &profile.defects)),
             awaited: self.lasting_waits(now),
             tallied: self.tallies().cloned().collect(),
             storage: self.storage.clone(),

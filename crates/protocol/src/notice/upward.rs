@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::{RunOrder, Scope, Tenure};
 use crate::{
     BlobName, BlockView, DatasetId, JobId, Room, RunId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
-    room::SiteRoom,
+    defect::Defects, room::SiteRoom,
 };
 
 /// What a new lead needs in order to carry on where the last one stopped.
@@ -31,6 +31,7 @@ pub(crate) struct Profile {
     pub trouble: Option<String>,
     /// Why one of its units cannot begin the run.
     pub failure: Option<String>,
+    pub defects: Defects,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
     pub tracks: BTreeMap<TrackId, Hosting>,
@@ -184,6 +185,8 @@ pub(crate) struct SiteState {
     pub silent_sites: BTreeSet<String>,
     /// What is wrong with a worker that the site cannot do without.
     pub trouble: Option<String>,
+    /// The sum of its workers'.
+    pub defects: Defects,
     /// What each running job has been waiting for here, for a second or more, and from whom.
     pub awaited: BTreeMap<JobId, String>,
     /// Those that cover all the site's blocks.

@@ -127,6 +127,12 @@ impl Worker {
             Stage::Running(running) => running.host.unit_computing(),
         }
     }
+
+    /// Who is to blame if the outstanding [`Output::Compute`] crashes the process.
+    pub fn culprit_computing(&self) -> Option<crate::Culprit> {
+        let Stage::Running(running) = &self.0 else { return None };
+        running.host.culprit_computing()
+    }
 }
 
 impl Running {

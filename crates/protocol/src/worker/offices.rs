@@ -143,7 +143,7 @@ impl Running {
             self.out.transact(|id| {
                 let mut claim = self.coordinator_seat.claim(id, me);
                 claim.writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
-                claim.reads.extend(keys::WORKING_SET.map(String::from));
+                claim.reads.extend(keys::CLAIMED.map(String::from));
                 claim
             });
         }

@@ -167,7 +167,10 @@ impl Auditor {
             self.unfinished()
         );
         let (mut entries, mut removed) = (Vec::new(), Vec::new());
-        for (key, value) in writes.into_iter().filter(|(key, _)| !key.starts_with(keys::ARCHIVE_INDEX)) {
+        // A write holds only the pages of a series that have changed, so each series is read back whole.
+        let is_page = |key: &str| key.strip_prefix(keys::SERIES).is_some_and(|name| name.contains('/'));
+        for (key, value) in writes.into_iter().filter(|(key, _)| !key.starts_with(keys::ARCHIVE_INDEX) && !is_page(key))
+        {
             match value {
                 Some(value) => entries.push(Entry { key, value, revision: 0 }),
                 None => removed.push(key),
@@ -181,6 +184,7 @@ impl Auditor {
             self.count("jobs archived");
         }
         removed.iter().try_for_each(|key| self.judge_removal(key))?;
+        entries.extend(world.store.contents.read(keys::SERIES));
         let written = Catalog::decode(&entries).map_err(|error| Promise::Durable.broken(error.to_string()))?;
         self.filed.retain(|dataset| !written.manifests.contains_key(dataset));
         self.catalog.manifests.extend(written.manifests);

@@ -117,7 +117,12 @@ pub fn etcd(examined: &[Examined]) -> Finding {
     let nearest = examined.iter().filter_map(|(_, checkup)| checkup.etcd.first()?.read_s).reduce(f64::max);
     let reads = nearest.map(|nearest| format!(", and a read through the nearest takes at most {}", seconds(nearest)));
     let summary = many(members.len() as u64, "member") + &reads.unwrap_or_default();
-    Finding::new("etcd", summary, members.iter().filter_map(problem).collect())
+    let alarm = examined.iter().any(|(_, checkup)| checkup.etcd_is_full).then(|| {
+        "it is full (alarm NOSPACE), and takes no write; run `freewheel etcd --make-room`, or `freewheel cluster up` if \
+         that started it"
+            .into()
+    });
+    Finding::new("etcd", summary, members.iter().filter_map(problem).chain(alarm).collect())
 }
 
 pub fn links(cluster: &Cluster, examined: &[Examined]) -> Finding {

@@ -95,8 +95,8 @@ fn ring<const N: usize>(
     shape: &Shape,
     neighbours: &[Shape],
 ) -> Ring {
-    let (places, mut coarsest) = (&a.plan.places, vec![0; a.len()]);
-    origins.iter().enumerate().for_each(|(k, &i)| coarsest[i as usize] = k);
+    let (places, mut coarsest) = (&a.plan.places, vec![None; a.len()]);
+    origins.iter().enumerate().for_each(|(k, &i)| coarsest[i as usize] = Some(k));
     betweens.sort_by_key(|between| places[between.column]);
     betweens.dedup_by_key(|between| between.column);
     let followers = |owner: &Shape, reader: &Shape| {
@@ -105,8 +105,7 @@ fn ring<const N: usize>(
         for &Between { column, ends, weights } in betweens.iter().filter(is_read) {
             followers.extend((0..N).filter(|&layer| is_unknown[column][layer]).map(|layer| Follower {
                 slot: (column * N + layer) as u32,
-                // An end that is no point has no weight.
-                points: ends.map(|end| points.of(coarsest[end] * N + layer).unwrap_or(0)),
+                points: ends.map(|end| points.of(coarsest[end]? * N + layer)),
                 weights: weights.map(|weights| weights.0[layer]),
                 conductance: sideways[column].0[layer] / 4.0,
             }));

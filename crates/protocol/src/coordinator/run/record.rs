@@ -15,6 +15,10 @@ impl Coordinator {
         if let Some(why) = self.starvation(now, id, sites) {
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
+        if let Some((why, run)) = sites.defect(id).zip(self.runs.get(&id)) {
+            self.tracks.spoil(&run.order);
+            return self.end(now, id, JobState::NotCertified, Some(why));
+        }
         let sharers = self.runs.len() as u32;
         let Some(run) = self.runs.get_mut(&id) else { return };
         // Whatever a job does takes as many times longer as there are jobs to share the workers.

@@ -74,6 +74,7 @@ impl Coordinator {
             !last.is_vacant && (matrix(last.model, last.aim), last.method) == (matrix(model, aim), method)
         };
         let kept = self.tracks.latest(track).filter(|last| fits(last) && !set_up_anew && !strategy.is_linearised());
+        let kept = kept.filter(|last| !self.tracks.is_spoilt(last));
         let setup = kept.map_or_else(|| SetupId(self.ledger.take_number()), |last| last.setup);
         let (run, guess) = (RunId(self.ledger.take_number()), strategy.guess().map(|guess| guess.id));
         let order = RunOrder {

@@ -1,0 +1,58 @@
+//! Reading any number of entries, in answers of bounded size.
+//!
+//! etcd builds a whole answer before it sends any of it, so a large one is never in time. A transaction therefore reads
+//! only the first few entries of each range. The rest are read afterwards at that transaction's revision, which gives
+//! just what one answer would have held.
+
+use super::{
+    gateway::{Failure, Gateway, Repeat},
+    messages::{Base64, Operation, Range, Txn, TxnResponse},
+};
+
+/// An entry may have most of a megabyte, and a limit can be given only in entries.
+pub const FIRST_PAGE: u32 = 16;
+const LONGEST_PAGE: u32 = 256;
+const GROWTH: u32 = 8;
+const PAGE_BYTES: usize = 4 << 20;
+
+impl Gateway {
+    pub async fn transact_in_pages(&self, txn: &Txn, repeat: Repeat) -> Result<TxnResponse, Failure> {
+        let mut response: TxnResponse = self.call("kv/txn", txn, repeat).await?;
+        let operations = if response.succeeded { &txn.success } else { &txn.failure };
+        for (operation, answer) in operations.iter().zip(&mut response.responses) {
+            if let Operation::Range { range_end, .. } = operation {
+                self.read_on(&mut answer.response_range, range_end, response.header.revision).await?;
+            }
+        }
+        Ok(response)
+    }
+
+    async fn read_on(&self, read: &mut Range, end: &Base64, revision: u64) -> Result<(), Failure> {
+        let mut limit = next_limit(read);
+        while let Some(last) = read.kvs.last().filter(|_| read.more) {
+            // What a revision holds never changes, so any member that has it can answer alone.
+            let request = serde_json::json!({
+                "key": last.key.successor(),
+                "range_end": end,
+                "revision": revision.to_string(),
+                "limit": limit,
+                "serializable": true,
+            });
+            match self.call::<Range>("kv/range", &request, Repeat::Harmless).await {
+                Ok(page) => {
+                    (limit, read.more) = (next_limit(&page), page.more);
+                    read.kvs.extend(page.kvs);
+                }
+                // Large entries may follow small ones.
+                Err(_) if limit > 1 => limit = limit.div_ceil(GROWTH),
+                Err(failure) => return Err(failure),
+            }
+        }
+        Ok(())
+    }
+}
+
+fn next_limit(page: &Range) -> u32 {
+    let largest = page.kvs.iter().map(|pair| pair.value.0.len()).max().unwrap_or(0);
+    ((PAGE_BYTES / largest.max(1)) as u32).min(GROWTH * page.kvs.len() as u32).clamp(1, LONGEST_PAGE)
+}

@@ -1,0 +1,168 @@
+//! Keeping etcd from filling, and bringing back one that is full.
+//!
+//! etcd keeps every version of every entry until it is *compacted*, which by itself it does only every five minutes. Once
+//! its file reaches its *quota* it raises an alarm, and takes no write until that is cleared, not even one that deletes.
+//! So the coordinator compacts by the bytes that it writes, and keeps itself told of the space that is left.
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use freewheel_protocol::{StoreSpace, name_bytes};
+use serde::de::IgnoredAny;
+use serde_json::json;
+use tokio::time::sleep;
+
+use super::{
+    gateway::{Endpoint, Failure, Gateway, Repeat},
+    leadership::status,
+    messages::Alarms,
+};
+use crate::{Credentials, Error, Result, error::Context};
+
+/// Old versions may take this much, or this part of the quota if that is less.
+const MOST_HISTORY_BYTES: u64 = 16 << 20;
+const HISTORY_PARTS: u64 = 16;
+/// What an entry costs beyond its value.
+const BYTES_PER_ENTRY: u64 = 128;
+/// Between a write and the upkeep that it calls for. A read in pages has this long before its revision may be gone.
+const DELAY: Duration = Duration::from_secs(1);
+const USUAL_QUOTA_BYTES: u64 = 2 << 30;
+pub const ALARM: &str = "NOSPACE";
+
+const PATIENCE: Duration = Duration::from_secs(90);
+const REWRITING_LIMIT: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct Upkeep {
+    /// Since the last compaction.
+    written_bytes: AtomicU64,
+    /// That of the last write, until upkeep has begun for it.
+    untended_revision: AtomicU64,
+    is_running: AtomicBool,
+    space: Mutex<Option<StoreSpace>>,
+}
+
+impl Upkeep {
+    pub fn space(&self) -> Option<StoreSpace> {
+        *self.space.lock().unwrap()
+    }
+
+    /// To be called for each of the coordinator's writes, with the sizes of its values, on the worker's one thread.
+    pub fn note_write(self: &Arc<Self>, gateway: &Arc<Gateway>, revision: u64, sizes: impl Iterator<Item = usize>) {
+        self.written_bytes.fetch_add(sizes.map(|size| size as u64 + BYTES_PER_ENTRY).sum(), Relaxed);
+        self.untended_revision.store(revision, Relaxed);
+        if !self.is_running.swap(true, Relaxed) {
+            tokio::spawn(self.clone().run(gateway.clone()));
+        }
+    }
+
+    async fn run(self: Arc<Self>, gateway: Arc<Gateway>) {
+        while let revision @ 1.. = self.untended_revision.swap(0, Relaxed) {
+            let written_bytes = self.written_bytes.load(Relaxed);
+            sleep(DELAY).await;
+            if let Err(error) = self.tend(&gateway, revision, written_bytes).await {
+                tracing::debug!("etcd was not tended: {error}");
+            }
+        }
+        self.is_running.store(false, Relaxed);
+    }
+
+    async fn tend(&self, gateway: &Gateway, revision: u64, written_bytes: u64) -> Result<(), Failure> {
+        // Whoever finds the space short may well raise the quota.
+        let quota_bytes = match self.space().filter(|space| !space.is_short()) {
+            Some(space) => space.quota_bytes,
+            None => quota(gateway.best()).await?,
+        };
+        let measure = async || Ok(StoreSpace { used_bytes: status(gateway.best()).await?.used_bytes, quota_bytes });
+        let mut space = measure().await?;
+        // What has been deleted takes space until it is compacted, and an earlier coordinator's writes were not counted.
+        if space.is_short()
+            || self.space().is_none() && space.used_bytes > MOST_HISTORY_BYTES
+            || written_bytes >= MOST_HISTORY_BYTES.min(quota_bytes / HISTORY_PARTS)
+        {
+            if compact(gateway.best(), revision, 10 * DELAY).await.is_ok() {
+                self.written_bytes.fetch_sub(written_bytes, Relaxed);
+            }
+            space = measure().await?;
+        }
+        *self.space.lock().unwrap() = Some(space);
+        Ok(())
+    }
+}
+
+/// An operator may have set it, and only etcd's metrics tell of it.
+async fn quota(member: &Endpoint) -> Result<u64, Failure> {
+    let metrics = member.metrics().await?;
+    let figure = metrics.lines().find_map(|line| line.strip_prefix("etcd_server_quota_backend_bytes ")?.parse().ok());
+    Ok(figure.filter(|&bytes: &f64| bytes > 0.0).map_or(USUAL_QUOTA_BYTES, |bytes| bytes as u64))
+}
+
+async fn compact(member: &Endpoint, revision: u64, patience: Duration) -> Result<(), Failure> {
+    let request = json!({ "revision": revision.to_string(), "physical": true });
+    match member.call_within::<IgnoredAny>("kv/compaction", &request, patience).await {
+        Err(Failure::Unknown(_, why)) if why.contains("has been compacted") => Ok(()),
+        outcome => outcome.map(drop),
+    }
+}
+
+/// If etcd is full: drops its old versions, shrinks each member's file, and clears the alarm. Returns whether it was.
+///
+/// No current entry is touched, and it is safe to repeat. Every member must be running, or be starting.
+pub async fn make_room(credentials: &Credentials, members: &[SocketAddr]) -> Result<bool> {
+    let (gateway, started) = (Gateway::new(credentials, members), Instant::now());
+    let Alarms { mut alarms } = loop {
+        match gateway.call("maintenance/alarm", &json!({ "action": "GET" }), Repeat::Harmless).await {
+            Err(_) if started.elapsed() < PATIENCE => sleep(Duration::from_millis(100)).await,
+            alarms => break alarms.trying_to("ask etcd for its alarms")?,
+        }
+    };
+    alarms.retain(|it| it.alarm == ALARM);
+    if alarms.is_empty() {
+        return Ok(false);
+    }
+    let revision = status(gateway.best()).await.trying_to("ask etcd for its revision")?.header.revision;
+    compact(gateway.best(), revision, REWRITING_LIMIT).await.trying_to("compact etcd")?;
+    for member in &gateway.endpoints {
+        shrink(member).await?;
+    }
+    for alarm in alarms {
+        let request = json!({ "action": "DEACTIVATE", "memberID": alarm.member.to_string(), "alarm": ALARM });
+        let cleared = gateway.call::<IgnoredAny>("maintenance/alarm", &request, Repeat::Harmless).await;
+        cleared.trying_to("clear etcd's alarm")?;
+    }
+    Ok(true)
+}
+
+async fn shrink(member: &Endpoint) -> Result<()> {
+    const TRIES: u32 = 4;
+    let rewrite = async || {
+        member.call_within::<IgnoredAny>("maintenance/defragment", &json!({}), REWRITING_LIMIT).await?;
+        Ok::<_, Failure>(StoreSpace { used_bytes: status(member).await?.file_bytes, quota_bytes: quota(member).await? })
+    };
+    let mut space = rewrite().await;
+    // Each member compacts at its own pace, and one may have yet to start.
+    for pause in 1..TRIES {
+        if space.as_ref().is_ok_and(|space| !space.is_short()) {
+            break;
+        }
+        sleep(DELAY * pause).await;
+        space = rewrite().await;
+    }
+    let StoreSpace { used_bytes, quota_bytes } = space.trying_to("shrink etcd's file")?;
+    if used_bytes > quota_bytes / 10 * 9 {
+        return Err(Error::Invalid(format!(
+            "etcd's current entries take {} of its quota of {}; restart every member with ETCD_QUOTA_BACKEND_BYTES={} \
+             in its environment, run this again, and then delete old batches, jobs and models",
+            name_bytes(used_bytes),
+            name_bytes(quota_bytes),
+            2 * used_bytes.max(quota_bytes)
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,73 @@
+//! Work that fails through a defect of the program, and would fail in the same way wherever it was moved.
+//!
+//! Moving it is the cure for a fault, but here it would take down one worker after another. So a host gives such work up
+//! and says why, its lead passes that on, and the coordinator ends the job, or refuses what waits for the dataset.
+//! A worker that is killed from outside reports nothing, so faults never end a job.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DatasetId, JobId};
+
+/// One death may be the machine's doing.
+pub const MOST_DEATHS: u32 = 2;
+const MOST_KEPT: usize = 16;
+const MOST_REASON_BYTES: usize = 400;
+
+/// The job or the dataset that a task is for. No two of those have the same number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Culprit(pub u64);
+
+impl From<JobId> for Culprit {
+    fn from(job: JobId) -> Self {
+        Self(job.0)
+    }
+}
+
+impl From<DatasetId> for Culprit {
+    fn from(dataset: DatasetId) -> Self {
+        Self(dataset.0)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Defect {
+    strikes: u32,
+    why: String,
+}
+
+/// Those of the newest culprits.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Defects(BTreeMap<Culprit, Defect>);
+
+impl Defects {
+    /// A broken invariant is not given a second try.
+    pub fn note_panic(&mut self, culprit: Culprit, why: &str) {
+        self.add(culprit, MOST_DEATHS, why);
+    }
+
+    pub fn note_death(&mut self, culprit: Culprit, why: &str) {
+        self.add(culprit, 1, why);
+    }
+
+    pub fn sum<'a>(all: impl IntoIterator<Item = &'a Self>) -> Self {
+        let mut sum = Self::default();
+        all.into_iter().flat_map(|it| &it.0).for_each(|(&culprit, it)| sum.add(culprit, it.strikes, &it.why));
+        sum
+    }
+
+    /// Why this work is given up, if it is.
+    pub fn verdict(&self, culprit: impl Into<Culprit>) -> Option<&str> {
+        self.0.get(&culprit.into()).filter(|defect| defect.strikes >= MOST_DEATHS).map(|defect| &*defect.why)
+    }
+
+    fn add(&mut self, culprit: Culprit, strikes: u32, why: &str) {
+        let why = why[..why.floor_char_boundary(MOST_REASON_BYTES)].into();
+        let defect = self.0.entry(culprit).or_insert(Defect { strikes: 0, why });
+        defect.strikes = defect.strikes.saturating_add(strikes);
+        if self.0.len() > MOST_KEPT {
+            self.0.pop_first();
+        }
+    }
+}

@@ -1,0 +1,17 @@
+# D1 A long simulation filled etcd, and the cluster never took a write again
+
+Status: fixed
+
+Tests: `tests/test_space_in_etcd.py::test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_not_pile_up`, `tests/test_space_in_etcd.py::test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room`, `tests/test_space_in_etcd.py::test_a_full_etcd_is_named_by_the_doctor_and_brought_back_with_every_result`, `tests/test_space_in_etcd.py::test_a_batch_whose_extracts_would_crowd_etcd_is_refused`, `crates/protocol/src/catalog/members.rs::a_step_of_the_longest_series_writes_one_page_and_nothing_outlasts_the_series`, `crates/protocol/src/catalog/members.rs::a_series_that_was_stored_whole_is_read_and_goes_into_pages_at_its_first_change`
+
+**How it showed.** One simulation of 20,000 steps reached etcd's quota of 2 GB in four minutes. Nothing could then be submitted, cancelled or deleted, and a restart hung. H6 is the same bug.
+
+**Cause.** A series was written whole, twice a step, and etcd compacted only every five minutes. Nothing counted what is kept for good, such as extracts.
+
+**Fix.** A series' members are stored in pages of 256 (`catalog/members.rs`). The coordinator compacts after each 16 MB that it writes, and measures etcd against its real quota (`node/src/etcd/space.rs`).
+At half of that it refuses new models, jobs and series. `doctor` names the alarm, and `freewheel etcd --make-room` or `cluster up` clears it. etcd keeps 7,000 writes in memory at most, in place of 105,000.
+The four tests of processes fail on `9350df9`.
+
+**Cost.** A series has another form in etcd; the old one is read, and rewritten at its first change. Only half of the quota can be used. A batch may keep 10 million values, where it could keep 18 million.
+
+**Attempt to break it.** Not yet made.

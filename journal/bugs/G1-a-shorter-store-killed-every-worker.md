@@ -1,0 +1,16 @@
+# G1 Replacing a running simulation's store killed every worker
+
+Status: fixed
+
+Tests: `tests/test_containment.py::test_a_store_that_loses_its_times_stops_its_simulation_and_no_worker`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`
+
+**How it showed.** A store was replaced by one with fewer times under `simulate --detach --keep-last`. Each coordinator in turn panicked, and did so again after `cluster up`.
+
+**Cause.** The feeder sliced the store's present list of steps at a step that it no longer had. Any panic in the feeder aborted the process.
+
+**Fix.** It takes the steps that there are, and the first that is missing stops the simulation as bad input. The feeder and each of its chores run within the boundary of [H2](H2-a-panic-crashed-every-worker.md):
+a defect in making a member fails that member, and any other fails the series. The first test fails on `9350df9`.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

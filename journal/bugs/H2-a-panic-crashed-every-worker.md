@@ -1,0 +1,18 @@
+# H2 An island of one cell crashed every worker, as any panic in a unit would
+
+Status: fixed
+
+Tests: `tests/test_containment.py::test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_solved`, `tests/test_containment.py::test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody`, `tests/test_containment.py::test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good`, `tests/test_containment.py::test_no_number_of_kills_from_outside_is_counted_against_a_job`
+
+**How it showed.** A coast with one free cell out at sea aborted `solve`. On a cluster all nine workers crashed, 106 times in 40 s, while the job said `running`.
+
+**Cause.** A cell on a coarse line followed point 0 in place of an end that is no point, and this frame had no points. And every panic aborted the process, whose units then went to the next worker.
+
+**Fix.** A follower's end may be absent. A task runs within a boundary that catches a panic (`node/src/containment`). The task owns its unit, which is dropped with it; the host does no more for that job, and reports the reason (`protocol/src/defect.rs`).
+The coordinator ends the job, and no later job takes over its set-up. A worker that aborts or touches bad memory notes its task's job from the signal's handler, and reports that at its next start. Two such deaths end the job.
+A signal from outside leaves no note, so faults count for nothing. A failed allocation that is within the worker's limit is left to [the lesson of growth](../room.md), since another job may have taken the memory.
+The test of the island fails on `9350df9`. The others plant their failures through `crates/cli/examples/defective.rs`.
+
+**Cost.** Profiles and sites' states have one more field on the wire. A panic that only some rare order of events provokes now ends its job, where a successor might have got past it. A panic in the protocol's own thread still ends the process.
+
+**Attempt to break it.** Not yet made.

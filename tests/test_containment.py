@@ -1,0 +1,207 @@
+"""A failure ends the job, the member or the request that caused it, and no other."""
+
+import contextlib
+import http.client
+import json
+import os
+import resource
+import signal
+import socket
+import ssl
+import subprocess
+
+import numpy as np
+import pytest
+import xarray as xr
+
+from lab import wait_until
+from lab.build import ROOT
+from operated_cluster import OperatedCluster
+from support import freewheel
+from test_zarr import plain, write
+
+WORKERS = 3
+
+
+class WatchedCluster(OperatedCluster):
+    """Its workers are started again when they die, as systemd would, and their deaths are counted."""
+
+    def __init__(self, home, *prefix, program=None):
+        super().__init__(home, "--sites=1", f"--workers={WORKERS}")
+        self.prefix, self.program, self.deaths = list(prefix), program, 0
+
+    def __enter__(self):
+        super().__enter__()
+        self.restart()
+        return self
+
+    def spawn(self, name, command):
+        return super().spawn(name, ["prlimit", "--core=0", *self.prefix, self.program or command[0], *command[1:]])
+
+    def restart(self):
+        self.stop(*self.workers)
+        self.running = {name: self.start(name) for name in self.workers}
+        self.until("/v1/cluster", lambda cluster: sum(it["alive"] for it in cluster["workers"]) == WORKERS)
+
+    def revive(self):
+        for name in [name for name, process in self.running.items() if process.poll() is not None]:
+            self.running[name], self.deaths = self.start(name), self.deaths + 1
+
+    def insist(self, method, path, body=None):
+        """The status and the answer of the first worker that has one."""
+
+        def answer():
+            for api in self.apis:
+                self.revive()
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    status, text = self.call(method, path, body, api=api)
+                    if status not in (410, 503):
+                        return status, json.loads(text)
+
+        return wait_until(answer, f"an answer to {path}", 120)
+
+    def until(self, path, holds):
+        return wait_until(lambda: holds(it := self.insist("GET", path)[1]) and it, f"a change of {path}", 120)
+
+    def end_of(self, **submission):
+        status, job = self.insist("POST", "/v1/jobs", submission)
+        assert status == 200, job
+        return self.until(f"/v1/jobs/{job['id']}", lambda job: job["state"] in ("converged", "not-certified"))
+
+    def end_of_batch(self, model, *members):
+        status, batch = self.insist("POST", "/v1/batches", {"each": {"model": model}, "members": members})
+        assert status == 200, batch
+        return self.until(f"/v1/batches/{batch['id']}", lambda batch: batch["state"] != "running")
+
+
+@pytest.fixture(scope="module")
+def defective():
+    """The command with a kind that fails where it is told to."""
+    build = ["cargo", "build", "--release", "--example", "defective", "--message-format", "json"]
+    built = subprocess.run(build, cwd=ROOT, check=True, capture_output=True, text=True).stdout.splitlines()
+    (program,) = filter(None, (json.loads(line).get("executable") for line in built))
+    return program
+
+
+@pytest.fixture
+def cluster(defective, tmp_path):
+    with WatchedCluster(tmp_path, "env", f"DEFECT={tmp_path / 'defect'}", program=defective) as cluster:
+        for command in (["chain", tmp_path / "chain"], ["load", tmp_path / "chain", "--blocks", "3"]):
+            subprocess.run([defective, *command], env=os.environ | {"FREEWHEEL_HOME": str(tmp_path)}, check=True)
+        cluster.run("load", "basin:side=24", "--name", "sound").json()
+        yield cluster
+
+
+@pytest.mark.parametrize("function", ["slopes", "value"])
+def test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody(cluster, function):
+    assert cluster.end_of(model="chain", key="before")["certified"]
+    (cluster.home / "defect").write_text(f"panic {function}")
+    job = cluster.end_of(model="chain", key="fails")
+    assert job["state"] == "not-certified" and f"planted in {function}" in job["message"]
+    assert cluster.end_of(model="sound", key="beside")["certified"]
+    (cluster.home / "defect").unlink()
+    assert cluster.end_of(model="chain", key="after")["certified"]
+    assert cluster.deaths == 0
+
+
+def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster):
+    (cluster.home / "defect").write_text("abort slopes")
+    job = cluster.end_of(model="chain", key="fails")
+    assert job["state"] == "not-certified" and "crashed a worker again and again, by SIGABRT" in job["message"]
+    cluster.restart()
+    deaths = cluster.deaths
+    assert cluster.end_of(model="sound", key="beside")["certified"]
+    assert 2 <= cluster.deaths == deaths <= 2 * WORKERS
+
+
+@pytest.mark.parametrize(("how", "reason"), [("panic", "planted in check"), ("abort", "by SIGABRT")])
+def test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends(cluster, how, reason):
+    cluster.restart()  # so that they forget what the upload taught them, and must open the rows to make a member
+    (cluster.home / "defect").write_text(f"{how} check")
+    batch = cluster.end_of_batch("chain", {"edits": [{"unknown": 50, "add": 1.0}]})
+    refusal = cluster.insist("GET", f"/v1/batches/{batch['id']}/extracts/0")[1]["refusal"]
+    assert batch["state"] == "finished" and refusal["kind"] == "defect" and reason in refusal["message"]
+    assert cluster.end_of(model="sound", key="beside")["certified"]
+    assert (cluster.deaths > 0) == (how == "abort") and cluster.deaths <= 4 * WORKERS
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGABRT])
+def test_no_number_of_kills_from_outside_is_counted_against_a_job(cluster, how):
+    """The job cannot get past its set-up while its workers are killed, since a read of the pipe never returns."""
+    os.mkfifo(pipe := cluster.home / "defect")
+    job = cluster.insist("POST", "/v1/jobs", {"model": "chain", "key": "outlasts"})[1]
+
+    def hold_a_reader():
+        cluster.revive()
+        with contextlib.suppress(OSError):
+            return os.open(pipe, os.O_WRONLY | os.O_NONBLOCK)
+
+    for is_last in [False, False, True]:
+        writer = wait_until(hold_a_reader, "a worker to begin the set-up")
+        if is_last:
+            pipe.unlink()
+        for name, process in cluster.running.items():
+            process.send_signal(how)
+            assert process.wait(30) == -how, name
+        os.close(writer)
+    job = cluster.until(f"/v1/jobs/{job['id']}", lambda job: job["state"] in ("converged", "not-certified"))
+    assert job["certified"]
+
+
+@pytest.mark.parametrize(("layers", "convertible"), [(1, True), (2, False)])
+def test_a_block_whose_only_free_cell_is_an_island_in_a_sea_of_fixed_heads_is_solved(tmp_path, layers, convertible):
+    heads = np.full((128, 128, layers), 40.0)
+    heads[:, :24] = heads[20, 72] = np.nan
+    coast = {"top": 50.0, "bottom": ("layer", 30.0 - 20 * np.arange(layers)), "k": 10.0, "recharge": 1e-4}
+    coast |= {"convertible": convertible, "fixed_head": (("y", "x", "layer"), heads)}
+    places = {"y": 100.0 * np.arange(128), "x": 100.0 * np.arange(128), "layer": np.arange(layers)}
+    xr.Dataset(coast, places).to_zarr(tmp_path / "coast.zarr", consolidated=False)
+    job = freewheel("solve", tmp_path / "coast.zarr", "--blocks", 4, "--json").json()
+    assert job["certified"] and job["method"] in ("grid-tiers", "nonlinear-tiers")
+
+
+def days(count):
+    model = plain(16).assign_coords(time=np.arange(1.0, count + 1))
+    return model.assign(initial_head=25.0, specific_storage=1e-4, specific_yield=0.1)
+
+
+def test_a_store_that_loses_its_times_stops_its_simulation_and_no_worker(tmp_path):
+    store, shorter = write(days(2000), tmp_path / "days.zarr"), write(days(2), tmp_path / "short.zarr")
+    with WatchedCluster(tmp_path) as cluster:
+        cluster.run("simulate", store, "--detach", "--keep-last").json()
+        cluster.until("/v1/simulations/days", lambda simulation: len(simulation["certified"]) > 10)
+        # In one step, as a store that is briefly absent is another case.
+        with cluster.paused(*cluster.workers):
+            store.rename(tmp_path / "old.zarr")
+            shorter.rename(store)
+        simulation = cluster.until("/v1/simulations/days", lambda it: cluster.deaths or it["state"] != "running")
+        assert cluster.deaths == 0
+        assert simulation["state"] == "failed" and simulation["error"]["kind"] == "invalid"
+
+
+def test_strangers_who_hold_connections_cannot_keep_a_client_out(tmp_path):
+    """They are idle, or in the midst of a request, or have asked for health."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    careless = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    careless.check_hostname, careless.verify_mode = False, ssl.CERT_NONE
+    requests = [b"GET /v1/health HTTP/1.1\r\nHost: x\r\n\r\n", b"GET /v1/jobs HTTP/1.1\r\nHo", None]
+    with OperatedCluster(tmp_path, "--sites=1", "--workers=2") as cluster, contextlib.ExitStack() as strangers:
+        known = http.client.HTTPSConnection(cluster.apis[0].removeprefix("https://"), context=careless, timeout=8)
+
+        def ask_on_the_old_connection():
+            known.request("GET", "/v1/health", headers={"Authorization": f"Bearer {cluster.token}"})
+            return known.getresponse().read()
+
+        for count in range(2000):
+            if count % 100 == 0:
+                assert ask_on_the_old_connection()
+            for api in cluster.apis:
+                stranger = socket.create_connection(("127.0.0.1", int(api.rsplit(":", 1)[1])), timeout=8)
+                if request := requests[count // 700]:
+                    (stranger := careless.wrap_socket(stranger)).sendall(request)
+                strangers.enter_context(stranger)
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr")).json()
+        job = cluster.run("submit", "plain", "--wait").json()
+        cluster.run("fetch", job["id"], "--out", tmp_path / "heads.zarr").json()
+        batch = cluster.ask("POST", "/v1/batches", {"each": {"model": "plain"}, "members": [{}]})
+        wait_until(lambda: cluster.ask("GET", f"/v1/batches/{batch['id']}")["state"] == "finished", "the batch")

@@ -1,0 +1,124 @@
+"""etcd cannot be filled, a full one is brought back, and a coordinator takes office whatever it holds."""
+
+import base64
+import contextlib
+import json
+import os
+import urllib.error
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import wait_until
+from operated_cluster import PREFIX, OperatedCluster, encoded
+from test_containment import days
+from test_zarr import write
+
+SMALL = "--sites=1", "--workers=2"
+
+
+def heavy_batch(number):
+    """Its plan has 700 kB, nearly all of them in a name."""
+    return {"each": {"model": "basin"}, "members": [{"name": f"{number:0700000}"}]}
+
+
+def finish(cluster, batch):
+    wait_until(lambda: cluster.ask("GET", f"/v1/batches/{batch['id']}")["state"] == "finished", "the batch to end")
+    return batch["id"]
+
+
+def written_since(cluster, revision):
+    """The bytes of the entries that have changed."""
+    pairs = cluster.etcd("kv/range", key=encoded(PREFIX), range_end=encoded(PREFIX + "~"), min_mod_revision=revision)
+    return sum(len(base64.b64decode(pair.get("value", ""))) for pair in pairs["kvs"])
+
+
+def test_the_longest_simulation_writes_little_at_each_step_and_old_versions_do_not_pile_up(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(quota := 16 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("simulate", write(days(20_000), tmp_path / "days.zarr"), "--detach", "--keep-last").json()
+        first = cluster.revision()
+
+        def has_come_far():
+            status = cluster.etcd("maintenance/status")
+            assert "errors" not in status and int(status["dbSize"]) < quota / 2
+            return len(cluster.ask("GET", "/v1/simulations/days")["certified"]) > 300
+
+        wait_until(has_come_far, "300 steps", 240, pause=0.5)
+        assert written_since(cluster, first) < 60_000
+        with contextlib.suppress(urllib.error.HTTPError):
+            assert not cluster.etcd("kv/range", key="AA==", revision=first), "it has not been compacted"
+
+
+def test_new_work_is_refused_long_before_the_quota_and_deleting_makes_room(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        job, batches = cluster.run("submit", "basin", "--wait").json(), []
+        while (answer := cluster.call("POST", "/v1/batches", heavy_batch(len(batches))))[0] == 200:
+            batches.append(json.loads(answer[1]))
+        assert answer[0] == 507 and b"over half of its quota" in answer[1]
+        assert "over half of its quota" in cluster.run("submit", "basin").json(1)["error"]["message"]
+        cluster.run("fetch", job["id"], "--out", tmp_path / "x.npy").json()
+        for batch in batches:
+            cluster.ask("POST", f"/v1/batches/{batch['id']}/cancel")
+            cluster.ask("DELETE", f"/v1/batches/{batch['id']}")
+        wait_until(lambda: cluster.run("submit", "basin", "--wait").status == 0, "room for a job")
+        assert "errors" not in cluster.etcd("maintenance/status")
+
+
+def fill(cluster):
+    """With old versions of one entry, while no coordinator is there to compact them."""
+    with cluster.paused(*cluster.workers), contextlib.suppress(urllib.error.HTTPError):
+        while True:
+            cluster.etcd("kv/put", key=encoded("ballast"), value=encoded(os.urandom(1 << 20)))
+    assert "NOSPACE" in str(cluster.etcd("maintenance/status")["errors"])
+
+
+def test_a_full_etcd_is_named_by_the_doctor_and_brought_back_with_every_result(tmp_path, monkeypatch):
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(16 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        job = cluster.run("submit", "basin", "--wait").json()
+        fill(cluster)
+        (finding,) = (it for it in cluster.run("doctor").json(1) if it["subject"] == "etcd")
+        assert "NOSPACE" in finding["problems"][0] and "--make-room" in finding["problems"][0]
+
+        port = cluster.plan["members"][0]["client"].rsplit(":", 1)[1]
+        site = '[sites.site0]\netcd = "127.0.0.1"\nmachines = { worker0 = "127.0.0.1" }\n'
+        file = tmp_path / "cluster.toml"
+        file.write_text(f'credentials = "{cluster.authority.parent}"\ndata = "{tmp_path}"\netcd_port = {port}\n{site}')
+        for was_full in (True, False):
+            assert cluster.run("etcd", "--cluster", file, "--make-room").json() == {"was_full": was_full}
+        assert cluster.run("submit", "basin", "--wait").json()["certified"]
+
+        fill(cluster)
+        cluster.run("cluster", "down").json()
+        cluster.up().json()
+        assert cluster.run("verify", job["id"]).json()["verified"]
+        assert cluster.run("submit", "basin", "--wait").json()["certified"]
+
+
+def test_a_batch_whose_extracts_would_crowd_etcd_is_refused(tmp_path):
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=24", "--name", "basin").json()
+        plan = {"each": {"model": "basin"}, "members": [{}] * 6000, "keep_only": [{"unknown": [0, 2000]}]}
+        status, answer = cluster.call("POST", "/v1/batches", plan)
+        assert status == 400 and b"split it" in answer
+
+
+def test_a_new_coordinator_reads_no_plan_and_large_batches_that_come_together_depose_nobody(tmp_path):
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        with ThreadPoolExecutor(40) as pool:
+            batches = list(pool.map(lambda number: cluster.ask("POST", "/v1/batches", heavy_batch(number)), range(40)))
+        last, *_ = (finish(cluster, batch) for batch in reversed(batches))
+        assert not any(
+            "request is too large" in log or "larger than max" in log for log in map(cluster.log, cluster.workers)
+        )
+
+        # It stands for the hundreds of megabytes that could never be read: a coordinator that read it would stop.
+        cluster.put(f"catalog/plan/{last:020}", b"\xff")
+        cluster.stop(*cluster.workers)
+        cluster.up().json()
+        assert len(cluster.ask("GET", "/v1/batches")) == len(batches)
+        cluster.ask("DELETE", f"/v1/batches/{last}")
+        assert cluster.run("submit", "basin", "--wait").json()["certified"]
