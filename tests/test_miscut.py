@@ -6,7 +6,9 @@ import time
 import numpy as np
 import pytest
 
+from lab import wait_until
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 
 
 @pytest.fixture(scope="module")
@@ -35,8 +37,8 @@ def stored_form(block, own, halo, sends):
     return b"FWPATCH\x01" + b"".join(part + bytes(-len(part) % 8) for part in parts)
 
 
-def solve(cluster, name, blocks):
-    """Loads two blocks, each given as its own rows, its halo and the rows that it sends. Returns the ended job."""
+def load_blocks(cluster, name, blocks):
+    """Loads two blocks, each given as its own rows, its halo and the rows that it sends."""
     unknowns = sum(len(own) for own, _, _ in blocks)
     traits = ["symmetric", "closed", "advective", "non_diffusive", "has_lenses", "has_dense_rows", "is_aquifer"]
     layout = dict.fromkeys(traits, False) | {
@@ -64,6 +66,11 @@ def solve(cluster, name, blocks):
         rhs = np.full(len(blocks[block][0]), 4.0 + 8 * block).tobytes()
         put("rhs", f"values?extent=stored&rows={load['rows']}&rows_hash={sent['rows']['blocks'][-1]}", rhs)
     cluster.ask("POST", f"/v1/loads/{load['model']}/finish", sent)
+
+
+def solve(cluster, name, blocks):
+    """Returns the ended job."""
+    load_blocks(cluster, name, blocks)
     job = cluster.ask("POST", "/v1/jobs", {"model": name, "key": name, "time_limit_s": 100})
     while (job := cluster.ask("GET", f"/v1/jobs/{job['id']}"))["state"] in ("queued", "running"):
         time.sleep(0.1)
@@ -87,3 +94,11 @@ def test_blocks_that_fit_together_are_certified(cluster):
 def test_blocks_that_do_not_fit_together_end_the_job_with_the_reason(cluster, name, blocks, mention):
     job = solve(cluster, name, blocks)
     assert not job["certified"] and mention in job["message"], job
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="K6: nothing checks that neighbours list each other")
+def test_blocks_of_which_only_one_lists_the_other_end_their_job(cluster):
+    load_blocks(cluster, "one-sided", [([0, 1], [2], []), ([2, 3], [], [])])
+    path = f"/v1/jobs/{cluster.ask('POST', '/v1/jobs', {'model': 'one-sided'})['id']}"
+    with promised():
+        wait_until(lambda: cluster.ask("GET", path)["state"] == "not-certified", "the job to end", 8)

@@ -14,6 +14,7 @@ import pytest
 from basin import Basin
 from lab import Fleet, Lab, wait_until
 from lab.build import ROOT, program, tool
+from open_bugs import Breach, promised
 from support import freewheel
 
 WORKERS = "freewheel-worker@0 freewheel-worker@1"
@@ -77,7 +78,8 @@ def install(computer, folder):
     computer.run("cd /tmp/files\n" + lines.replace("{0..31}", "{0..1}"))
 
 
-def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stopped(computers, tmp_path):
+def set_up(computers, tmp_path):
+    """Returns the cluster's file."""
     addresses = [computer.machine.address for computer in computers]
     file = tmp_path / "freewheel/cluster.toml"
     file.parent.mkdir()
@@ -93,7 +95,11 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     (tmp_path / "etcd").symlink_to(tool("etcd"))
     for computer in computers:
         install(computer, tmp_path)
-    first, second, third = computers
+    return file
+
+
+def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stopped(computers, tmp_path):
+    file, (first, second, third) = set_up(computers, tmp_path), computers
 
     def run(*arguments):
         with first.machine.entered():
@@ -125,3 +131,20 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     third.run("echo 'misspelt = 1' >>/etc/freewheel/cluster.toml; systemctl start freewheel-worker@0")
     wait_until(lambda: third.show("freewheel-worker@0", "ActiveState") == "failed", "wrong settings to stop a worker")
     assert third.show("freewheel-worker@0", "NRestarts") == "0"
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="S8: the unit lets workers write only their own data")
+def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):
+    file = set_up(computers, tmp_path)
+    for computer in computers:
+        computer.run("install -d -o freewheel /var/lib/results")
+
+    def run(*arguments):
+        with computers[0].machine.entered():
+            return freewheel(*arguments, "--json", FREEWHEEL_CLUSTER=str(file))
+
+    wait_until(lambda: sum(it["alive"] for it in run("workers").json()["workers"]) == 6, "6 workers")
+    run("load", "basin:side=24").json()
+    export = run("fetch", run("submit", "basin", "--wait").json()["id"], "--out", "/var/lib/results/heads.zarr")
+    with promised():
+        assert "Read-only file system" not in export.stdout

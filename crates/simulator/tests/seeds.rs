@@ -83,6 +83,18 @@ fn and_so_do_jobs_side_by_side() {
     assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828, 52705005, 52706004]).collect(), &having);
 }
 
+/// `tiers` diverges on one cut of a wet basin, or Newton's undamped steps swing, or a tolerance lies just at the floor.
+#[test]
+// K7: these seeds fail.
+#[should_panic(expected = "an open seed")]
+fn the_seeds_in_which_a_job_steps_down_or_stalls_are_clean() {
+    let crowded = [52703080, 52721040, 72002440, 72012050, 440, 72004260, 52726050, 52733130, 72005150, 71000855];
+    let crowded = crowded.into_iter().map(|seed| (seed, simulate_crowd(seed)));
+    for (seed, verdict) in crowded.chain([74010510, 74038560].into_iter().map(|seed| (seed, simulate(seed)))) {
+        verdict.unwrap_or_else(|breach| panic!("an open seed, {seed}: {breach}"));
+    }
+}
+
 #[test]
 fn a_seed_replays_frame_for_frame() {
     for seed in 200..208 {

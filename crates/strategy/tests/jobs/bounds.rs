@@ -15,6 +15,26 @@ fn to_a_millimetre() -> Tolerance {
     Tolerance::of(None, None, None, None, Some(1e-3))
 }
 
+/// The 2-norm is under its rounding, and the worst scaled row is some hundreds of roundings, as in
+/// `simulate --crowd --replay 72005150`. Fences round such a vector stand under a millimetre apart.
+#[test]
+// K4: a loose bound is staked on luck at float64's floor.
+#[should_panic(expected = "it gave up without trying")]
+fn fences_are_tried_round_the_best_vector_before_newtons_steps_are_given_up() {
+    let tolerance = Tolerance::of(None, None, None, None, Some(0.25));
+    let mut job = Job::resumed(WETLAND, tolerance, Some(Method::Tiers), Findings::default());
+    let mut at_the_floor = residual(0.1 * ROUNDING);
+    at_the_floor.scaled.computed = 500.0 * ROUNDING;
+    for _ in 0..100 {
+        let next = job.shows(at_the_floor, Purpose::Finish);
+        assert!(!matches!(next, Next::GiveUp(_)), "it gave up without trying: {next:?}");
+        if matches!(job.strategy.stage().aim, Aim::Fence { .. }) {
+            return;
+        }
+    }
+    panic!("it never looked for fences");
+}
+
 /// A job on the basin that has its centre, and is solving for a witness.
 fn tailoring() -> Job {
     let mut job = Job::new(BASIN, to_a_millimetre());

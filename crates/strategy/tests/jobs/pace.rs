@@ -55,6 +55,23 @@ fn a_crawl_among_faults_is_not_held_against_the_method() {
     assert_eq!(follow(&mut job(), crawl, |lap| lap % 7 == 0), None);
 }
 
+/// On a slow link the live residual is of stale values, and may crawl while the true one falls.
+#[test]
+// K1: the verdict is fixed when the snapshot is called.
+#[should_panic(expected = "it stepped down on a snapshot that had gained four digits")]
+fn a_snapshot_that_shows_a_great_gain_condemns_no_method() {
+    let mut job = job();
+    for lap in 1..=11 {
+        let (laps, sweeps) = (lap as u64, 2.0 * f64::from(lap));
+        job.strategy.observe(Live { laps, sweeps, residual: crawl(lap), rhs: 1.0, scale: 1.0, ..Live::default() });
+        if job.strategy.wants_checkpoint() {
+            let norm = if job.snapshots == 0 { crawl(lap) } else { 1e-4 * crawl(lap) };
+            let _ = job.shows(residual(norm), Purpose::Checkpoint);
+        }
+    }
+    assert_eq!(job.method(), Method::GridTiers, "it stepped down on a snapshot that had gained four digits");
+}
+
 #[test]
 fn the_algebraic_method_may_crawl_and_has_its_work_stored_only_as_it_gains() {
     let mut job = Job::new("mesh:side=40", Tolerance::relative(1e-8));

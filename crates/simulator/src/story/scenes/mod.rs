@@ -1,10 +1,13 @@
 //! Tests that each stage one fault at one moment, which a storm would seldom hit or could not judge.
 
+mod audits;
 mod newton;
+mod pauses;
 mod polishing;
 mod sickness;
 mod storage;
 mod store;
+mod uploads;
 
 use std::{ops::Range, rc::Rc, time::Duration};
 

@@ -1,11 +1,12 @@
 //! What a machine that is sick for good may cost a job, in simulated time.
 
-use std::{rc::Rc, time::Duration};
+use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
 use freewheel_protocol::{Reply, Request};
+use futures::future::{Either, select};
 
 use super::{order, play, problem, see_certified, submit};
-use crate::{Breach, Client, Fleet, Order, Problem, Simulation, Source, story::sickness::Sickness};
+use crate::{Breach, Client, Fleet, Node, Order, Problem, Simulation, Source, story::sickness::Sickness};
 
 const MOST_DELAY: Duration = Duration::from_secs(2);
 
@@ -20,23 +21,69 @@ fn night(basin: &Rc<Problem>, night: u32) -> Order {
     Order { rhs: Source::Night(night), ..order(&night.to_string(), basin) }
 }
 
+fn assert_no_long_delay(sickness: Sickness, seeds: Range<u64>) {
+    play(seeds, &[4, 4, 4], async move |simulation, client, dice| {
+        let basin = problem(simulation, "basin:side=12,seed=1", 12);
+        let calm = time_a_job(simulation, client, &night(&basin, 1)).await?;
+        let strike = async {
+            simulation.sleep(calm / 2).await;
+            sickness.strike(simulation, 20.0, dice)
+        };
+        let second = night(&basin, 2);
+        let (struck, _) = futures::join!(time_a_job(simulation, client, &second), strike);
+        let (struck, next) = (struck?, time_a_job(simulation, client, &night(&basin, 3)).await?);
+        assert!(
+            struck.max(next) < calm + MOST_DELAY,
+            "held up by {sickness:?}: {struck:?} and {next:?}, against {calm:?}"
+        );
+        Ok(())
+    });
+}
+
 #[test]
 fn no_sickness_holds_a_job_up_for_long() {
-    for sickness in Sickness::ALL {
-        play(0..2, &[4, 4, 4], async move |simulation, client, dice| {
-            let basin = problem(simulation, "basin:side=12,seed=1", 12);
-            let calm = time_a_job(simulation, client, &night(&basin, 1)).await?;
-            let strike = async {
-                simulation.sleep(calm / 2).await;
-                sickness.strike(simulation, 20.0, dice)
-            };
-            let second = night(&basin, 2);
-            let (struck, _) = futures::join!(time_a_job(simulation, client, &second), strike);
-            let (struck, next) = (struck?, time_a_job(simulation, client, &night(&basin, 3)).await?);
-            assert!(struck.max(next) < calm + MOST_DELAY, "{sickness:?}: {struck:?} and {next:?}, against {calm:?}");
-            Ok(())
-        });
-    }
+    Sickness::ALL.into_iter().for_each(|sickness| assert_no_long_delay(sickness, 0..2));
+}
+
+/// About one seed in fifteen misses the bound.
+#[test]
+// K9: the test above passes only because it has two seeds.
+#[should_panic(expected = "held up by SitesCut")]
+fn a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds() {
+    assert_no_long_delay(Sickness::SitesCut, 12..72);
+}
+
+/// The site has two machines of one slot, and one of so many, whose disk hangs.
+fn assert_hung_disk_is_not_waited_for(slots: usize) {
+    play(0..3, &[2], async move |simulation, client, _| {
+        simulation.world().add_machine(0, slots, 1.0);
+        simulation.sleep(Duration::from_secs(5)).await;
+        let on_disk = problem(simulation, "basin:side=12,seed=1", 32);
+        let model = client.load(&on_disk).await?;
+        time_a_job(simulation, client, &order("in memory", &problem(simulation, "basin:side=12,seed=2", 32))).await?;
+        let for_good = simulation.now() + Duration::from_secs(1_000_000);
+        for slot in (2..2 + slots as u16).map(Node) {
+            let disk = &mut simulation.world()[slot].disk;
+            (disk.stalled_until, disk.reads_hang) = (for_good, true);
+        }
+        let solve = async { see_certified(client, client.submit(model, &Rc::new(night(&on_disk, 1))).await?).await };
+        match select(pin!(solve), pin!(simulation.sleep(Duration::from_secs(20)))).await {
+            Either::Left((job, _)) => job.map(drop),
+            Either::Right(_) => panic!("the job waited for the hung disk"),
+        }
+    });
+}
+
+#[test]
+fn a_hung_disk_is_not_waited_for_on_a_machine_like_the_others() {
+    assert_hung_disk_is_not_waited_for(1);
+}
+
+#[test]
+// B2: a disk's wait is held against the median over workers, and not over machines.
+#[should_panic(expected = "waited for the hung disk")]
+fn a_hung_disk_is_not_waited_for_though_most_of_the_workers_share_it() {
+    assert_hung_disk_is_not_waited_for(6);
 }
 
 #[test]

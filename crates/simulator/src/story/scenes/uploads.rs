@@ -1,0 +1,38 @@
+//! An upload that was given up leaves its key free.
+
+use std::{pin::pin, rc::Rc, time::Duration};
+
+use futures::future::{Either, select};
+
+use super::{order, play, problem, see_certified};
+use crate::{Node, Order, Source, world::Death};
+
+#[test]
+// B6: the key's datasets stay reserved after its draft has expired.
+#[should_panic(expected = "the key takes no other vector")]
+fn a_key_whose_upload_was_abandoned_takes_another_vector() {
+    play(0..3, &[2], async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=8,seed=1", 4);
+        let model = client.load(&basin).await?;
+        let submit_within = async |seconds, scale: f64| {
+            let rhs = Source::File(basin.rhs.iter().map(|value| scale * value).collect());
+            let order = Rc::new(Order { rhs, ..order("tonight", &basin) });
+            match select(pin!(client.submit(model, &order)), pin!(simulation.sleep(Duration::from_secs(seconds)))).await
+            {
+                Either::Left((job, _)) => job.map(Some),
+                Either::Right(_) => Ok(None),
+            }
+        };
+        let coordinator = simulation.world().seated("coordinator");
+        let rebooting = (0..2).map(Node).find(|node| !coordinator.contains(node)).expect("there are two");
+        simulation.world().crash(rebooting, Death::Killed);
+        simulation.sleep(Duration::from_secs(3)).await;
+        assert!(submit_within(4, 2.0).await?.is_none(), "one machine is too few to acknowledge a job");
+        simulation.sleep(Duration::from_secs(70)).await;
+        simulation.world().start(rebooting);
+        client.await_cluster().await?;
+
+        let job = submit_within(60, 3.0).await?.expect("the key takes no other vector");
+        see_certified(client, job).await.map(drop)
+    });
+}

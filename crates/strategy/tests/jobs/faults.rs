@@ -1,0 +1,128 @@
+//! Faults never make a job give up or step down. The strategy is told of a fault before every bad snapshot, as the
+//! coordinator tells it, and is shown nothing bad otherwise.
+
+use freewheel_certificate::{Side, Tolerance};
+use freewheel_iteration::Method;
+use freewheel_model::Hash;
+use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting};
+use serde_json::json;
+
+use crate::job::{Job, ROUNDING, residual};
+
+const WETLAND: &str = "wetland:side=100";
+
+fn lose_a_worker(job: &mut Job) {
+    job.strategy.handle_upset();
+    job.strategy.handle_takeover();
+}
+
+fn assert_unharmed(job: &mut Job, method: Method, next: Next) {
+    let news = job.strategy.take_news();
+    assert!(!matches!(next, Next::GiveUp(_)), "a fault made it give up: {next:?}");
+    assert_eq!(job.method(), method, "a fault made it step down: {news:?}");
+}
+
+/// The fences stand as far from the centre as their shift puts them. At the floor they would be 1e-5 away.
+fn find_the_fence(job: &mut Job) -> Next {
+    let Aim::Fence { fence, .. } = job.strategy.stage().aim else { panic!("no fence is being sought") };
+    let (side, gap): (Side, f64) = (fence.side, 1e-5 * fence.shift / (4.0 * ROUNDING));
+    let fields =
+        json!({"side": side, "gap": gap, "reach": 1.0, "least_reaching_row": 0, "subject_hash": Hash::default()});
+    job.sights(Sighting {
+        is_of_solution: false,
+        purpose: Purpose::Finish,
+        residual: residual(ROUNDING),
+        clearance: serde_json::from_value(fields).unwrap(),
+        enclosure: None,
+        is_stored_anyway: false,
+    })
+}
+
+/// The ending that `bench/faults --exacting --seed 5270008` met. While a successor catches up, the 2-norm is at the floor and
+/// one block's rows are 40 times too rough. The same job with no fault is certified, with room to spare.
+#[test]
+// K2: faults use up a job's second chances.
+#[should_panic(expected = "a fault made it")]
+fn a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job() {
+    for is_struck in [false, true] {
+        let mut job = Job::new(WETLAND, Tolerance::of(None, None, None, None, Some(4e-5)));
+        let mut spoilt = residual(5.0 * ROUNDING);
+        spoilt.scaled.computed = 40.0 * ROUNDING;
+        let (mut bad_snapshots, mut has_gone_back) = (if is_struck { 15 } else { 0 }, false);
+        for _ in 0..200 {
+            if job.strategy.findings().enclosing.is_some_and(|it| it.enclosure.is_some()) {
+                break;
+            }
+            let next = if !job.strategy.stage().aim.is_solution() {
+                has_gone_back = true;
+                find_the_fence(&mut job)
+            } else if has_gone_back && bad_snapshots > 0 {
+                bad_snapshots -= 1;
+                lose_a_worker(&mut job);
+                job.shows(spoilt, Purpose::Finish)
+            } else {
+                job.shows(residual(ROUNDING), Purpose::Finish)
+            };
+            assert!(is_struck || !matches!(next, Next::GiveUp(_)), "it gives up in peace too");
+            assert_unharmed(&mut job, Method::NonlinearTiers, next);
+        }
+        assert!(job.strategy.findings().enclosing.is_some_and(|it| it.enclosure.is_some()));
+    }
+}
+
+/// A worker flaps, and spoils each step that it is lost in.
+#[test]
+// K2: faults use up a job's second chances.
+#[should_panic(expected = "a fault made it")]
+fn steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile() {
+    let mut job = Job::resumed(WETLAND, Tolerance::relative(1e-8), Some(Method::Tiers), Findings::default());
+    let _ = job.steps_to(1e-2);
+    for _ in 0..40 {
+        lose_a_worker(&mut job);
+        let next = job.steps_to(1e-2);
+        assert_unharmed(&mut job, Method::Tiers, next);
+    }
+}
+
+/// Each loss makes its step blow up. The fourth is blamed on the method.
+#[test]
+// K2: faults use up a job's second chances.
+#[should_panic(expected = "a fault made it")]
+fn any_number_of_steps_may_be_ruined_by_faults() {
+    let mut job = Job::resumed(WETLAND, Tolerance::relative(1e-8), Some(Method::Tiers), Findings::default());
+    let _ = job.steps_to(1e-2);
+    for _ in 0..10 {
+        // The loss is over before the step's last snapshot is called.
+        lose_a_worker(&mut job);
+        let _ = job.shows(residual(1e-2), Purpose::Status);
+        let next = job.steps_to(1e20);
+        assert_unharmed(&mut job, Method::Tiers, next);
+    }
+}
+
+/// Each loss takes a block of the vector that is being polished. After the third, the job is left to Gauss-Seidel for good.
+#[test]
+// K2: faults use up a job's second chances.
+#[should_panic(expected = "a fault made it")]
+fn polishing_that_faults_interrupt_is_no_reason_to_step_down() {
+    let tolerance = Tolerance::of(Some(3e-14), None, None, Some(freewheel_certificate::Norm::Max), None);
+    let mut job = Job::new("basin:side=100", tolerance);
+    let mut rough = residual(ROUNDING);
+    rough.worst_residual = 100.0 * ROUNDING;
+    for _ in 0..100 {
+        let next = if job.strategy.stage().polishes.is_some() {
+            lose_a_worker(&mut job);
+            job.shows(residual(1e-2), Purpose::Checkpoint)
+        } else {
+            job.shows(rough, Purpose::Checkpoint)
+        };
+        let stage = job.strategy.stage();
+        assert!(!matches!(next, Next::GiveUp(_)), "a fault made it give up: {next:?}");
+        assert_eq!(
+            stage.polishes.unwrap_or(stage.method),
+            Method::GridTiers,
+            "a fault made it step down: {:?}",
+            job.strategy.take_news().last()
+        );
+    }
+}

@@ -1,0 +1,13 @@
+# C14 `--cells` far from the origin hangs
+
+Status: open
+
+Tests: `tests/test_stopping.py::test_cells_far_from_the_origin_are_solved_as_soon_as_near_ones`
+
+**How it showed.** A window of 10 by 10 cells whose indices start at row 500,000 and column 150,000 had not been cut after 30 s, under `--time-limit 1`. A layer index of 2e9 makes the command ask for 8 GB.
+
+**Cause.** `Embedding::new` takes the box from 0, and the census visits every cell of it.
+
+**Proposed fix.** Start at the least indices, and refuse a box far larger than the matrix.
+
+**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.

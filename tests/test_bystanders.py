@@ -1,0 +1,59 @@
+"""What goes wrong with one user's job, or one machine, does not hold the other users up."""
+
+import json
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from lab import Cluster, Fleet, Lab, Link, wait_until
+from lab.build import program
+from local_cluster import LocalCluster
+from open_bugs import Breach, promised
+
+
+@pytest.mark.xfail(raises=Breach, reason="B5: a read of a deleted dataset holds one of a worker's four turns for 4 s")
+def test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch(tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_HOME", str(tmp_path))
+    with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
+        cluster.run("load", "basin:side=320", "--name", "large", "--blocks", 256).json()
+        cluster.run("load", "basin:side=60", "--name", "small", "--blocks", 12).json()
+        small, large = (cluster.run("submit", it, "--rtol", 0.01, "--wait").json()["id"] for it in ("small", "large"))
+        store, fetch = tmp_path / "heads.zarr", [program("freewheel"), "fetch", str(small), "--out", tmp_path / "x.npy"]
+        export = subprocess.Popen([program("freewheel"), "fetch", str(large), "--out", store, "--chunk", "8"])
+        try:
+            wait_until(lambda: any(store.glob("head/*/*")), "the first chunk", pause=0.002)
+            cluster.call("DELETE", f"/v1/jobs/{large}")
+            until = time.monotonic() + 6
+            with promised(subprocess.SubprocessError):
+                while export.poll() is None and time.monotonic() < until:
+                    subprocess.run(fetch, timeout=5, check=True, capture_output=True)
+        finally:
+            export.kill()
+            export.wait()
+
+
+@pytest.mark.xfail(raises=Breach, reason="H5: a job that cannot store its result keeps its track")
+def test_a_paused_worker_keeps_no_job_at_another_site_from_starting(tmp_path):
+    """Its site has two machines, so no job that uses that site can end."""
+    with Lab(Fleet(workers=6, link=Link(delay_ms=40), slow_quarter=False), keep=tmp_path / "logs") as lab:
+        cluster = Cluster(lab)
+        client = cluster.client
+        for model in range(3):
+            client("load", f"basin:side=16,seed={model + 1}", "--name", f"wide{model}", "--blocks", 6)
+        small = client("load", "basin:side=12", "--name", "small")["id"]
+        layout = json.loads(client.request("GET", f"/v1/models/{small}/layout")[1])
+        home = int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))
+        spared, leads = (home, cluster.coordinator().site), cluster.leads()
+        victim = next(it for it in cluster.workers if it.site not in spared and it not in leads)
+        user = cluster.clients[home]
+
+        # Without a coarse level they are still running a moment later.
+        nights = [["submit", f"wide{night % 3}", "--night", night, "--method", "plain"] for night in range(18)]
+        with ThreadPoolExecutor(len(nights)) as threads:
+            list(threads.map(lambda night: user(*night), nights))
+        victim.pause()
+        job = user("submit", "small")["id"]
+        with promised():
+            wait_until(lambda: user("status", job)["state"] != "queued", "the small job to start", 12, pause=0.5)

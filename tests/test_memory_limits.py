@@ -1,0 +1,147 @@
+"""Workers that are told how much memory they have keep within it, and a job that does not fit harms no other."""
+
+import contextlib
+import json
+import re
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPException
+
+import numpy as np
+import pytest
+from scipy import sparse
+
+from lab import Cluster, CommandFailed, Fleet, Lab, Link, wait_until
+from open_bugs import Breach, promised
+from support import save_system
+
+ENDED = ("converged", "not-certified")
+
+
+@pytest.fixture
+def lab(tmp_path):
+    with Lab(Fleet(workers=9, link=Link(delay_ms=1), slow_quarter=False), keep=tmp_path / "logs") as lab:
+        yield lab
+
+
+@contextlib.contextmanager
+def held_to(cluster, mb):
+    """Plays the kernel and systemd: a worker over the limit is killed, and started again. Gives the list of kills."""
+    kills, over = [], threading.Event()
+
+    def watch():
+        while not over.wait(0.02):
+            for worker in cluster.workers:
+                if worker.resident_bytes("RssAnon") > mb * 1e6:
+                    kills.append(worker)
+                    worker.restart()
+
+    kernel = threading.Thread(target=watch)
+    kernel.start()
+    try:
+        yield kills
+    finally:
+        over.set()
+        kernel.join()
+
+
+def plane_with_conduits(folder, side):
+    """A Poisson problem in which one cell in fifty is also joined to a far one. Its coarse levels fill in."""
+    line, cells = sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (side, side)), side * side
+    ends = np.random.default_rng(0).integers(cells, size=(2, cells // 50))
+    links = sparse.coo_matrix((np.ones(ends.shape[1]), ends), (cells, cells))
+    links = links + links.T
+    a = sparse.kronsum(line, line) + sparse.diags(np.ravel(links.sum(axis=1))) - links
+    return save_system(folder / "conduits", a, np.ones(cells))
+
+
+def unless_too_large(client, *command):
+    try:
+        return client(*command)
+    except CommandFailed as refusal:
+        assert refusal.last_line["error"]["kind"] == "too-large", refusal
+        return None
+
+
+def has_ended(client, job):
+    with contextlib.suppress(OSError, HTTPException):  # The worker that was asked may just have been killed.
+        return json.loads(client.request("GET", f"/v1/jobs/{job['id']}")[1]).get("state") in ENDED
+
+
+def assert_kills_nobody(cluster, mb, *load):
+    """It may be refused, or end either way."""
+    client = cluster.client
+    with held_to(cluster, mb) as kills:
+
+        def unless_killed(*command):
+            process = client.spawn(*command, "--json", stdout=subprocess.PIPE)
+            wait_until(lambda: kills or process.poll() is not None, f"{command[0]} to end", 120)
+            answer = None if kills else json.loads(process.stdout.readlines()[-1])
+            assert kills or process.returncode == 0 or answer["error"]["kind"] == "too-large", answer
+            return answer if process.returncode == 0 else None
+
+        if unless_killed("load", *load, "--name", "model") and (job := unless_killed("submit", "model")):
+            wait_until(lambda: kills or has_ended(client, job), "the job to end", 120)
+    with promised():
+        assert not kills
+
+
+@pytest.mark.xfail(raises=Breach, reason="H3: the estimate does not know how far the levels fill in")
+def test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed(lab, tmp_path):
+    cluster = Cluster(lab, worker_options=["--memory-mb", 80])
+    assert_kills_nobody(cluster, 80, plane_with_conduits(tmp_path, 500), "--blocks", 18)
+
+
+@pytest.mark.xfail(raises=Breach, reason="S10: the estimate counts rows, and not neighbours times overlap")
+def test_a_tiny_model_with_a_huge_overlap_has_no_worker_killed(lab):
+    cluster = Cluster(lab, worker_options=["--memory-mb", 200])
+    assert_kills_nobody(cluster, 200, "basin:side=24", "--blocks", 576, "--overlap", 64)
+
+
+@pytest.mark.xfail(raises=Breach, reason="H4: what a worker learns from a kill is held against every job")
+def test_a_sound_job_is_not_refused_or_ended_for_anothers_kills(lab, tmp_path):
+    cluster = Cluster(lab, worker_options=["--memory-mb", 80])
+    client = cluster.client
+    client("load", plane_with_conduits(tmp_path, 500), "--name", "hog", "--blocks", 18)
+    client("load", "basin:side=260", "--name", "nightly", "--blocks", 18)
+    with held_to(cluster, 80):
+        client("submit", "nightly", "--wait")
+        with contextlib.suppress(CommandFailed):  # It may be refused.
+            hog = client("submit", "hog", "--method", "tiers")
+            wait_until(lambda: has_ended(client, hog), "the other job to end", 120)
+        with promised(CommandFailed):
+            client("submit", "nightly", "--night", 1, "--wait", "--time-limit", 10)
+
+
+@pytest.mark.xfail(raises=Breach, reason="P8: only a tenth is left for the program, its messages and freed memory")
+def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
+    """They are told a third more than the cluster says that one job needs."""
+    cluster = Cluster(lab)
+    client, commands = cluster.client, [worker.command for worker in cluster.workers]
+    line, models = sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (640, 640)), ["first", "second"]
+    for scale, name in enumerate(models, 1):
+        client(
+            "load", save_system(tmp_path / name, scale * sparse.kronsum(line, line), np.ones(640**2)), "--blocks", 36
+        )
+
+    def restart_with(mb):
+        [worker.kill() for worker in cluster.workers]
+        [worker.start([*command, "--memory-mb", mb]) for worker, command in zip(cluster.workers, commands)]
+        cluster.wait_for_workers()
+        wait_until(
+            lambda: all(1e6 * mb < (it["memory_bytes"] or 0) <= 3e6 * mb for it in client("workers")["sites"]),
+            "the limits",
+        )
+
+    restart_with(1)
+    with pytest.raises(CommandFailed, match="needs about") as refusal:
+        client("submit", models[0])
+    told = round(4 / 9 * max(map(float, re.findall(r"needs about ([\d.]+) MB of memory", str(refusal.value)))))
+    restart_with(told)
+    with ThreadPoolExecutor() as threads:
+        nights = [["submit", model, "--rtol", 1e-4, "--wait"] for model in 3 * models]
+        jobs = list(threads.map(lambda night: unless_too_large(client, *night), nights))
+    most = max(it.resident_bytes("VmHWM") - it.resident_bytes("RssFile") for it in cluster.workers) / 1e6
+    with promised():
+        assert most <= 1.1 * told or not any(jobs)

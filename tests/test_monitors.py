@@ -1,0 +1,96 @@
+"""`workers`, `status`, the doctor and the metrics say nothing that is not so."""
+
+import json
+import shutil
+import ssl
+import urllib.request
+
+import pytest
+
+from lab import wait_until
+from local_cluster import LocalCluster
+from open_bugs import Breach, promised
+from support import freewheel
+
+
+def solved(cluster, blocks):
+    cluster.run("load", "basin:side=24", "--blocks", blocks).json()
+    return cluster.run("submit", "basin", "--wait").json()
+
+
+def problems(cluster):
+    return [problem for finding in cluster.run("doctor").lines[-1] for problem in finding["problems"]]
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="O9: losses come only from sites that report")
+def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path):
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        job = solved(cluster, blocks=12)["id"]
+        for worker in ("worker4", "worker5"):
+            cluster.kill(worker)
+            shutil.rmtree(cluster.folder / worker / "data", ignore_errors=True)
+        wait_until(lambda: cluster.run("forget", "site2").status == 0, "the site to be forgotten", pause=0.5)
+        with promised():
+            wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the loss to be told", 13)
+            assert any(f"job {job}" in problem for problem in problems(cluster))
+
+
+@pytest.mark.xfail(raises=Breach, reason="O13: `short_of_copies` leaves out the blocks that have no copy")
+def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
+        result = solved(cluster, blocks=8)["snapshot"]
+        name = next(cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")).name
+        for copy in cluster.folder.glob(f"worker*/data/blobs/{name}"):
+            cluster.kill(copy.parts[-4])
+        wait_until(lambda: any("no copy" in problem for problem in problems(cluster)), "the doctor to miss a block")
+        wait_until(lambda: not cluster.run("workers").json()["sites"][0]["short_of_copies"], "the other repairs")
+        said = freewheel("workers", FREEWHEEL_HOME=str(cluster.home))
+        assert said.status == 0
+        with promised():
+            assert "every copy in place" not in said.stdout
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="O13: a drained worker stays listed as not alive")
+def test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics(tmp_path):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
+        view = cluster.run("workers").json()
+        stays = {"worker0", view["coordinator_machine"]}
+        name = next(
+            it["machine"]
+            for it in view["workers"]
+            if it["machine"] not in stays and it["id"] != view["sites"][0]["lead"]
+        )
+
+        def is_listed():
+            status, metrics = cluster.call("GET", "/metrics")
+            alive = [line for line in metrics.decode().splitlines() if line.startswith("freewheel_worker_alive")]
+            return status != 200 or any(name in line for line in alive)
+
+        assert is_listed()
+        cluster.run("drain", name).json()
+        with promised():
+            wait_until(lambda: cluster.run("forget", name) and not is_listed(), "the worker to go", 6, pause=0.5)
+
+
+def ask_etcd(cluster, path, **body):
+    credentials = cluster.folder / "credentials"
+    context = ssl.create_default_context(cafile=cluster.authority)
+    context.load_cert_chain(credentials / "etcd.pem", credentials / "etcd.key")
+    context.check_hostname = False
+    handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+    member = json.loads((cluster.folder / "cluster.json").read_text())["members"][0]["client"]
+    with urllib.request.build_opener(*handlers).open(
+        f"https://{member}/v3/{path}", json.dumps(body).encode(), 30
+    ) as it:
+        return json.load(it)
+
+
+@pytest.mark.xfail(raises=Breach, reason="O13: the doctor only reads from etcd")
+def test_the_doctor_tells_of_an_alarm_that_makes_etcd_refuse_every_write(tmp_path):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        wait_until(lambda: not problems(cluster), "all to be well")
+        member = ask_etcd(cluster, "maintenance/status")["header"]["member_id"]
+        ask_etcd(cluster, "maintenance/alarm", action="ACTIVATE", memberID=member, alarm="NOSPACE")
+        told = problems(cluster)
+        with promised():
+            assert told or not ask_etcd(cluster, "maintenance/alarm", action="GET").get("alarms")

@@ -1,0 +1,107 @@
+"""A site is away, and its models are loaded again at the others. Jobs, batches and repeated commands must go on."""
+
+import json
+import subprocess
+
+import numpy as np
+import pytest
+
+from lab import wait_until
+from lab.build import program
+from local_cluster import LocalCluster
+from open_bugs import Breach, promised
+from support import aquifer, save_system
+from test_exports import transient
+from test_nights import varied, write_stresses
+from test_repeats import with_a_new_well
+from test_zarr import plain, write
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
+        yield cluster
+
+
+def switch_off_a_site(cluster):
+    for worker in ("worker4", "worker5"):
+        cluster.kill(worker)
+
+
+@pytest.mark.xfail(raises=Breach, reason="D13: a job is moved though its own vectors lie at the absent site")
+def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(cluster, tmp_path):
+    a, b = aquifer(60)
+    load = ["load", save_system(tmp_path / "aquifer", a, b), "--blocks", 6]
+    model = cluster.run(*load).json()["id"]
+    np.save(tmp_path / "b.npy", 2 * b)
+    endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+    job = cluster.run("submit", "aquifer", "--rhs", tmp_path / "b.npy", *endless).json()["id"]
+
+    def state():
+        return cluster.ask("GET", f"/v1/jobs/{job}")["state"]
+
+    switch_off_a_site(cluster)
+    assert cluster.run(*load).json()["id"] != model
+    wait_until(lambda: state() == "paused", "the job to pause")
+    cluster.run("cluster", "up").json()
+    with promised():
+        wait_until(lambda: state() == "running", "the job to resume", 6)
+
+
+@pytest.mark.xfail(raises=Breach, reason="D9: a plan holds the old model's number")
+def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
+    load = ["load", "basin:side=24", "--name", "valley", "--blocks", 6]
+    model = cluster.run(*load).json()["id"]
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": [{"night": 1 + at} for at in range(120)]}))
+    path = f"/v1/batches/{cluster.run('series', 'valley', plan, '--detach').json()['id']}"
+
+    def submitted():
+        return sum(map(bool, cluster.ask("GET", path)["members"]))
+
+    switch_off_a_site(cluster)
+    before = submitted()
+    assert cluster.run(*load).json()["id"] != model
+    cluster.run("submit", "valley", "--wait").json()
+    with promised():
+        wait_until(lambda: submitted() >= min(120, before + 20), "more members to be submitted", 6)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="P11: the night's model is made again, with the new layout")
+def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster, tmp_path):
+    load = ["load", write(valley := varied("table"), tmp_path / "valley.zarr"), "--blocks", 9]
+    model = cluster.run(*load).json()["id"]
+    stresses = write_stresses(with_a_new_well(valley, 1), tmp_path / "night.zarr")
+    nightly = ["submit", "valley", "--stresses", stresses, "--key", "tonight", "--wait"]
+    job = cluster.run(*nightly).json()
+    switch_off_a_site(cluster)
+    assert cluster.run(*load).json()["id"] != model
+    cluster.run("cluster", "up").json()
+    again = cluster.run(*nightly)
+    with promised():
+        assert "has other data" not in again.stdout
+    assert again.json()["id"] == job["id"]
+
+
+@pytest.mark.xfail(raises=Breach, reason="P13: the store's token has the number of the model, which a reload changes")
+def test_a_simulation_takes_up_its_own_store_after_a_site_was_away(cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("FREEWHEEL_HOME", str(cluster.home))
+    # Large enough to be spread over the sites.
+    store, out = write(transient(plain(300), [30, 60, 90]), tmp_path / "years.zarr"), tmp_path / "heads.zarr"
+    simulate = ["simulate", store, "--out", out, "--no-budget"]
+    with subprocess.Popen([program("freewheel"), *simulate], stdout=subprocess.DEVNULL) as first:
+        try:
+            wait_until(lambda: any(out.glob("head/c/*")), "the first chunk", 120, pause=0.005)
+        finally:
+            first.kill()
+    switch_off_a_site(cluster)
+
+    def is_absent():
+        return not all(site["reachable"] for site in cluster.run("workers").json()["sites"])
+
+    wait_until(is_absent, "the site to be missed")
+    cluster.run(*simulate, "--patience", 15)
+    cluster.run("cluster", "up").json()
+    last = cluster.run(*simulate)
+    with promised():
+        assert "nothing is ever written over" not in last.stdout
+    assert last.status == 0 and (out / "zarr.json").exists()

@@ -1,0 +1,88 @@
+"""Nightly commands and batches can be repeated, and what one of them tidies away is what it should."""
+
+import json
+
+import pytest
+
+from lab import wait_until
+from local_cluster import LocalCluster
+from open_bugs import Breach, promised
+from test_nights import varied, write_stresses
+from test_zarr import write
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        yield cluster
+
+
+def ended(cluster, path):
+    return wait_until(lambda: (it := cluster.ask("GET", path))["state"] != "running" and it, "the batch to end", 120)
+
+
+def with_a_new_well(model, night):
+    """In the water table, so that the night needs a model of its own."""
+    return model.assign(well_x=("well", [400, 900 + 300 * night]), well_rate=("well", [-300, -20.0 - night]))
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="P6: nothing records which model a night's own was made from")
+def test_nights_on_models_of_their_own_count_as_their_parents(cluster, tmp_path):
+    cluster.run("load", write(model := varied("table"), tmp_path / "valley.zarr")).json()
+    jobs = []
+    for night in (1, 2, 3):
+        stresses = write_stresses(with_a_new_well(model, night), tmp_path / f"{night}.zarr")
+        nightly = ["--stresses", stresses, "--from-job", "last", "--keep-last", 2, "--key", night, "--wait"]
+        jobs.append(cluster.run("submit", "valley", *nightly).json())
+    assert len({job["model"] for job in jobs}) == 3
+    kept = {job["id"] for job in jobs[1:]}
+    with promised():
+        wait_until(lambda: {job["id"] for job in cluster.run("jobs").json()} == kept, "the first night to go", 4)
+        assert jobs[2]["from_job"] == jobs[1]["id"]
+
+
+@pytest.mark.xfail(raises=Breach, reason="D8: each member looks the origin up anew, and nothing holds it")
+def test_a_batch_goes_on_when_keep_last_has_passed_the_job_that_it_starts_from(cluster, tmp_path):
+    cluster.run("load", "basin:side=16", "--name", "valley").json()
+    nightly = ["submit", "valley", "--from-job", "last", "--keep-last", 1, "--priority", "high", "--wait"]
+    cluster.run(*nightly, "--night", 1, "--key", "monday").json()
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": [{"night": 100 + at} for at in range(150)]}))
+    batch = cluster.run("series", "valley", plan, "--from-job", "last", "--detach").json()
+    cluster.run(*nightly, "--night", 2, "--key", "tuesday").json()
+    members = ended(cluster, f"/v1/batches/{batch['id']}")["members"]
+    with promised():
+        assert {member["outcome"] for member in members} == {"converged"}
+
+
+@pytest.mark.xfail(raises=Breach, reason="P9: a new attempt forgets the members that had no answer")
+def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(cluster, tmp_path):
+    cluster.run("load", write(varied("table"), tmp_path / "valley.zarr"), "--blocks", 4).json()
+    members = [{"name": f"m{at}", "conductivity": [{"layer": 0, "factor": 1.1 + at / 10}]} for at in range(8)]
+    plan = {"each": {"model": "valley"}, "members": members}
+    path = f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
+
+    def is_under_way():
+        batch = cluster.ask("GET", path)
+        return batch["state"] != "running" or any(member and not member["outcome"] for member in batch["members"])
+
+    wait_until(is_under_way, "a member to be submitted", pause=0.005)
+    cluster.ask("POST", f"{path}/cancel")
+    cluster.ask("POST", "/v1/batches", plan)
+    assert ended(cluster, path)["state"] == "finished"
+    assert cluster.call("DELETE", path)[0] < 300
+    with promised():
+        wait_until(lambda: not cluster.ask("GET", "/v1/jobs"), "its jobs to go", 4)
+        wait_until(lambda: len(cluster.ask("GET", "/v1/models")) == 1, "its models to go", 4)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="W4: a key is forgotten with its job")
+def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster):
+    cluster.run("load", "basin:side=16").json()
+    submission = {"model": "basin", "key": "tonight"}
+    job = cluster.ask("POST", "/v1/jobs", submission)["id"]
+    cluster.run("watch", job).json()
+    cluster.run("delete", "--job", job).json()
+    cluster.call("POST", "/v1/jobs", submission)  # The first try, which the network had held up.
+    jobs = cluster.ask("GET", "/v1/jobs")
+    with promised():
+        assert not jobs
