@@ -169,7 +169,8 @@ impl Cluster {
                 let basin = Gallery::basin(side, 1);
                 let mut layout = basin.layout(&SiteShare::equal(SITES), Some(4)).expect("the basin can be cut");
                 layout.overlap = overlap;
-                Request::BeginLoad { name: "basin".into(), layout: Arc::new(layout), gallery: Some(basin) }
+                let (name, layout) = ("basin".into(), Arc::new(layout));
+                Request::BeginLoad { name, layout, gallery: Some(basin), derivation: None }
             }
         };
         let id = RequestId(self.frames_sent.into());

@@ -11,7 +11,8 @@ pub mod json;
 mod server;
 
 pub use client::{
-    Access, Afterwards, Client, Cut, Destination, Layered, Progress, ReadBy, Reader, Series, Source, TimeSlot, Vectors,
+    Access, Afterwards, Client, Cut, Destination, JobName, Layered, Progress, ReadBy, Reader, Series, SeriesRun,
+    Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
 use freewheel_node::containment::{Suspect, contain};

@@ -86,8 +86,12 @@ impl User {
     }
 
     fn load(&mut self, gallery: &Gallery, layout: Layout) -> Result<ModelId, String> {
-        let begin =
-            Request::BeginLoad { name: "basin".into(), layout: Arc::new(layout), gallery: Some(gallery.clone()) };
+        let begin = Request::BeginLoad {
+            name: "basin".into(),
+            layout: Arc::new(layout),
+            gallery: Some(gallery.clone()),
+            derivation: None,
+        };
         let Reply::Loading { model, .. } = self.call(begin)? else { unreachable!("a load is answered so") };
         self.call(Request::FinishLoad { model, uploaded: None })?;
         Ok(model)

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Mutex,
 };
 
 use freewheel_model::{
@@ -14,7 +15,7 @@ use freewheel_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Axis,
+    Axis, Reading,
     axis::{between, coordinate},
     invalid,
     store::{Chunk, Field, Store, wide},
@@ -59,6 +60,8 @@ pub struct Aquifer {
     /// The end of each step. A steady model has none.
     times: Vec<f64>,
     pub(crate) formulation: Formulation,
+    /// Of the other stores that have been read for its sake: the fields that multiply its conductivities.
+    pub(crate) fields_read: Mutex<Vec<Reading>>,
 }
 
 /// All that it takes to cut a model.
@@ -128,7 +131,7 @@ impl Aquifer {
         let upstream_weighting = store.get("upstream_weighting").map(|flag| flag.list("layer", 1)).transpose()?;
         let is_newton = upstream_weighting.is_some_and(|flag| flag[0] > 0.0);
         let formulation = if is_newton { Formulation::Newton } else { Formulation::Standard };
-        Ok(Self { store, y, x, layers, times, formulation })
+        Ok(Self { store, y, x, layers, times, formulation, fields_read: Mutex::default() })
     }
 
     /// A store of which only the recharge and the wells will be read, for the model with this origin.
@@ -141,13 +144,20 @@ impl Aquifer {
         let numbers_its_layers = store.get("layer").is_some_and(|layer| layer.length("layer").is_some());
         let layers = if numbers_its_layers { coordinate(&store, "layer")? } else { origin.layers.clone() };
         let (y, x) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?);
-        let stresses = Self { store, y, x, layers, times: Vec::new(), formulation: Formulation::default() };
+        let (times, formulation, fields_read) = Default::default();
+        let stresses = Self { store, y, x, layers, times, formulation, fields_read };
         if !stresses.has_grid_of(origin) {
             return Err(invalid!(
                 "{path} has other coordinates y, x or layer than the model, or other widths dy or dx"
             ));
         }
         Ok(stresses)
+    }
+
+    /// What has been read so far, of its own store and of any other.
+    pub fn readings(&self) -> Result<Vec<Reading>> {
+        let fields = self.fields_read.lock().expect("no holder panics").clone();
+        Ok(Vec::from_iter([Reading::of(&self.store, |_| true)?].into_iter().chain(fields)))
     }
 
     pub fn grid(&self) -> Grid {

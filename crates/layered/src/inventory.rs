@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freewheel_model::{Hash, Result, Tile};
+use freewheel_model::{Error, Hash, Result, Tile};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    invalid,
+    FileList, invalid,
+    location::Location,
     seal::{SEAL_FILE, files_of, hash_of_variable},
     store::{Store, wide},
 };
@@ -18,15 +19,46 @@ use crate::{
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory(BTreeMap<String, BTreeMap<String, Option<Hash>>>);
 
+/// Whether an inventory takes a seal's word for its variable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Seals {
+    /// For a store whose chunks are about to be read, and are checked then.
+    #[default]
+    Trusted,
+    /// For one whose chunks may never be read, since something that was made from them before will serve.
+    Checked,
+}
+
+/// What all copies of a store agree on.
+#[derive(Clone, Debug, Default)]
+pub struct Contents {
+    pub variables: BTreeMap<String, Hash>,
+    /// The files of those that are not sealed, by the variables' hashes.
+    pub lists: BTreeMap<Hash, FileList>,
+}
+
+impl Contents {
+    /// One hash for the whole store.
+    pub fn hash(&self) -> Hash {
+        hash_of_variable(&self.variables)
+    }
+}
+
 impl Inventory {
+    /// Whether there is definitely nothing at this path.
+    pub fn is_absent(path: &str) -> Result<bool> {
+        Location::if_present(path)?.map_or(Ok(true), |location| Ok(location.top()?.folders.is_empty()))
+    }
+
     /// One of some parts of the inventory of a copy, from which these tiles will be read.
-    pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2]) -> Result<Self> {
+    pub fn take(path: &str, tiles: &[Tile], [part, parts]: [u32; 2], seals: Seals) -> Result<Self> {
         let (store, mut inventory) = (Store::open(path, None)?, Self::default());
         for variable in store.variables() {
             let (name, location) = (&variable.name, &store.folder.location);
-            let seal = store.folder.seals.get(name).map(|seal| seal.hash);
-            let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal)]);
-            if seal.is_none() {
+            let seal = store.folder.seals.get(name);
+            let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
+            if seal.is_none() || seals == Seals::Checked {
                 let mut files = files_of(location, name)?;
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
@@ -43,7 +75,11 @@ impl Inventory {
                     u32::from_le_bytes([a, b, c, d]).checked_rem(parts) == Some(part)
                 };
                 for file in files.into_iter().filter(is_mine) {
-                    hashes.insert(file.clone(), location.hash(&format!("{name}/{file}"))?);
+                    let hash = location.hash(&format!("{name}/{file}"))?;
+                    match seal {
+                        Some(seal) => seal.check(name, &file, hash)?,
+                        None => drop(hashes.insert(file, hash)),
+                    }
                 }
             }
             inventory.0.insert(name.clone(), hashes);
@@ -66,8 +102,8 @@ impl Inventory {
         counts.values().all(|&count| count == all)
     }
 
-    /// The hash of each variable, unless the copies differ. Each part of an inventory comes with the name of its site.
-    pub fn compare(parts: &[(String, Self)]) -> Result<BTreeMap<String, Hash>> {
+    /// What the store holds, unless the copies differ. Each part of an inventory comes with the name of its site.
+    pub fn compare(parts: &[(String, Self)]) -> Result<Contents> {
         let variables = BTreeSet::from_iter(parts.iter().flat_map(|(_, part)| part.0.keys()));
         for &variable in &variables {
             let has_variable = parts.iter().map(|(site, part)| (site.as_str(), part.0.contains_key(variable)));
@@ -75,7 +111,7 @@ impl Inventory {
                 return Err(differs(variable, &odd, &others, "one has no such variable"));
             }
         }
-        let mut hashes = BTreeMap::new();
+        let mut contents = Contents::default();
         for variable in variables {
             let mut files = BTreeMap::<_, Vec<_>>::new();
             for (site, part) in parts {
@@ -88,12 +124,15 @@ impl Inventory {
             {
                 return Err(differs(variable, &odd, &others, &format!("see the file {variable}/{file}")));
             }
-            let agreed =
-                BTreeMap::from_iter(files.iter().filter_map(|(&file, seen)| Some((file, seen[0].1.as_ref()?))));
-            let sealed = agreed.get(&SEAL_FILE.to_owned()).map(|&&hash| hash);
-            hashes.insert(variable.clone(), sealed.unwrap_or_else(|| hash_of_variable(agreed)));
+            let agreed = BTreeMap::from_iter(files.iter().filter_map(|(&file, seen)| Some((file.clone(), seen[0].1?))));
+            let hash = agreed.get(SEAL_FILE).copied().unwrap_or_else(|| {
+                let hash = hash_of_variable(&agreed);
+                contents.lists.insert(hash, agreed.into());
+                hash
+            });
+            contents.variables.insert(variable.clone(), hash);
         }
-        Ok(hashes)
+        Ok(contents)
     }
 }
 
@@ -107,7 +146,7 @@ fn dissent<'a, T: Ord>(seen: impl IntoIterator<Item = (&'a str, T)>) -> Option<(
     Some((odd.join(" and "), others.concat().join(" and ")))
 }
 
-fn differs(variable: &str, odd: &str, others: &str, detail: &str) -> freewheel_model::Error {
+fn differs(variable: &str, odd: &str, others: &str, detail: &str) -> Error {
     invalid!(
         "the store's copy at {odd} differs in {variable} from that at {others} ({detail}); \
          one is stale or damaged, so copy the store again"

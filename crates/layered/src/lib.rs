@@ -8,6 +8,7 @@
 //! The water budget comes from there too.
 //!
 //! A store may have lost a chunk, and a site's copy of it may be stale. [`seal()`] and [`Inventory`] guard against those.
+//! It may also change after it was acknowledged, so whatever is made from it comes with a [`Reading`].
 //!
 //! A store lies in a folder or at an object store. So does an [`Export`], to which many processes write the heads.
 
@@ -25,6 +26,7 @@ mod ground;
 mod intake;
 mod inventory;
 mod location;
+mod reading;
 mod scaling;
 mod seal;
 mod store;
@@ -36,8 +38,9 @@ pub use axis::Axis;
 pub use budget::Vectors;
 pub use export::{Export, ModelWriter, Record, Writer};
 pub use intake::{Intake, Night};
-pub use inventory::Inventory;
+pub use inventory::{Contents, Inventory, Seals};
 pub use location::{is_at_object_store, keep_stores_apart_from, use_s3_endpoint};
+pub use reading::{FileList, Reading};
 pub use seal::{Sealed, check_seal, seal};
 pub use stresses::Stresses;
 pub use window::{Stored, Window};

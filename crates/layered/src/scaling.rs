@@ -3,7 +3,7 @@
 use freewheel_model::{Layout, Multiplier, Result, Tile};
 
 use crate::{
-    Aquifer, invalid,
+    Aquifer, Reading, invalid,
     store::{Field, Store, wide},
     window::Cell,
 };
@@ -44,5 +44,9 @@ fn read_field(aquifer: &Aquifer, path: &str, window: &Tile) -> Result<Field<3>> 
             return Err(invalid!("{path} has another coordinate {axis} than the model"));
         }
     }
-    variable.read([("y", wide(&window.rows)), ("x", wide(&window.columns)), ("layer", 0..grid.layers.into())])
+    let field =
+        variable.read([("y", wide(&window.rows)), ("x", wide(&window.columns)), ("layer", 0..grid.layers.into())])?;
+    let reading = Reading::of(&store, |name| name == "multiplier")?;
+    aquifer.fields_read.lock().expect("no holder panics").push(reading);
+    Ok(field)
 }

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use freewheel_model::{Forcing, Hash, Layout, Origin, Result, Tile};
 
 use crate::{
-    Aquifer,
+    Aquifer, Reading,
     aquifer::{is_of_the_aquifer, is_stress},
     invalid,
     window::Cell,
 };
+
+const UNUSED_IF_STEADY: [&str; 3] = ["initial_head", "specific_storage", "specific_yield"];
 
 pub struct Stresses {
     /// Only its coordinates and its stresses are read.
@@ -52,8 +54,19 @@ impl Stresses {
         Ok(store)
     }
 
-    /// Nothing may be ignored. So whatever else a night's store has, given here by its hashes, must be what was loaded.
+    /// Nothing may be ignored. So whatever else a night's store has, given here by its hashes, must be what was loaded,
+    /// and one that is a whole model must lack nothing that was.
     pub fn check_aquifer(origin: &Origin, found: &BTreeMap<String, Hash>) -> Result<()> {
+        let is_whole = ["top", "bottom", "k"].into_iter().all(|name| found.contains_key(name));
+        let is_dropped = |name: &&String| {
+            is_of_the_aquifer(name) && !UNUSED_IF_STEADY.contains(&name.as_str()) && !found.contains_key(*name)
+        };
+        if let Some(name) = origin.variables.keys().find(is_dropped).filter(|_| is_whole) {
+            return Err(invalid!(
+                "these stresses come in a whole model that lacks the {name} which was loaded, and only recharge and \
+                 wells can change; give only those, or load the store as a new model"
+            ));
+        }
         let differs = |(name, hash): &(&String, &Hash)| origin.variables.get(*name) != Some(&Some(**hash));
         found.iter().filter(|(name, _)| is_of_the_aquifer(name)).find(differs).map_or(Ok(()), |(name, _)| {
             Err(invalid!(
@@ -61,6 +74,18 @@ impl Stresses {
                  wells can change; leave it out of the store, or load the store as a new model"
             ))
         })
+    }
+
+    /// The origin of the same aquifer on the same grid, with whatever stresses were `found` in its store by now.
+    pub fn adopt(origin: &Origin, found: &BTreeMap<String, Hash>) -> Origin {
+        let stays = |name: &str| is_of_the_aquifer(name) || ["y", "x", "layer", "dy", "dx"].contains(&name);
+        let loaded = origin.variables.clone().into_iter().filter(|(name, _)| stays(name));
+        let new = found.iter().filter(|(name, _)| !stays(name)).map(|(name, &hash)| (name.clone(), Some(hash)));
+        Origin { variables: loaded.chain(new).collect(), ..origin.clone() }
+    }
+
+    pub fn readings(&self) -> Result<Vec<Reading>> {
+        self.store.readings()
     }
 
     /// One hash for the recharge and the wells among a store's variables.

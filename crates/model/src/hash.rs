@@ -1,6 +1,6 @@
 //! Content hashes.
 
-use std::fmt;
+use std::{fmt, io};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
@@ -11,6 +11,11 @@ pub struct Hash(pub [u8; 32]);
 impl Hash {
     pub fn of(bytes: &[u8]) -> Self {
         Self(blake3::hash(bytes).into())
+    }
+
+    /// The same for bytes that may not fit in memory.
+    pub fn of_stream(bytes: impl io::Read) -> io::Result<Self> {
+        Ok(Self(blake3::Hasher::new().update_reader(bytes)?.finalize().into()))
     }
 
     /// The hash of something stored in blocks: the hash of its blocks' hashes, in order.

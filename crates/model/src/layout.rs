@@ -89,7 +89,7 @@ pub struct Origin {
     /// The path of the Zarr folder.
     pub store: String,
     pub is_sealed: bool,
-    /// Each of its variables, with a hash if it is sealed or if workers have compared their copies of it.
+    /// Each of its variables, with its hash. That of an unsealed store is known only once a load has hashed its files.
     pub variables: BTreeMap<String, Option<Hash>>,
     /// The hash of its cells' centres and widths, and its layers' numbers. Another night's stresses must fit these.
     pub plan: Hash,

@@ -10,7 +10,7 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash, Layout};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Dataset, DatasetId, Freshness, JobId, JobRecord, Manifest, Membership, ModelId, ModelRecord, SeriesId,
+    Dataset, DatasetId, Derivation, Freshness, JobId, JobRecord, Manifest, Membership, ModelId, ModelRecord, SeriesId,
     SeriesRecord, SeriesSpec, SeriesState, WorkerId,
 };
 
@@ -27,6 +27,7 @@ pub enum Request {
         name: String,
         layout: Arc<Layout>,
         gallery: Option<Gallery>,
+        derivation: Option<Arc<Derivation>>,
     },
     /// Waits until every block is stored and the model is recorded: [`Reply::Model`]. `uploaded` has the hashes of the
     /// rows and of the right-hand side that the client sent.

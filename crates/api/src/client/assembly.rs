@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use freewheel_layered::{Aquifer, Intake, Stored, Stresses, Window};
+use freewheel_layered::{Aquifer, Intake, Reading, Stored, Stresses, Window};
 use freewheel_model::{BlockId, Forcing, Layout, Origin, groundwater::LoosePiece};
 
 use super::{Client, Reader};
@@ -47,6 +47,15 @@ impl Assembly {
             let rhs = intake.night(&self.layout, block, stresses)?.stored_after_heads(&intake, &heads);
             let misfit = || Error::conflict("the heads before this step do not fit its model; load the model again");
             Ok([rows, rhs.ok_or_else(misfit)?])
+        })
+        .await
+    }
+
+    /// Of the stores from which its blocks have been made.
+    pub async fn readings(self: Arc<Self>) -> Result<Vec<Reading>> {
+        blocking(move || {
+            let of_step = self.past.as_ref().map(|(_, stresses)| stresses.readings()).transpose()?;
+            Ok([self.aquifer.readings()?, of_step.unwrap_or_default()].concat())
         })
         .await
     }

@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use axum::http::Method;
+use freewheel_protocol::SeriesId;
 use futures::future::try_join_all;
 use tokio::time::sleep;
 
 use super::{Afterwards, Call, Client};
 use crate::{
     Error, Result,
-    json::{Batch, BatchMember, BatchPlan, Extract, Job, SimulationState},
+    json::{Batch, BatchMember, BatchPlan, Extract, SimulationState, owner_named},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
@@ -18,7 +19,10 @@ const MOST_READ_AT_ONCE: usize = 32;
 impl Client {
     /// Returns once the cluster has undertaken to solve it.
     pub async fn start_batch(&self, plan: &BatchPlan) -> Result<Batch> {
-        self.ask(Call::post("/v1/batches", plan)).await
+        // The worker would do it too, but many stores may take longer than one request is given.
+        let mut plan = plan.clone();
+        self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
+        self.ask(Call::post("/v1/batches", &plan)).await
     }
 
     pub async fn batches(&self) -> Result<Vec<Batch>> {
@@ -63,8 +67,8 @@ impl Client {
                 let (member, later) = (&plan.members[heard], &plan.members[heard + 1..]);
                 hear(&member.name(heard), &extract).await?;
                 if let Some(job) = extract.job.filter(|_| afterwards == Afterwards::Discard) {
-                    self.discard_member(&job, batch.model, later.iter().any(|other| other.has_matrix_of(member)))
-                        .await?;
+                    let is_needed = |difference| later.iter().any(|other| member.shares_model_with(other, difference));
+                    self.discard(&job, &owner_named(SeriesId(batch.id)), is_needed).await?;
                 }
                 heard += 1;
             }
@@ -89,10 +93,5 @@ impl Client {
             Some(_) => lacking("its job has been deleted; run the batch again once it has ended"),
             None => lacking("the batch was ended before its turn"),
         }
-    }
-
-    /// Deletes a member's job, and with it any model that was made for it, unless that is needed again.
-    pub(crate) async fn discard_member(&self, job: &Job, original: u64, is_model_needed: bool) -> Result<()> {
-        self.discard(job, job.model != original && !is_model_needed).await
     }
 }

@@ -2,11 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use freewheel_layered::Reading;
 use freewheel_model::{BlockId, Hash, Layout};
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
-use super::{Call, Client, Progress, assembly::warn_of_islands, homes::Homes, upload::Reservation};
+use super::{
+    Call, Client, Progress, ReadBy, assembly::warn_of_islands, derived::Label, homes::Homes, pinning::Sources,
+    upload::Reservation,
+};
 use crate::{
     Error, Result,
     json::{BeginLoad, FinishLoad, Loading, LoosePieces, Made, Making, Model, Pinned, Place, Recipe},
@@ -23,6 +27,8 @@ pub(super) struct Commission<'a, const N: usize> {
     homes: Homes<'a>,
     made: BTreeMap<BlockId, Vec<Hash>>,
     loose_pieces: LoosePieces,
+    /// Those that have yet to be [held](Self::hold_to) against their stores' hashes.
+    readings: Vec<Reading>,
 }
 
 impl<'a, const N: usize> Commission<'a, N> {
@@ -34,6 +40,7 @@ impl<'a, const N: usize> Commission<'a, N> {
             homes: Homes::new(reservation, datasets[0]),
             made: BTreeMap::new(),
             loose_pieces: LoosePieces::new(),
+            readings: Vec::new(),
         }
     }
 
@@ -51,6 +58,12 @@ impl<'a, const N: usize> Commission<'a, N> {
         }
         let blocks = |at: usize| self.made.values().map(|hashes| hashes[at]).collect();
         Ok(std::array::from_fn(|at| Pinned { dataset: self.datasets[at], blocks: blocks(at) }))
+    }
+
+    /// To be called after [`Self::fulfil`], and before what was made is recorded.
+    pub async fn hold_to(&mut self, sources: &Sources) -> Result<()> {
+        let Reservation { client, layout, .. } = self.reservation;
+        client.hold(&std::mem::take(&mut self.readings), sources, layout, ReadBy::Workers).await
     }
 
     async fn round(&mut self, progress: &Progress) -> Result<()> {
@@ -73,21 +86,22 @@ impl<'a, const N: usize> Commission<'a, N> {
         let order = |(home, blocks): (String, Vec<_>)| async move {
             let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks };
             let call = Call::post("/v1/makings", &making).slow();
-            let Made { hashes, loose_pieces } = homes.ask(&home, client.json_from(&home, &call)).await?;
+            let Made { hashes, loose_pieces, readings } = homes.ask(&home, client.json_from(&home, &call)).await?;
             if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {
                 return Err(Error::unavailable(format!("{home} made something else")));
             }
-            Ok((Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)), loose_pieces))
+            Ok((Vec::from_iter(making.blocks.iter().map(|&(block, _)| block).zip(hashes)), loose_pieces, readings))
         };
         let orders: Vec<_> = batches.into_iter().map(order).collect();
         let (mut orders, mut outcome) = (stream::iter(orders).buffer_unordered(HOMES_AT_ONCE), Ok(()));
         let round = async {
             while let Some(made) = orders.next().await {
                 match made {
-                    Ok((made, loose_pieces)) => {
+                    Ok((made, loose_pieces, readings)) => {
                         left -= made.len();
                         self.made.extend(made);
                         self.loose_pieces.extend(loose_pieces);
+                        self.readings.extend(readings);
                     }
                     Err(error) if error.is_passing() => outcome = Err(error),
                     Err(error) => return Err(error),
@@ -104,16 +118,23 @@ impl Client {
     /// Stores a model whose rows and right-hand side the workers make.
     pub(super) async fn store_made(
         &self,
-        name: &str,
+        label: &Label,
         layout: Layout,
         recipe: &Recipe,
+        sources: &Sources,
         progress: &Progress,
     ) -> Result<Model> {
-        let begin = BeginLoad { name: name.into(), layout, gallery: None };
-        self.until_uploaded(|| self.store_made_once(&begin, recipe, progress)).await
+        let begin = label.begin(layout);
+        self.until_uploaded(|| self.store_made_once(&begin, recipe, sources, progress)).await
     }
 
-    async fn store_made_once(&self, begin: &BeginLoad, recipe: &Recipe, progress: &Progress) -> Result<Model> {
+    async fn store_made_once(
+        &self,
+        begin: &BeginLoad,
+        recipe: &Recipe,
+        sources: &Sources,
+        progress: &Progress,
+    ) -> Result<Model> {
         let call = Call::post("/v1/loads", begin);
         let loading: Loading = self.ask(call.clone()).await?;
         let layout = begin.layout.clone().into();
@@ -122,6 +143,7 @@ impl Client {
         let mut patience = None;
         loop {
             let [rows, rhs] = commission.fulfil(progress).await?.map(Some);
+            commission.hold_to(sources).await?;
             let finish = Call::post(format!("/v1/loads/{}/finish", loading.model), &FinishLoad { rows, rhs });
             match self.ask_once(&finish).await {
                 // A worker may have died with the only copy of a block.

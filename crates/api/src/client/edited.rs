@@ -6,14 +6,23 @@
 use std::sync::Arc;
 
 use freewheel_model::{Edit, Editor, Hash, Layout};
+use freewheel_protocol::Difference;
 use futures::future;
-use serde_json::{Value, json};
+use serde_json::json;
 
-use super::{Call, Client, Progress, commission::Commission, upload::Reservation};
+use super::{Call, Client, Progress, commission::Commission, derived::Label, pinning::Sources, upload::Reservation};
 use crate::{
     Error, ErrorKind, Result,
     json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
 };
+
+/// What a right-hand side may be made from.
+#[derive(Clone, Default)]
+pub(super) struct Approval {
+    pub sources: Sources,
+    /// If it takes another night's stresses.
+    pub stresses_hash: Option<Hash>,
+}
 
 impl Client {
     /// Returns once the job is acknowledged. The submission has a key, and is on the `original` model.
@@ -40,18 +49,20 @@ impl Client {
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            let name = derived_name(original, &json!(repumped));
+            let label = Label::derived(original, &submission, Difference::Edited, &json!(repumped));
             match on(model.to_string()).await {
                 Err(error) if error == Recipe::needs_repumping() => {}
                 // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
-                Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&name).await? => {}
+                Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&label.name).await? => {}
                 outcome => return outcome,
             }
-            let made = self.store_made(&name, edited_layout, &repumped, &Progress::default()).await?;
+            let made =
+                self.store_made(&label, edited_layout, &repumped, &Sources::default(), &Progress::default()).await?;
             return self.submit_stored(&Submission { model: made.id.to_string(), ..submission }).await;
         }
         let recipe = Recipe::Model { model, edits: of_matrix, step };
-        let name = derived_name(original, &json!(recipe));
+        let label = Label::derived(original, &submission, Difference::Edited, &json!(recipe));
+        let name = label.name.clone();
         // Most time steps find their model stored, and asking first would cost each a trip between sites.
         let must_be_made = match on(name.clone()).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => self.model(&name).await.is_err(),
@@ -61,24 +72,26 @@ impl Client {
             outcome => return outcome,
         };
         if must_be_made {
-            self.store_made(&name, edited_layout, &recipe, &Progress::default()).await?;
+            self.store_made(&label, edited_layout, &recipe, &Sources::default(), &Progress::default()).await?;
         }
         on(name).await
     }
 
     async fn submit_with(&self, submission: Submission, layout: &Arc<Layout>, rhs: Option<&Recipe>) -> Result<Job> {
         let Some(recipe) = rhs else { return self.ask(Call::post("/v1/jobs", &submission)).await };
-        self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), recipe, future::ok(None))).await
+        self.until_uploaded(|| {
+            self.submit_made(submission.clone(), layout.clone(), recipe, future::ok(Approval::default()))
+        })
+        .await
     }
 
     /// The job is not submitted before `approval` has come, which may take as long as making the right-hand side.
-    /// It gives the hash of the stresses that the job takes from a store, if any.
     pub(super) async fn submit_made(
         &self,
         mut submission: Submission,
         layout: Arc<Layout>,
         recipe: &Recipe,
-        approval: impl Future<Output = Result<Option<Hash>>> + Clone,
+        approval: impl Future<Output = Result<Approval>> + Clone,
     ) -> Result<Job> {
         let begin = BeginUpload { model: submission.model.clone(), key: submission.key.clone().unwrap_or_default() };
         let call = Call::post("/v1/uploads", &begin);
@@ -87,7 +100,9 @@ impl Client {
         let (mut commission, mut patience) = (Commission::new(&reservation, recipe, [uploading.rhs]), None);
         loop {
             [submission.rhs] = commission.fulfil(&Progress::default()).await?.map(Some);
-            submission.stresses_hash = approval.clone().await?;
+            let Approval { sources, stresses_hash } = approval.clone().await?;
+            commission.hold_to(&sources).await?;
+            submission.stresses_hash = stresses_hash;
             match self.ask_once(&Call::post("/v1/jobs", &submission)).await {
                 // A worker may have died with the only copy of a block.
                 Err(error) => patience.get_or_insert_with(|| self.patience()).endure(error).await?,
@@ -95,10 +110,4 @@ impl Client {
             }
         }
     }
-}
-
-/// The name of a model that is made from another, by these changes.
-pub(super) fn derived_name(original: &Model, changes: &Value) -> String {
-    let hash = Hash::of(changes.to_string().as_bytes());
-    format!("{}+{hash:.16}", &original.name[..original.name.floor_char_boundary(150)])
 }

@@ -6,13 +6,16 @@
 
 use freewheel_layered::Stresses;
 use freewheel_model::{Edit, Forcing, Layout, Origin};
+use freewheel_protocol::Difference;
 use futures::FutureExt;
 use serde_json::json;
 
 use super::{
     Client, Progress, ReadBy,
     assembly::{origin, reopen_grid},
-    edited::derived_name,
+    derived::{Label, origin_to_assemble, origin_to_read_again},
+    edited::Approval,
+    pinning::Sources,
 };
 use crate::{
     Error, ErrorKind, Result,
@@ -38,23 +41,29 @@ impl Client {
             Forcing::Stresses(..) => original.clone(),
             _ if !edits.is_empty() => return Err(Error::invalid("a time step from Zarr takes no edits")),
             Forcing::TimeStep(0) => {
-                let model = self.model_of_step(original, 0).await?.id.to_string();
+                let model = self.model_of_step(original, 0, &submission).await?.id.to_string();
                 return self.submit_stored(&Submission { model, time_step: None, ..submission }).await;
             }
             _ if submission.from_job.is_none() && submission.member.is_none() => {
                 return Err(Error::invalid("a time step needs `from_job`, whose result is the state before it"));
             }
-            Forcing::TimeStep(step) => self.model_of_step(original, step).await?,
+            Forcing::TimeStep(step) => self.model_of_step(original, step, &submission).await?,
         };
 
         let layout = self.layout(model.id).await?;
         let origin = origin(&layout)?;
         // The copies of the model's own store were compared when it was loaded.
         let approval = async {
-            let Forcing::Stresses(store, _) = &forcing else { return Ok(None) };
-            let found = self.compare_copies(&layout, store).await?;
-            Stresses::check_aquifer(origin, &found)?;
-            Ok(Some(Stresses::hash(&found)))
+            let Forcing::Stresses(store, _) = &forcing else {
+                origin_to_read_again(&model, &layout)?;
+                return Ok(Approval { sources: Sources::of_model(&layout), stresses_hash: None });
+            };
+            let found = self.contents_for(&submission, &layout, store).await?;
+            Stresses::check_aquifer(origin, &found.variables)?;
+            Ok(Approval {
+                sources: Sources::of_store(store, &found),
+                stresses_hash: Some(Stresses::hash(&found.variables)),
+            })
         };
         let (approval, forced) = (approval.boxed().shared(), |model| Forced { model, forcing: forcing.clone() });
         let on = async |model: u64| {
@@ -63,29 +72,25 @@ impl Client {
             self.until_uploaded(|| self.submit_made(submission.clone(), layout.clone(), &recipe, approval.clone()))
                 .await
         };
-        // By the key, since the same path may hold another night's stresses tomorrow.
-        let name = derived_name(&model, &json!(submission.key));
         // A copy that is stale explains more than whatever it made go wrong.
         let (approved, job) = tokio::join!(approval.clone(), on(model.id));
-        match approved.and(job) {
+        let (Approval { sources, stresses_hash }, key) = (approved?, submission.key.as_deref().unwrap_or_default());
+        let is_alike = |job: &Job| {
+            job.model != model.id && (job.stresses_hash, job.time_step) == (stresses_hash, submission.time_step)
+        };
+        match job {
             Err(error) if error == Recipe::needs_repumping() => {}
-            // The key's job is on a model that was made for it, so that is where a repeat must be compared with it.
-            Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&name).await? => {}
+            Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_edited_model(key, is_alike).await? => {}
             outcome => return outcome,
         }
+        let inputs = json!([key, stresses_hash, submission.time_step, edits]);
+        let label = Label::derived(&model, &submission, Difference::Edited, &inputs);
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
-        on(self.store_made(&name, (*layout).clone(), &recipe, &Progress::default()).await?.id).await
-    }
-
-    pub(super) async fn has_model(&self, name: &str) -> Result<bool> {
-        match self.model(name).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
-            found => found.map(|_| true),
-        }
+        on(self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await?.id).await
     }
 
     /// The model that has a time step's rows, which is made if need be. To be called where the store can be read.
-    async fn model_of_step(&self, original: &Model, step: u32) -> Result<Model> {
+    async fn model_of_step(&self, original: &Model, step: u32, submission: &Submission) -> Result<Model> {
         let layout = self.layout(original.id).await?;
         let rows_of_step = rows_of_step(&layout).await?;
         let no_such =
@@ -94,13 +99,14 @@ impl Client {
         if first == 0 {
             return Ok(original.clone());
         }
-        let origin = Origin { step: Some(first), ..origin(&layout)?.clone() };
-        let (name, layout) =
-            (name_of_step(&original.name, first), Layout { origin: Some(origin), ..(*layout).clone() });
-        match self.model(&name).await {
-            Ok(model) if *self.layout(model.id).await? == layout => Ok(model),
-            Err(error) if error.kind != ErrorKind::NotFound => Err(error),
-            _ => self.store_layered(&name, layout, ReadBy::Workers, &Progress::default()).await,
+        let origin = Origin { step: Some(first), ..origin_to_assemble(original, &layout)?.clone() };
+        let label = Label::derived(original, submission, Difference::Step(first), &json!(origin));
+        match self.model(&label.name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => {
+                let layout = Layout { origin: Some(origin), ..(*layout).clone() };
+                self.store_layered(&label, layout, ReadBy::Workers, &Progress::default()).await
+            }
+            found => found,
         }
     }
 }
@@ -110,8 +116,4 @@ pub(crate) async fn rows_of_step(layout: &Layout) -> Result<Vec<u32>> {
     let origin = origin(layout)?;
     let rows_of_step = if origin.step == Some(0) { reopen_grid(origin).await?.rows_of_step() } else { Vec::new() };
     if rows_of_step.is_empty() { Err(Error::invalid("this model has no time steps")) } else { Ok(rows_of_step) }
-}
-
-pub(super) fn name_of_step(model: &str, step: u32) -> String {
-    format!("{}@{step}", &model[..model.floor_char_boundary(150)])
 }

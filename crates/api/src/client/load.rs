@@ -3,12 +3,15 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use freewheel_layered::Seals;
 use freewheel_model::{BlockId, Cutting, Gallery, Input, Layout, System};
 use serde_json::json;
 
 use super::{
-    Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy,
+    Assembly, Call, Client, Cut, Layered, Patience, Progress, ReadBy, Transport,
     assembly::warn_of_islands,
+    derived::Label,
+    pinning::Sources,
     upload::{Contents, Reservation},
 };
 use crate::{
@@ -66,7 +69,7 @@ impl Client {
         let mut restarts = None;
         loop {
             let (cutting, is_new) = self.cutting(name, source.unknowns(), cut).await?;
-            match self.load_as_cut(name, source.clone(), cutting, progress).await {
+            match self.load_as_cut(name, source.clone(), cutting, is_new, progress).await {
                 // An earlier try at this very load may have been stored meanwhile, cut to suit other speeds.
                 Err(error) if is_new && error.kind == ErrorKind::Conflict => {
                     self.begin_again(&mut restarts, error).await?
@@ -76,16 +79,24 @@ impl Client {
         }
     }
 
-    async fn load_as_cut(&self, name: &str, source: Source, cutting: Cutting, progress: &Progress) -> Result<Model> {
+    async fn load_as_cut(
+        &self,
+        name: &str,
+        source: Source,
+        cutting: Cutting,
+        is_new: bool,
+        progress: &Progress,
+    ) -> Result<Model> {
+        let label = Label::given(name);
         match source {
             Source::Gallery(gallery) => {
                 let named = Some(gallery.to_string());
                 let layout = blocking(move || Ok(gallery.cut(&cutting)?)).await?;
-                self.store(BeginLoad { name: name.into(), layout, gallery: named }, None, progress).await
+                self.store(BeginLoad { gallery: named, ..label.begin(layout) }, None, progress).await
             }
             Source::System(system) => {
                 let input = blocking(move || Ok(Arc::new(system.cut(&cutting)?))).await?;
-                let begin = BeginLoad { name: name.into(), layout: input.layout().clone(), gallery: None };
+                let begin = label.begin(input.layout().clone());
                 self.store(begin, Some(Sent::Matrix(input)), progress).await
             }
             Source::Layered(model) => {
@@ -93,15 +104,27 @@ impl Client {
                 if model.origin.step.is_none() && !model.summary.times.is_empty() {
                     return Err(Error::invalid("this model has times, so give it to `freewheel simulate`"));
                 }
-                let layout = self.cut_and_compare(model, cutting).await?;
-                self.store_layered(name, layout, read_by, progress).await
+                let is_stored = !is_new && matches!(self.shared.transport, Transport::Tls { .. });
+                // A load reads only the first step. The others may have been solved before, and never be read again.
+                let seals = if is_stored && model.origin.step.is_some() { Seals::Checked } else { Seals::Trusted };
+                let (as_opened, mut layout) =
+                    (model.origin.clone(), self.cut_and_compare(model, cutting, seals).await?);
+                // An earlier version did not hash what a client sent, and loading that again must still restore its blocks.
+                if is_stored
+                    && read_by == ReadBy::Client
+                    && self.layout(self.model(name).await?.id).await?.origin.as_ref() == Some(&as_opened)
+                    && !as_opened.is_sealed
+                {
+                    layout.origin = Some(as_opened);
+                }
+                self.store_layered(&label, layout, read_by, progress).await
             }
         }
     }
 
     pub(super) async fn store_layered(
         &self,
-        name: &str,
+        label: &Label,
         layout: Layout,
         read_by: ReadBy,
         progress: &Progress,
@@ -109,11 +132,13 @@ impl Client {
         layout.validate()?;
         let shared = Arc::new(layout.clone());
         match read_by {
-            ReadBy::Workers => self.store_made(name, layout, &Recipe::Layered(shared), progress).await,
+            ReadBy::Workers => {
+                let sources = Sources::of_model(&layout);
+                self.store_made(label, layout, &Recipe::Layered(shared), &sources, progress).await
+            }
             ReadBy::Client => {
                 let assembly = Assembly::open(self, shared.clone()).await?;
-                let begin = BeginLoad { name: name.into(), layout, gallery: None };
-                let model = self.store(begin, Some(Sent::Layered(assembly.clone())), progress).await?;
+                let model = self.store(label.begin(layout), Some(Sent::Layered(assembly.clone())), progress).await?;
                 Ok(Model { warning: warn_of_islands(&shared, assembly.take_loose_pieces()), ..model })
             }
         }
@@ -139,8 +164,16 @@ impl Client {
         let mut rows = reservation.parcel(loading.rows, Contents::Rows, move |block| source.clone().rows(block));
         let pinned = rows.deliver(progress).await?;
         let contents = Contents::Vector { rows: pinned.clone(), extent: Extent::Stored };
-        let mut rhs = reservation.parcel(loading.rhs, contents, move |block| sent.clone().rhs(block));
+        let mut rhs = reservation.parcel(loading.rhs, contents, {
+            let source = sent.clone();
+            move |block| source.clone().rhs(block)
+        });
         let finish = finish(&FinishLoad { rows: Some(pinned), rhs: Some(rhs.deliver(&Progress::default()).await?) });
+
+        if let Sent::Layered(assembly) = sent {
+            self.hold(&assembly.readings().await?, &Sources::of_model(&begin.layout), &begin.layout, ReadBy::Client)
+                .await?;
+        }
 
         let mut patience = Patience::new(allowance);
         loop {

@@ -8,6 +8,7 @@ mod census;
 mod commission;
 mod copies;
 mod cutting;
+mod derived;
 mod drain;
 mod edited;
 mod export;
@@ -20,12 +21,14 @@ mod layered;
 mod load;
 mod map;
 mod patience;
+mod pinning;
 mod points;
 mod read;
 mod scaled;
 mod series;
 mod simulation;
 mod submit;
+mod trail;
 mod transport;
 mod upload;
 mod verify;
@@ -52,7 +55,8 @@ use patience::Patience;
 pub(crate) use points::MOST_VALUES;
 pub use read::Reader;
 pub(crate) use scaled::multipliers;
-pub use series::{Afterwards, Series};
+pub use series::{Afterwards, Series, SeriesRun};
+pub use simulation::JobName;
 pub use submit::Vectors;
 pub(crate) use submit::fresh_key;
 use transport::Transport;
@@ -77,6 +81,7 @@ struct Shared {
     endpoints: Vec<String>,
     /// Counts the endpoints given up on, and so picks the one in use.
     failovers: AtomicUsize,
+    file_lists: pinning::RecentLists,
 }
 
 /// Told how many blocks are done, and how many there are.
@@ -111,7 +116,8 @@ impl Client {
 
     fn over(transport: Transport, endpoints: Vec<String>) -> Self {
         assert!(!endpoints.is_empty(), "a client has a worker to ask");
-        Self { shared: Arc::new(Shared { transport, endpoints, failovers: 0.into() }), patience: DEFAULT_PATIENCE }
+        let shared = Shared { transport, endpoints, failovers: 0.into(), file_lists: Default::default() };
+        Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
     }
 
     /// How long to go on trying when nothing gets through.
@@ -166,19 +172,16 @@ impl Client {
         self.ask(Call::get("/v1/jobs").query(page)).await
     }
 
-    /// The newest certified job on a model. If there is a job with this `key`, it is the newest before that one, so that
-    /// a submission which is repeated asks for the same.
-    pub async fn last_certified(&self, model: &str, key: Option<&str>) -> Result<Option<Job>> {
-        let (model, mut before, mut last) = (self.model(model).await?.id, None, None);
+    pub async fn job_with_key(&self, key: &str) -> Result<Option<Job>> {
+        Ok(self.ask::<Vec<Job>>(Call::get("/v1/jobs").query([("key", key)])).await?.pop())
+    }
+
+    /// The number of the newest certified job on a model.
+    pub async fn last_certified(&self, model: &str) -> Result<Option<u64>> {
+        let (model, mut before) = (self.model(model).await?.id, None);
         loop {
             let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
-            for job in page.iter().rev() {
-                if Some(job.key.as_str()) == key {
-                    last = None;
-                } else if last.is_none() && job.certified && job.model == model {
-                    last = Some(job.clone());
-                }
-            }
+            let last = page.iter().rfind(|job| job.certified && job.model == model).map(|job| job.id);
             before = page.first().map(|job| job.id);
             if last.is_some() || before.is_none() {
                 return Ok(last);

@@ -1,9 +1,15 @@
 //! A job with other conductivities. The workers assemble its rows anew from the model's store, so it may be nonlinear.
 
+use freewheel_layered::Stresses;
 use freewheel_model::{Layout, Multiplier, Origin};
+use freewheel_protocol::Difference;
 use serde_json::json;
 
-use super::{Client, Progress, ReadBy, assembly::origin, edited::derived_name};
+use super::{
+    Client, Progress, ReadBy,
+    copies::Survey,
+    derived::{Label, origin_to_assemble},
+};
 use crate::{
     Error, ErrorKind, Result,
     json::{Conductivity, Job, Model, Submission},
@@ -14,16 +20,24 @@ impl Client {
     pub(crate) async fn submit_scaled(&self, original: &Model, mut submission: Submission) -> Result<Job> {
         let layout = self.layout(original.id).await?;
         let mut multipliers = multipliers(&layout, &std::mem::take(&mut submission.conductivity))?;
+        let (mut origin, mut fields) = (origin_to_assemble(original, &layout)?.clone(), Vec::new());
         for (path, hash) in multipliers.iter_mut().flat_map(|multiplier| &mut multiplier.field) {
-            *hash = self.compare_copies(&layout, path).await?.remove("multiplier");
+            let contents = self.contents_for(&submission, &layout, path).await?;
+            *hash = contents.variables.get("multiplier").copied();
+            fields.push(contents.hash());
         }
-        let (name, origin) = (derived_name(original, &json!(multipliers)), origin(&layout)?.clone());
+        // Another night takes the place of the store's own stresses, so those may have been written over.
+        if submission.stresses.is_some() {
+            origin =
+                Stresses::adopt(&origin, &self.compare_copies(&layout, &origin.store, Survey::PLAIN).await?.variables);
+        }
         let origin = Origin { multipliers: [origin.multipliers.clone(), multipliers].concat(), ..origin };
+        let label = Label::derived(original, &submission, Difference::Conductivity, &json!([origin, fields]));
         let layout = Layout { origin: Some(origin), ..(*layout).clone() };
         let submit = async |model: Model| {
             self.submit_stored(&Submission { model: model.id.to_string(), ..submission.clone() }).await
         };
-        match self.model(&name).await {
+        match self.model(&label.name).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => {}
             found => match submit(found?).await {
                 // Making it again restores any blocks that were lost.
@@ -32,7 +46,7 @@ impl Client {
                 outcome => return outcome,
             },
         }
-        submit(self.store_layered(&name, layout, ReadBy::Workers, &Progress::default()).await?).await
+        submit(self.store_layered(&label, layout, ReadBy::Workers, &Progress::default()).await?).await
     }
 }
 

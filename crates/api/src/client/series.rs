@@ -2,16 +2,18 @@
 //!
 //! A cluster runs scenarios by itself, as a [batch](super::batch). Time steps, and all that embedded workers solve, are
 //! submitted from here, as ordinary jobs whose keys follow from all that they depend on. Either way, a series that is run
-//! again goes on where it was interrupted.
+//! again goes on where it was interrupted. One that deletes its jobs shares none: see [`Trail`].
+
+use std::collections::BTreeMap;
 
 use freewheel_model::{Capacity, Editor, Hash, TimeStep, Zone};
 
 use serde::Deserialize;
 use serde_json::json;
 
-use super::{Client, Transport, Vectors};
+use super::{Client, Transport, trail::Trail};
 use crate::{
-    Error, ErrorKind, Result,
+    Error, Result,
     json::{Batch, BatchPlan, Extract, Job, Scenario, Submission},
 };
 
@@ -33,6 +35,24 @@ pub struct Series {
 pub enum Afterwards {
     Keep,
     Discard,
+}
+
+/// A series that is about to run.
+pub struct SeriesRun<'a> {
+    usual: Submission,
+    series: &'a Series,
+    afterwards: Afterwards,
+    stores: BTreeMap<String, Hash>,
+    /// Present if the client submits its jobs, and deletes them.
+    trail: Option<Trail>,
+}
+
+impl SeriesRun<'_> {
+    /// Present if it can go on from an earlier run only with what the caller has noted of the steps that were deleted.
+    /// It is the same for every run of the same series on the same data, and could be a file's name.
+    pub fn name_for_notes(&self) -> Option<&str> {
+        self.trail.as_ref().filter(|_| !self.series.steps.is_empty()).map(|trail| trail.owner.as_str())
+    }
 }
 
 impl Series {
@@ -67,43 +87,94 @@ impl Series {
 
     fn as_batch(&self, each: Submission) -> BatchPlan {
         let keep_only = if self.keep_only_observed { self.observe.clone() } else { Vec::new() };
-        BatchPlan { each, members: self.scenarios.clone(), keep_only }
+        BatchPlan { each, members: self.scenarios.clone(), keep_only, stores: BTreeMap::new() }
     }
 }
 
 impl Client {
-    /// Runs a series that has been [prepared](Self::prepare_series), and tells `hear` of each member's end, in order.
+    /// For a series that has been [prepared](Self::prepare_series), and starts from the job `origin`.
+    pub async fn open_series<'a>(
+        &self,
+        origin: &Job,
+        usual: Submission,
+        series: &'a Series,
+        afterwards: Afterwards,
+    ) -> Result<SeriesRun<'a>> {
+        let mut run = SeriesRun { usual, series, afterwards, stores: BTreeMap::new(), trail: None };
+        if self.is_batch(series) {
+            return Ok(run);
+        }
+        let Series { scenarios, steps, storage, observe, .. } = series;
+        for members in [scenarios, steps] {
+            self.pin_stores(&run.usual.model, members, &mut run.stores).await?;
+        }
+        if afterwards == Afterwards::Discard {
+            // Numbers mean nothing outside their cluster, and notes are kept outside it.
+            let model = self.model(&run.usual.model).await?;
+            let data = json!([model.matrix_hash, model.rhs_hash, origin.report.map(|it| it.residual.vector_hash)]);
+            let mut trail = Trail::new(&json!([run.usual, data, scenarios, steps, storage, observe, run.stores]));
+            self.take_up(&mut trail, origin.id).await?;
+            run.trail = Some(trail);
+        }
+        Ok(run)
+    }
+
+    /// Tells `hear` of each member's end, in order. Steps stop at one that is not certified.
     ///
-    /// Steps stop at one that is not certified.
+    /// `notes` are what earlier runs heard, with its values. A step that was deleted is told again from there. If they lack
+    /// one, the series begins anew.
     pub async fn series<E: From<Error>>(
         &self,
-        usual: Submission,
-        series: &Series,
-        afterwards: Afterwards,
+        SeriesRun { usual, series, afterwards, stores, mut trail }: SeriesRun<'_>,
+        notes: Vec<Extract>,
         mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
     ) -> Result<(), E> {
-        if series.steps.is_empty() && matches!(self.shared.transport, Transport::Tls { .. }) {
+        if self.is_batch(series) {
             let plan = series.as_batch(usual);
             return self.follow_batch(self.start_batch(&plan).await?, &plan, afterwards, hear).await;
         }
-        let model = self.model(&usual.model).await?.id;
         let (members, mut before) = (Vec::from_iter(series.members()), None::<Job>);
-        for (at, (name, member)) in members.iter().enumerate() {
-            let from_job = before.as_ref().map(|job| job.id).or(usual.from_job);
-            let job = self
-                .run_once(name, Submission { step: series.step(member), from_job, ..member.submission(&usual) })
-                .await?;
-            hear(name, &Extract { job: Some(job.clone()), ..Extract::default() }).await?;
-            let (done, is_model_needed) = match member.duration {
-                None => (Some(job), members[at + 1..].iter().any(|(_, later)| later.has_matrix_of(member))),
-                Some(_) if job.certified => (before.replace(job), false),
-                Some(_) => break,
-            };
-            if let Some(job) = done.filter(|_| afterwards == Afterwards::Discard) {
-                self.discard_member(&job, model, is_model_needed).await?;
+        let mut deleted = Vec::new();
+        if let Some(trail) = &mut trail {
+            match recall(trail, notes) {
+                Some(notes) => deleted = notes,
+                None => self.begin_anew(trail, |index| index + 1 == members.len()).await?,
             }
         }
+        for ((name, _), note) in members.iter().zip(&deleted) {
+            hear(name, note).await?;
+        }
+        for (at, (name, member)) in members.iter().enumerate().skip(deleted.len()) {
+            let from_job = before.as_ref().map(|job| job.id).or(usual.from_job);
+            let submission = Submission { step: series.step(member), from_job, ..member.submission(&usual, &stores) };
+            let job = match &mut trail {
+                Some(trail) => match trail.left.remove(&at) {
+                    Some(job) => job,
+                    None => self.run_once(name, trail.claim(at, submission)).await?,
+                },
+                None => self.run_once(name, submission).await?,
+            };
+            hear(name, &Extract { job: Some(job.clone()), ..Extract::default() }).await?;
+            let (done, later) = match member.duration {
+                None => (Some(job), &members[at + 1..]),
+                // The next step's job is there already, and holds on to its model.
+                Some(_) if job.certified => (before.replace(job), &[][..]),
+                Some(_) => break,
+            };
+            if let Some((job, trail)) = done.zip(trail.as_ref()) {
+                let is_needed = |difference| later.iter().any(|(_, other)| member.shares_model_with(other, difference));
+                self.discard(&job, &trail.owner, is_needed).await?;
+            }
+        }
+        // An earlier run may have been interrupted between a job and its model.
+        if let Some(trail) = trail {
+            self.discard_models_of(&trail.owner).await?;
+        }
         Ok(())
+    }
+
+    fn is_batch(&self, series: &Series) -> bool {
+        series.steps.is_empty() && matches!(self.shared.transport, Transport::Tls { .. })
     }
 
     /// Leaves a prepared series of scenarios to the cluster.
@@ -131,20 +202,18 @@ impl Client {
         let from_job = Some(origin.id);
         Ok((origin, Submission { from_job, ..usual }))
     }
+}
 
-    /// Under a key that follows from the name and the submission.
-    pub(super) async fn run_once(&self, name: &str, submission: Submission) -> Result<Job> {
-        let hash = Hash::of(json!([name, submission]).to_string().as_bytes()).to_string();
-        let key = Some(format!("series-{}", &hash[..32]));
-        self.run(Submission { key, ..submission }, &Vectors::default(), false, |_| {}).await
+/// The notes of the very steps that led to the first job that is left, unless one is missing.
+fn recall(trail: &Trail, notes: Vec<Extract>) -> Option<Vec<Extract>> {
+    let Some((&count, first)) = trail.left.first_key_value() else { return Some(Vec::new()) };
+    let mut notes = BTreeMap::from_iter(notes.into_iter().filter_map(|note| Some((note.job.as_ref()?.id, note))));
+    let (mut steps, mut wanted) = (Vec::new(), first.from_job);
+    for index in (0..count).rev() {
+        let note = notes.remove(&wanted?)?;
+        wanted = note.job.as_ref().filter(|job| job.key == trail.key(index))?.from_job;
+        steps.push(note);
     }
-
-    pub(super) async fn discard(&self, job: &Job, with_model: bool) -> Result<()> {
-        self.delete(format!("/v1/jobs/{}", job.id)).await?;
-        match if with_model { self.delete(format!("/v1/models/{}", job.model)).await } else { Ok(()) } {
-            // Another job still uses it.
-            Err(Error { kind: ErrorKind::Conflict, .. }) => Ok(()),
-            outcome => outcome,
-        }
-    }
+    steps.reverse();
+    Some(steps)
 }

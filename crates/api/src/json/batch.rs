@@ -1,7 +1,9 @@
 //! A batch: many scenarios on one model, which the cluster sees to its end by itself.
 
-use freewheel_model::{Edit, Editor, Layout, Zone};
-use freewheel_protocol::{self as protocol, SeriesRecord, SeriesSpec};
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::{Edit, Editor, Hash, Layout, Zone};
+use freewheel_protocol::{self as protocol, Difference, SeriesRecord, SeriesSpec};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
@@ -22,6 +24,11 @@ pub struct BatchPlan {
     #[serde(default)]
     #[schema(value_type = Vec<Object>)]
     pub keep_only: Vec<Zone>,
+    /// By path, the hash of each store that a member names. It is filled in when the batch is begun, so that other contents
+    /// at the same paths are another batch.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub stores: BTreeMap<String, Hash>,
 }
 
 /// One member of a batch, or one time step. Its changes are to the model as it was stored, and not to the member before.
@@ -79,20 +86,33 @@ impl Scenario {
         self.name.clone().unwrap_or_else(|| index.to_string())
     }
 
-    pub(crate) fn submission(&self, usual: &Submission) -> Submission {
-        let Self { edits, conductivity, night, stresses, .. } = self.clone();
-        Submission { edits, conductivity, night, stresses, ..usual.clone() }
+    /// The paths of the stores that it takes data from.
+    pub(crate) fn stores(&self) -> impl Iterator<Item = &String> {
+        self.conductivity.iter().flat_map(|conductivity| &conductivity.field).chain(&self.stresses)
     }
 
-    /// Whether the two are solved on the same rows.
-    pub(crate) fn has_matrix_of(&self, other: &Self) -> bool {
+    /// `pinned` has the hashes of all the stores of its series.
+    pub(crate) fn submission(&self, usual: &Submission, pinned: &BTreeMap<String, Hash>) -> Submission {
+        let Self { edits, conductivity, night, stresses, .. } = self.clone();
+        let stores = self.stores().filter_map(|path| Some((path.clone(), *pinned.get(path)?))).collect();
+        Submission { edits, conductivity, night, stresses, stores, ..usual.clone() }
+    }
+
+    /// Whether a model that was made for this one, with this difference from its parent, serves the other too.
+    pub(crate) fn shares_model_with(&self, other: &Self, difference: Difference) -> bool {
         let [own, theirs] = [self, other].map(|member| member.edits.iter().filter(|edit| edit.changes_matrix()));
-        own.eq(theirs) && self.conductivity == other.conductivity
+        self.conductivity == other.conductivity
+            && match difference {
+                Difference::Conductivity | Difference::Step(_) => true,
+                Difference::Edited if self.edits.iter().any(Edit::changes_matrix) => own.eq(theirs),
+                // It has other wells in a water table. Those of a night make a model for one job alone.
+                Difference::Edited => self.stresses.is_none() && other.stresses.is_none() && self.edits == other.edits,
+            }
     }
 
     /// A slip in the last member must not show only after hours of work.
     pub(crate) fn check_all(members: &[Self], layout: &Layout) -> Result<()> {
-        let mut names = std::collections::BTreeSet::new();
+        let mut names = BTreeSet::new();
         for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
             if name.is_empty() || name.contains(['/', '\0']) || !names.insert(name.clone()) {

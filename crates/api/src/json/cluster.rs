@@ -11,6 +11,8 @@ pub struct Cluster {
     /// The id of the worker that coordinates.
     pub coordinator: String,
     pub coordinator_machine: Option<String>,
+    /// The site of the worker that gave this answer.
+    pub asked_site: String,
     /// The first of the `estimates`.
     pub estimate: Option<Estimate>,
     /// Of each running job, by priority and then the largest first.
@@ -137,11 +139,12 @@ impl Link {
 }
 
 impl Cluster {
-    pub(crate) fn new(view: ClusterView, workers: Vec<WorkerView>, links: Vec<Link>) -> Self {
+    pub(crate) fn new(asked_site: String, view: ClusterView, workers: Vec<WorkerView>, links: Vec<Link>) -> Self {
         let coordinator = workers.iter().find(|worker| worker.id == view.coordinator);
         Self {
             coordinator: view.coordinator.to_string(),
             coordinator_machine: coordinator.map(|worker| worker.machine.clone()),
+            asked_site,
             estimate: view.activities.first().copied().map(Estimate::from),
             estimates: view.activities.into_iter().map(Estimate::from).collect(),
             sites: view.sites.into_iter().map(Site::from).collect(),

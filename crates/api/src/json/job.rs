@@ -17,6 +17,8 @@ pub struct Job {
     pub version: u64,
     pub key: String,
     pub model: u64,
+    /// The job whose result it starts from, which may since have been deleted.
+    pub from_job: Option<u64>,
     /// The store that its recharge and wells came from, if they are not the model's own.
     pub stresses: Option<String>,
     /// The hash of that recharge and those wells.
@@ -106,6 +108,8 @@ pub struct JobPage {
     pub limit: Option<usize>,
     /// Only those with lower numbers than this.
     pub before: Option<u64>,
+    /// Only those with higher numbers than this.
+    pub after: Option<u64>,
     /// Only those that are queued, running or paused.
     pub unended: Option<bool>,
 }
@@ -183,6 +187,7 @@ impl From<&JobRecord> for Job {
             version: record.version,
             key: record.key.clone(),
             model: record.model.0,
+            from_job: record.from_job.map(|job| job.0),
             stresses: if let Some(Forcing::Stresses(store, _)) = &record.forcing { Some(store.clone()) } else { None },
             stresses_hash: if let Some(Forcing::Stresses(_, Some(hash))) = &record.forcing {
                 Some(**hash)

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use freewheel_layered::Aquifer;
+use freewheel_layered::{Aquifer, Seals};
 use freewheel_model::{Origin, Tile};
 use freewheel_protocol::BlobName;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,11 @@ pub struct TakeInventory {
     pub tiles: Vec<Tile>,
     /// Which part of the files, and of how many.
     pub part: [u32; 2],
+    #[serde(default)]
+    pub seals: Seals,
+    /// Whether a site that has no such store may say so, by `null`.
+    #[serde(default)]
+    pub may_be_absent: bool,
 }
 
 /// One window of a census.

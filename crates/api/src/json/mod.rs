@@ -34,6 +34,7 @@ pub use report::{Report, Residual, Verification};
 pub(crate) use runs::Runs;
 pub(crate) use series::SeriesPlan;
 pub use simulation::{Plan, Simulation, SimulationState};
+pub(crate) use submission::owner_named;
 pub use submission::{Conductivity, Submission};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};

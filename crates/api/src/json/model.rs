@@ -2,7 +2,7 @@
 
 use freewheel_certificate::{self as certificate, Proof};
 use freewheel_model::Hash;
-use freewheel_protocol::ModelRecord;
+use freewheel_protocol::{Derivation, ModelRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -25,6 +25,10 @@ pub struct Model {
     pub rhs_hash: Hash,
     /// Proved for the first job that asked for `max_error`. Every later job has an error bound at no cost.
     pub amplification: Option<Amplification>,
+    /// If the cluster made it for some job: its `parent`, and the series that is its `owner`, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Object>)]
+    pub derivation: Option<Derivation>,
     /// Only in the answer to a load: what the user should know before trusting a result.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub warning: Option<String>,
@@ -98,6 +102,7 @@ impl From<&ModelRecord> for Model {
             matrix_hash: record.rows.hash,
             rhs_hash: record.rhs.hash,
             amplification: record.amplification.map(Into::into),
+            derivation: record.derivation.as_deref().cloned(),
             warning: None,
         }
     }

@@ -38,7 +38,7 @@ impl SeriesPlan {
     pub fn member(&self, index: u32) -> Submission {
         match self {
             Self::Simulation(plan) => Submission { time_step: Some(index), ..plan.each.clone() },
-            Self::Batch(plan) => plan.members[index as usize].submission(&plan.each),
+            Self::Batch(plan) => plan.members[index as usize].submission(&plan.each, &plan.stores),
         }
     }
 

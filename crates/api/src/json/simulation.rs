@@ -21,6 +21,8 @@ pub struct Plan {
 /// A simulation as it was committed. Each step is an ordinary job, with its own certificate.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Simulation {
+    /// Its number among the cluster's series.
+    pub id: u64,
     pub model: u64,
     pub name: String,
     pub plan: Plan,
@@ -98,6 +100,7 @@ impl Simulation {
         let error = series.note.as_ref().and_then(|note| serde_json::from_str(note).ok());
         let next = series.member(certified.len() as u32).filter(|_| state == SimulationState::Failed);
         Ok(Self {
+            id: series.id.0,
             model: model.id.0,
             name: model.name.clone(),
             plan,

@@ -1,9 +1,11 @@
 //! What a user asks of a job.
 
+use std::collections::BTreeMap;
+
 use freewheel_certificate::{Norm, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::{Edit, Forcing, Gallery, Hash, Span, TimeStep};
-use freewheel_protocol::{Membership, Priority};
+use freewheel_protocol::{Membership, Priority, SeriesId};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -32,6 +34,13 @@ pub struct Submission {
     /// The job's place in a simulation. The cluster fills it in.
     #[schema(value_type = Option<Object>)]
     pub member: Option<Membership>,
+    /// For a job of a series that the client runs: that series, whose own any model that is made for the job will be.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub owner: Option<String>,
+    /// By path, the hash that the store of its `stresses` or of a `field` must have. A series fills it in.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = Object)]
+    pub stores: BTreeMap<String, Hash>,
     /// Take a right-hand side that was uploaded under the same key.
     pub rhs: Option<Pinned>,
     /// Changes to the model, which the workers apply in order. See docs/series.md.
@@ -85,15 +94,29 @@ pub struct Submission {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Conductivity {
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub row: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub column: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub layer: Option<Span>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     pub factor: Option<f64>,
     /// A Zarr store whose variable `multiplier` has a further factor for each cell.
     pub field: Option<String>,
 }
 
+/// What the models that are made for a batch or a simulation call it.
+pub(crate) fn owner_named(series: SeriesId) -> String {
+    format!("series {series}")
+}
+
 impl Submission {
+    /// The series that it is of, if that may delete what is made for it.
+    pub(crate) fn owner(&self) -> Option<String> {
+        self.member.map(|member| owner_named(member.series)).or(self.owner.clone())
+    }
+
     pub fn tolerance(&self) -> Result<Tolerance, String> {
         Tolerance::of(self.rtol, self.atol, self.reduction, self.norm, self.max_error).validate()
     }

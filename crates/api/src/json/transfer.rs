@@ -4,8 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use freewheel_certificate::{Tally, Territory};
+use freewheel_layered::Reading;
 use freewheel_model::{BlockId, Edit, Forcing, Hash, Layout, TimeStep, groundwater::LoosePiece};
-use freewheel_protocol::{BlobName, DatasetId, Location, Upload, WorkerId};
+use freewheel_protocol::{BlobName, DatasetId, Derivation, Location, Upload, WorkerId};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -56,6 +57,9 @@ pub struct BeginLoad {
     pub layout: Layout,
     /// If given, the workers generate the blocks, and none is uploaded.
     pub gallery: Option<String>,
+    /// If the model is made from another. The cluster fills it in.
+    #[schema(value_type = Option<Object>)]
+    pub derivation: Option<Derivation>,
 }
 
 /// The datasets to which a model's blocks should be sent.
@@ -106,6 +110,8 @@ pub struct Made {
     /// By block, and then by dataset.
     pub hashes: Vec<Vec<Hash>>,
     pub loose_pieces: LoosePieces,
+    /// Of the stores from which the blocks were made.
+    pub readings: Vec<Reading>,
 }
 
 /// For each block that was assembled from a layered model: its groups of cells that touch no boundary.

@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Batch, BatchPlan, Extract, Job, SeriesPlan, Which},
+    json::{Batch, BatchPlan, Extract, Job, SeriesPlan, Which, owner_named},
 };
 
 pub(super) fn routes() -> Routes {
@@ -38,12 +38,18 @@ async fn batches(State(gateway): Worker) -> Result<Json<Vec<Batch>>> {
     Ok(Json(series.values().filter(|series| !series.spec.is_chain).map(|series| Batch::from(&**series)).collect()))
 }
 
-/// Has the cluster solve a batch. The same plan again is the same batch, and solves only the members that have no answer.
+/// Has the cluster solve a batch. The same plan on the same data is the same batch, and solves only the members that have no answer.
 #[utoipa::path(post, path = "/v1/batches", tag = "jobs", responses((status = 200, body = Batch)))]
-async fn start_batch(State(gateway): Worker, Json(mut plan): Json<BatchPlan>) -> Result<Json<Batch>> {
-    let (model, catalog) = tokio::try_join!(gateway.model(&plan.each.model), gateway.read(keys::SERIES))?;
+async fn start_batch(
+    State(gateway): Worker,
+    Extension(client): Extension<Client>,
+    Json(mut plan): Json<BatchPlan>,
+) -> Result<Json<Batch>> {
+    let model = gateway.model(&plan.each.model).await?;
     plan.each.model = model.id.to_string();
     plan.check(&*gateway.layout(model.id).await?)?;
+    client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
+    let catalog = gateway.read(keys::SERIES).await?;
     let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
     let name = format!("batch {:.32}", Hash::of(plan.as_bytes()));
     let old = catalog.series.values().find(|series| series.spec.name == name);
@@ -109,10 +115,11 @@ async fn delete_batch(
     let batch = gateway.batch(id, &[keys::series]).await?;
     let kept = batch.members.iter().flatten().filter(|member| batch.is_over() && !member.is_deleted);
     for members in Vec::from_iter(kept).chunks(16) {
-        let discard = async |member: &Member| {
-            client.discard_member(&client.status(member.job.0).await?, batch.spec.model.0, false).await
-        };
-        futures::future::try_join_all(Vec::from_iter(members.iter().map(|&member| discard(member)))).await?;
+        futures::future::try_join_all(Vec::from_iter(members.iter().map(|member| client.discard_job(member.job.0))))
+            .await?;
+    }
+    if batch.is_over() {
+        client.discard_models_of(&owner_named(batch.id)).await?;
     }
     ask!(gateway, Request::DeleteBatch(batch.id), Reply::Done => Json(()))
 }
@@ -160,10 +167,11 @@ impl Gateway {
             let values = if job.certified { Some(read.await?) } else { None };
             self.note_extract(&batch, index, &Extract { job: Some(job.clone()), values, refusal: None }).await?;
         }
-        let mut unended =
+        let unended =
             plan.members.iter().zip(&batch.members).filter(|(_, it)| it.is_none_or(|it| it.outcome.is_none()));
-        let is_model_needed = unended.any(|(other, _)| other.has_matrix_of(&plan.members[index as usize]));
-        client.discard_member(&job, batch.spec.model.0, is_model_needed).await
+        let own = &plan.members[index as usize];
+        let is_needed = |difference| unended.clone().any(|(other, _)| own.shares_model_with(other, difference));
+        client.discard(&job, &owner_named(batch.id), is_needed).await
     }
 
     async fn note_extract(&self, batch: &SeriesRecord, index: u32, extract: &Extract) -> Result<()> {

@@ -61,7 +61,7 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
             links.extend(its_links.into_iter().map(|link| Link::new(&site.name, link)));
         }
     }
-    let mut cluster = Cluster::new(view, workers, links);
+    let mut cluster = Cluster::new(gateway.handle.config().site.clone(), view, workers, links);
     if let Ok(Ok(roster)) = roster {
         cluster.compare_with(roster);
     }

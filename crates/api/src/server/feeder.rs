@@ -18,7 +18,7 @@ use super::Gateway;
 use crate::{
     Client, Error, ErrorKind, Result,
     client::rows_of_step,
-    json::{SeriesPlan, Submission},
+    json::{SeriesPlan, Submission, owner_named},
 };
 
 /// How often a worker asks itself whether it has series to see to, and how far they have come.
@@ -218,10 +218,9 @@ async fn discard(
     step: u32,
     member: Member,
 ) -> Result<()> {
-    let model = gateway.numbered_model(series.spec.model).await?;
-    let rows_of_step = rows_of_step(&*gateway.layout(model.id).await?).await?;
+    let rows_of_step = rows_of_step(&*gateway.layout(series.spec.model).await?).await?;
     // The store may have fewer times by now. The first step that it lacks will say so.
     let later_rows = rows_of_step.get(step as usize + 1..).unwrap_or_default();
-    let discarded = client.discard_step(&model.name, member.job.0, later_rows).await;
+    let discarded = client.discard_step(&owner_named(series.id), member.job.0, later_rows).await;
     discarded.inspect_err(|error| tracing::warn!("job {} has not been deleted: {error}", member.job))
 }

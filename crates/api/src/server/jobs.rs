@@ -46,9 +46,20 @@ struct Live {
     live: Option<bool>,
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Keyed {
+    /// Only the job with this key.
+    key: Option<String>,
+}
+
 /// The newest jobs, or the newest before some job, in order of number. Ask for those before the first until there are none.
-#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(JobPage), responses((status = 200, body = Vec<Job>)))]
-async fn jobs(State(gateway): Worker, Query(page): Query<JobPage>) -> Result<Json<Vec<Job>>> {
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(JobPage, Keyed), responses((status = 200, body = Vec<Job>)))]
+async fn jobs(
+    State(gateway): Worker,
+    Query(page): Query<JobPage>,
+    Query(Keyed { key }): Query<Keyed>,
+) -> Result<Json<Vec<Job>>> {
     let limit = page.limit.unwrap_or(JobPage::MOST);
     if !(1..=JobPage::MOST).contains(&limit) {
         return Err(Error::invalid(format!("the limit is {limit}, but must be from 1 to {}", JobPage::MOST)));
@@ -59,7 +70,13 @@ async fn jobs(State(gateway): Worker, Query(page): Query<JobPage>) -> Result<Jso
     let Catalog { mut jobs, archive, .. } =
         gateway.read_together(index.into_iter().chain([keys::JOBS.into()]).collect()).await?;
     jobs.retain(|_, job| !(is_unended_only && job.state.has_ended()));
-    let all = BTreeSet::from_iter(jobs.keys().copied().chain(archive.jobs().map(|job| job.id)));
+    let mut all = match key {
+        Some(key) => BTreeSet::from_iter(
+            jobs.values().filter(|job| job.key == key).map(|job| job.id).chain(archive.with_key(&key)),
+        ),
+        None => BTreeSet::from_iter(jobs.keys().copied().chain(archive.jobs().map(|job| job.id))),
+    };
+    all.retain(|id| Some(id.0) > page.after);
     let mut listed = Vec::from_iter(all.range(..JobId(page.before.unwrap_or(u64::MAX))).rev().take(limit));
     listed.reverse();
     // Archived records never change, so reading them later can only leave out one that has just been deleted.

@@ -36,8 +36,13 @@ async fn store(State(gateway): Worker, Json(Store { path }): Json<Store>) -> Res
 /// The hashes of some files of this worker's copy of a Zarr store, to be compared with other sites'.
 #[utoipa::path(post, path = "/v1/inventories", tag = "transfer",
     request_body(content = Object, content_type = "application/json"), responses((status = 200, body = Object)))]
-async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> Result<Json<Inventory>> {
-    let inventory = blocking(move || Ok(Inventory::take(&take.path, &take.tiles, take.part)?)).await;
+async fn inventory(State(gateway): Worker, Json(take): Json<TakeInventory>) -> Result<Json<Option<Inventory>>> {
+    let TakeInventory { path, tiles, part, seals, may_be_absent } = take;
+    let take = move || match may_be_absent && Inventory::is_absent(&path)? {
+        true => Ok(None),
+        false => Ok(Some(Inventory::take(&path, &tiles, part, seals)?)),
+    };
+    let inventory = blocking(take).await;
     inventory.map(Json).map_err(|error| gateway.locate(error))
 }
 

@@ -53,7 +53,7 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
         }
         Recipe::Forced(forced, edits) => {
             let forcer = Forcer::open(&gateway, forced, edits).await?;
-            batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await
+            forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().rhs(block)).await?).await
         }
         Recipe::EditedWells { model, edits } => {
             let edited = Edited::open(&gateway, model, edits, None).await?;
@@ -61,7 +61,7 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
         }
         Recipe::Repumped(forced, edits) => {
             let forcer = Forcer::open(&gateway, forced, edits).await?;
-            batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await
+            forcer.clone().vouch(batch.each(&forcer.edited.layout, |block| forcer.clone().model(block)).await?).await
         }
         Recipe::Layered(layout) => {
             layout.validate()?;
@@ -74,7 +74,11 @@ async fn follow(gateway: Arc<Gateway>, client: Client, recipe: Recipe, batch: Ba
                     assembly.clone().block(block).await.map(Vec::from)
                 };
                 let made = batch.each(&layout, &in_turn).await?;
-                Ok(Made { loose_pieces: assembly.take_loose_pieces(), ..made })
+                Ok(Made {
+                    loose_pieces: assembly.take_loose_pieces(),
+                    readings: assembly.clone().readings().await?,
+                    ..made
+                })
             };
             make.await.map_err(|error| gateway.locate_in(&layout, error))
         }
@@ -105,7 +109,7 @@ impl Batch<'_> {
         };
         let blocks: Vec<_> = self.blocks.iter().copied().map(one).collect();
         let hashes = stream::iter(blocks).buffered(Gateway::MAKINGS).try_collect().await?;
-        Ok(Made { hashes, loose_pieces: LoosePieces::new() })
+        Ok(Made { hashes, loose_pieces: LoosePieces::new(), readings: Vec::new() })
     }
 
     async fn save(&self, dataset: u64, block: BlockId, bytes: Bytes, mirror: Option<WorkerId>) -> Result<Hash> {
@@ -232,6 +236,11 @@ impl Forcer {
         let stresses = blocking(move || Ok(Stresses::open(&layout, &forced.forcing)?));
         let stresses = stresses.map_err(|error| gateway.locate_in(&edited.layout, error));
         Ok(Arc::new(Self { stresses: stresses.await?, edited }))
+    }
+
+    /// Adds what was read from the store for these blocks.
+    async fn vouch(self: Arc<Self>, made: Made) -> Result<Made> {
+        blocking(move || Ok(Made { readings: self.stresses.readings()?, ..made })).await
     }
 
     async fn night(self: &Arc<Self>, block: BlockId) -> Result<(Arc<Intake>, Night)> {

@@ -40,6 +40,10 @@ pub fn columns_of(rhs: Option<&Path>, unknowns: u64) -> Result<Option<Columns>> 
     Ok(rhs.map(Columns::open).transpose()?.flatten().filter(|columns| columns.rows == unknowns))
 }
 
+pub fn key_of_column(key: &str, column: usize) -> String {
+    format!("{key}-{column}")
+}
+
 impl ColumnJobs<'_> {
     /// On a cluster, where they run side by side.
     pub async fn submit(&self, wait: bool, output: Output) -> Result {
@@ -82,7 +86,7 @@ impl ColumnJobs<'_> {
     }
 
     async fn input(&self, column: usize) -> Result<(Submission, Vectors)> {
-        let (columns, key) = (self.columns.clone(), self.usual.key.as_ref().map(|key| format!("{key}-{column}")));
+        let (columns, key) = (self.columns.clone(), self.usual.key.as_ref().map(|key| key_of_column(key, column)));
         let rhs = blocking(move || Ok(columns.column(column)?)).await?;
         Ok((Submission { key, ..self.usual.clone() }, Vectors { rhs: Some(rhs), x0: self.x0.clone() }))
     }

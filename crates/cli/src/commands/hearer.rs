@@ -6,14 +6,15 @@ use std::{
 };
 
 use freewheel_api::{
-    Client, Error,
+    Client, Error, JobName,
     json::{Extract, Job, Which},
 };
 use freewheel_model::Zone;
 use serde::Serialize;
 
-use super::{options::Keeping, table::Table};
+use super::{notes::Notes, options::Keeping, table::Table};
 use crate::{
+    connection::home,
     display::{self, Output},
     exit::{Exit, Result},
 };
@@ -23,6 +24,8 @@ pub struct Hearer<'a> {
     observe: &'a [Zone],
     keeping: Option<&'a Keeping>,
     table: Option<Table>,
+    /// Of the steps that it has heard, by name, if their jobs are deleted.
+    notes: Option<Notes<(String, Extract)>>,
     started: Instant,
     output: Output,
     exit: Exit,
@@ -55,7 +58,33 @@ impl<'a> Hearer<'a> {
         output: Output,
     ) -> Result<Self> {
         let table = table.map(Table::begin).transpose()?;
-        Ok(Self { client, observe, keeping, table, started, output, exit: Exit::Done })
+        Ok(Self { client, observe, keeping, table, notes: None, started, output, exit: Exit::Done })
+    }
+
+    /// Has it note each step from now on. Returns what earlier runs of this series noted, as far as their files are still there.
+    pub fn take_up_notes(&mut self, series: &str) -> Vec<Extract> {
+        let notes = self.notes.insert(Notes::at(home().join("series").join(series))).read();
+        let has_saved = self.keeping.map(Keeping::has_saved);
+        let is_whole = |name: &str, job: &Job| has_saved.as_ref().is_none_or(|has| has(name, &JobName::Number(job.id)));
+        notes
+            .into_iter()
+            .filter(|(name, note)| note.job.as_ref().is_some_and(|job| is_whole(name, job)))
+            .map(|(_, note)| note)
+            .collect()
+    }
+
+    fn note(&mut self, name: &str, job: &Job, observed: &[f64]) -> Result<()> {
+        let Some(notes) = &self.notes else { return Ok(()) };
+        self.keeping.map_or(Ok(()), |keeping| keeping.sign(name, job))?;
+        let note = Extract { job: Some(job.clone()), values: Some(observed.into()), refusal: None };
+        if let Err(why) = notes.add(&(name.into(), note)) {
+            display::warn(format!(
+                "cannot write {}: {why}. Run again, this series will begin anew",
+                notes.path.display()
+            ));
+            self.notes = None;
+        }
+        Ok(())
     }
 
     pub async fn hear(&mut self, name: &str, Extract { job, values, refusal }: &Extract) -> Result<()> {
@@ -70,7 +99,11 @@ impl<'a> Hearer<'a> {
                     out = keeping.save(name, &reader).await?;
                 }
             }
-            Some(_) => {}
+            // Values that come with a member are from a note or an extract. A note's file is there already.
+            Some(_) => out = saving.and_then(|keeping| keeping.file(name)),
+        }
+        if let Some(job) = job.as_ref().filter(|job| job.certified && values.is_none()) {
+            self.note(name, job, &observed)?;
         }
         let wall_s = self.started.elapsed().as_secs_f64();
         let outcome = Outcome { name, job: job.as_ref(), refusal: refusal.as_ref(), observed, out, wall_s };

@@ -13,7 +13,7 @@ use freewheel_api::{
 use serde::Serialize;
 
 use super::{
-    columns::{ColumnJobs, columns_of},
+    columns::{ColumnJobs, columns_of, key_of_column},
     following::{Follower, TimedJob},
     options::{FromJob, JobOptions, gallery_named, open_vector, read_json, store_path},
 };
@@ -85,20 +85,22 @@ impl Submit {
         let rhs = rhs.filter(|_| gallery.is_none());
         let edits = edits.as_deref().map(read_json).transpose()?.unwrap_or_default();
         let stresses = stresses.as_deref().map(store_path).transpose()?;
-        let from_job = FromJob::find(from_job, &client, &model, key.as_deref()).await?;
-        let submission =
-            Submission { key, night, gallery, stresses, edits, from_job, keep_last, audit, ..job.submission(&model)? };
+        let mut submission =
+            Submission { key, night, gallery, stresses, edits, keep_last, audit, ..job.submission(&model)? };
         let mut vectors = Vectors::default();
         if rhs.is_some() || job.x0.is_some() {
             let unknowns = client.model(&model).await?.unknowns;
             let x0 = open_vector(job.x0, unknowns).await?;
             if let Some(columns) = columns_of(rhs.as_deref(), unknowns)? {
+                let first = submission.key.as_deref().map(|key| key_of_column(key, 0));
+                submission.from_job = FromJob::find(from_job, &client, &model, first.as_deref()).await?;
                 return ColumnJobs { client: &client, columns, usual: submission, x0, started }
                     .submit(wait, output)
                     .await;
             }
             vectors = Vectors { rhs: open_vector(rhs, unknowns).await?, x0 };
         }
+        submission.from_job = FromJob::find(from_job, &client, &model, submission.key.as_deref()).await?;
 
         if !wait {
             let job = client.submit(submission, &vectors).await?;
@@ -237,7 +239,7 @@ impl Jobs {
         while jobs.len() < most {
             let limit = (most - jobs.len()).min(JobPage::MOST);
             let before = jobs.first().map(|job| job.id).or(self.before);
-            let page = client.jobs(JobPage { limit: Some(limit), before, unended: None }).await?;
+            let page = client.jobs(JobPage { after: None, limit: Some(limit), before, unended: None }).await?;
             // A page lacks the jobs that were deleted while it was read, but those cannot be half of it.
             let is_last = page.len() <= limit / 2;
             jobs.splice(..0, page);

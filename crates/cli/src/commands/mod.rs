@@ -12,6 +12,7 @@ mod jobs;
 mod layered;
 mod models;
 mod modflow;
+mod notes;
 mod options;
 mod results;
 mod seal;

@@ -102,8 +102,9 @@ impl Series {
             });
             return Ok(Exit::Done);
         }
-        let afterwards = self.keeping.afterwards(self.here);
-        client.series(usual, &series, afterwards, async |name, member| hearer.hear(name, member).await).await?;
+        let run = client.open_series(&origin, usual, &series, self.keeping.afterwards(self.here)).await?;
+        let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
+        client.series(run, notes.unwrap_or_default(), async |name, member| hearer.hear(name, member).await).await?;
         hearer.finish()
     }
 

@@ -3,7 +3,7 @@
 use std::{cell::RefCell, mem::ManuallyDrop, path::PathBuf};
 
 use freewheel_api::{
-    Cut, Layered, Progress, ReadBy, Source, TimeSlot,
+    Cut, JobName, Layered, Progress, ReadBy, Source, TimeSlot,
     json::{self, Job, Plan, Which},
 };
 use freewheel_model::Layout;
@@ -120,7 +120,9 @@ impl Simulate {
         }
 
         let (mut exit, steps) = (Exit::Done, Steps::new("solving"));
+        let mut heard = Vec::new();
         let hear = async |step: usize, job: &Job| {
+            heard.push(step);
             let time = times.get(step).copied();
             let warning = display::joined(warnings.borrow().clone());
             let mut state = State { time, job, budget: None, out: None, warning: warning.as_deref() };
@@ -137,6 +139,9 @@ impl Simulate {
                     }
                     None => self.keeping.save(&step.to_string(), &reader).await?,
                 };
+                if destination.is_none() && !self.here && !times.is_empty() {
+                    self.keeping.sign(&step.to_string(), job)?;
+                }
             }
             exit = Exit::after(job);
             let name = time.map_or("steady state".into(), |time| format!("time {time}"));
@@ -149,7 +154,20 @@ impl Simulate {
             steps.aside(|| display::warn(&warning));
             warnings.borrow_mut().push(warning);
         };
-        client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, hear).await?;
+        // A store knows which steps it has, and cannot be finished without all.
+        let has_saved = self.keeping.has_saved();
+        let can_spare = |step: usize, job: &JobName| destination.is_some() || has_saved(&step.to_string(), job);
+        client.simulate(&model, &plan, self.keeping.afterwards(self.here), warn, can_spare, hear).await?;
+        let kept = (0..heard.last().copied().unwrap_or(0)).filter(|&step| plan.keeps(step, times.len()));
+        let passed_over = Vec::from_iter(kept.filter(|step| heard.binary_search(step).is_err()));
+        if let Some(first) = passed_over.first() {
+            let count = passed_over.len();
+            steps.aside(|| {
+                display::warn(format!(
+                    "{count} steps are not reported, of which the first is step {first}: their jobs have been deleted"
+                ))
+            });
+        }
         Ok(exit)
     }
 }

@@ -40,7 +40,7 @@ impl ArchiveIndex {
         self.jobs().rev().any(|job| job.id == id)
     }
 
-    pub(crate) fn with_key(&self, key: &str) -> Option<JobId> {
+    pub fn with_key(&self, key: &str) -> Option<JobId> {
         let key = Hash::of(key.as_bytes());
         self.jobs().find(|job| job.key == key).map(|job| job.id)
     }

@@ -5,6 +5,7 @@
 //! A job that ended some time ago is *archived*. Its record moves to where nobody reads it unasked, its manifests move to
 //! the workers' disks, and a line in the [`ArchiveIndex`] is all that a coordinator keeps of it.
 
+mod derivation;
 mod index;
 pub mod keys;
 mod lineage;
@@ -18,6 +19,7 @@ use std::{
 };
 
 use bytes::Bytes;
+pub use derivation::{Derivation, Difference};
 use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;

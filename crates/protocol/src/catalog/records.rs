@@ -9,7 +9,9 @@ use freewheel_model::{BlockId, Forcing, Gallery, Hash};
 use freewheel_strategy::Findings;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlobName, DatasetId, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId};
+use crate::{
+    BlobName, DatasetId, Derivation, Guess, JobId, JobOptions, JobSpec, Membership, ModelId, SnapshotNumber, WorkerId,
+};
 
 /// A record is written whole at every change, so its lists are bounded.
 const MOST_MILESTONES: usize = 128;
@@ -71,9 +73,20 @@ pub struct ModelRecord {
     pub amplification: Option<Amplification>,
     /// The vector that proved it, if one was needed.
     pub witness: Option<Dataset>,
+    /// Absent if a user loaded it.
+    #[serde(default)]
+    pub derivation: Option<Arc<Derivation>>,
 }
 
 impl ModelRecord {
+    /// Whether the two were loaded under one name, or were derived for one owner from models that were.
+    pub(crate) fn is_akin_to(&self, other: &Self) -> bool {
+        match (&self.derivation, &other.derivation) {
+            (Some(own), Some(theirs)) => (&own.source, &own.owner) == (&theirs.source, &theirs.owner),
+            _ => self.name == other.name,
+        }
+    }
+
     pub fn datasets(&self) -> impl Iterator<Item = Dataset> + use<> {
         [self.rows, self.rhs].into_iter().chain(self.witness)
     }

@@ -8,7 +8,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use freewheel_model::{Gallery, Layout};
 
 use super::{Coordinator, sites::Sites};
-use crate::{DatasetId, JobId, JobRecord, Manifest, Member, ModelId, ModelRecord, Refusal, Time, name_blocks};
+use crate::{
+    DatasetId, Derivation, JobId, JobRecord, Manifest, Member, ModelId, ModelRecord, Refusal, Time, name_blocks,
+};
 
 /// A client is silent while it uploads, which may take hours.
 const UPLOAD_LIFETIME: Duration = Duration::from_secs(6 * 3600);
@@ -32,6 +34,7 @@ pub(super) struct Load {
     pub name: String,
     pub layout: Arc<Layout>,
     pub gallery: Option<Gallery>,
+    pub derivation: Option<Arc<Derivation>>,
     pub rows: DatasetId,
     pub rhs: DatasetId,
     pub manifests: BTreeMap<DatasetId, Manifest>,
@@ -118,7 +121,8 @@ impl Coordinator {
         let [rows, rhs] =
             [load.rows, load.rhs].map(|dataset| self.receipts(sites, &load.layout, dataset, load.wait.since));
         let (rows, rhs) = (rows?, rhs?);
-        let Load { name, layout, gallery, rows: rows_id, rhs: rhs_id, wait, .. } = self.drafts.loads.remove(&id)?;
+        let Load { name, layout, gallery, derivation, rows: rows_id, rhs: rhs_id, wait, .. } =
+            self.drafts.loads.remove(&id)?;
         self.drafts.ended_loads.insert(id, (Ok(()), wait.asked_at));
         if !self.ledger.wanted.models.contains_key(&id) {
             let (rows, rhs) = (self.ledger.pin(rows_id, rows), self.ledger.pin(rhs_id, rhs));
@@ -135,6 +139,7 @@ impl Coordinator {
                 gallery,
                 amplification: None,
                 witness: None,
+                derivation,
             };
             self.ledger.edit().models.insert(id, Arc::new(record));
             self.ledger.edit().layouts.insert(id, layout);

@@ -11,7 +11,7 @@ use super::{
     requests::{Answer, check_name, invalid},
     sites::Sites,
 };
-use crate::{DatasetId, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time};
+use crate::{DatasetId, Derivation, MAX_BLOCKS, Manifest, ModelId, ModelRecord, Refusal, Reply, SeriesRecord, Time};
 
 impl Coordinator {
     pub(super) fn begin_load(
@@ -20,9 +20,12 @@ impl Coordinator {
         name: &str,
         layout: &Arc<Layout>,
         gallery: &Option<Gallery>,
+        derivation: &Option<Arc<Derivation>>,
         sites: &Sites,
     ) -> Answer {
         check_name("a model's name", name)?;
+        let mut names = derivation.iter().flat_map(|it| it.owner.iter().chain([&it.source]));
+        names.try_for_each(|name| check_name("the source or owner of a model", name))?;
         if layout.blocks.len() > MAX_BLOCKS {
             return Err(Refusal::Invalid(format!("a model may have at most {MAX_BLOCKS} blocks; ask for fewer")));
         }
@@ -60,7 +63,8 @@ impl Coordinator {
         let (name, layout, gallery, wait) =
             (name.into(), layout.clone(), gallery.clone(), Wait::new(now, self.ledger.take_number()));
         self.drafts.ended_loads.remove(&model);
-        self.drafts.loads.insert(model, Load { name, layout, gallery, rows, rhs, manifests: Default::default(), wait });
+        let (derivation, manifests) = (derivation.clone(), Default::default());
+        self.drafts.loads.insert(model, Load { name, layout, gallery, derivation, rows, rhs, manifests, wait });
         Ok(Some(Reply::Loading { model, rows, rhs }))
     }
 

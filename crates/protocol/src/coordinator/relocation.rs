@@ -7,7 +7,7 @@
 use freewheel_model::Layout;
 
 use super::{Coordinator, sites::Sites};
-use crate::{Event, JobId, JobRecord, ModelId};
+use crate::{Catalog, Event, JobId, JobRecord, ModelId};
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
@@ -23,13 +23,13 @@ impl Coordinator {
         }
     }
 
-    /// Whether two models differ only in where their blocks are.
+    /// Whether two models differ only in where their blocks are. The same data under another name is somebody else's.
     pub(super) fn are_twins(&self, one: ModelId, other: ModelId) -> bool {
-        let catalog = &self.ledger.wanted;
-        let hashes = |id| catalog.models.get(&id).map(|model| (model.rows.hash, model.rhs.hash));
-        hashes(one).is_some()
-            && hashes(one) == hashes(other)
-            && catalog.layouts[&one].is_relocation_of(&catalog.layouts[&other])
+        let Catalog { models, layouts, .. } = &self.ledger.wanted;
+        let (Some(one), Some(other)) = (models.get(&one), models.get(&other)) else { return false };
+        one.is_akin_to(other)
+            && (one.rows.hash, one.rhs.hash) == (other.rows.hash, other.rhs.hash)
+            && layouts[&one.id].is_relocation_of(&layouts[&other.id])
     }
 
     /// The twin on which a job can go on, if its own model has blocks at an absent site.

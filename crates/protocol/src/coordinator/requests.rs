@@ -83,7 +83,9 @@ impl Coordinator {
 
     fn evaluate(&mut self, now: Time, request: &Request, sites: &Sites) -> Answer {
         match request {
-            Request::BeginLoad { name, layout, gallery } => self.begin_load(now, name, layout, gallery, sites),
+            Request::BeginLoad { name, layout, gallery, derivation } => {
+                self.begin_load(now, name, layout, gallery, derivation, sites)
+            }
             Request::FinishLoad { model, uploaded } => self.finish_load(now, *model, uploaded, sites),
             Request::DeleteModel(model) => self.delete_model(*model),
             Request::BeginUpload { key, model } => self.begin_upload(now, key, *model, sites),

@@ -81,7 +81,12 @@ impl Client {
         self.simulation.auditor().expect_model(problem, self.simulation.now());
         let (Problem { name, layout, gallery, .. }, asked_at) = (&**problem, self.simulation.now());
         loop {
-            let begin = Request::BeginLoad { name: name.clone(), layout: layout.clone(), gallery: gallery.clone() };
+            let begin = Request::BeginLoad {
+                name: name.clone(),
+                layout: layout.clone(),
+                gallery: gallery.clone(),
+                derivation: None,
+            };
             let (model, rows, rhs) = match self.ask(begin).await? {
                 Ok(Reply::Loading { model, rows, rhs }) => (model, rows, rhs),
                 other => return Err(unexpected("a load", other)),

@@ -1,11 +1,18 @@
 //! What becomes of each result, where one command runs many jobs.
 
-use std::{fs, path::PathBuf};
+use std::{
+    fs::{self, File},
+    path::PathBuf,
+};
 
-use freewheel_api::{Afterwards, Progress, Reader};
-use freewheel_model::VectorWriter;
+use freewheel_api::{Afterwards, JobName, Progress, Reader, json::Job};
+use freewheel_model::{Hash, VectorWriter};
+use serde::{Deserialize, Serialize};
 
-use crate::exit::{Context, Result};
+use crate::{
+    commands::notes::Notes,
+    exit::{Context, Result},
+};
 
 #[derive(clap::Args)]
 pub struct Keeping {
@@ -15,6 +22,14 @@ pub struct Keeping {
     /// Delete each job once it has been read, except those needed to go on
     #[arg(long)]
     discard: bool,
+}
+
+/// Says whose result a file in the folder is, which its name cannot: another run may have written there too.
+#[derive(Serialize, Deserialize)]
+struct Receipt {
+    job: u64,
+    key: String,
+    file: Hash,
 }
 
 impl Keeping {
@@ -31,9 +46,40 @@ impl Keeping {
 
     /// Returns the file that it wrote, if one was asked for.
     pub async fn save(&self, name: &str, reader: &Reader) -> Result<Option<PathBuf>> {
-        let Some(folder) = &self.out else { return Ok(None) };
-        let (path, unknowns) = (folder.join(format!("{name}.npy")), reader.layout().unknowns);
+        let Some(path) = self.file(name) else { return Ok(None) };
+        let unknowns = reader.layout().unknowns;
         reader.save(0..unknowns, VectorWriter::create(&path, unknowns)?, &Progress::default()).await?;
         Ok(Some(path))
+    }
+
+    pub fn file(&self, name: &str) -> Option<PathBuf> {
+        Some(self.out.as_ref()?.join(format!("{name}.npy")))
+    }
+
+    /// Notes in the folder that the file which was just saved under this name is this job's.
+    pub fn sign(&self, name: &str, job: &Job) -> Result<()> {
+        let Some((path, receipts)) = self.file(name).zip(self.receipts()) else { return Ok(()) };
+        let file = File::open(&path).and_then(Hash::of_stream).trying_to(format_args!("read {}", path.display()))?;
+        let receipt = Receipt { job: job.id, key: job.key.clone(), file };
+        receipts.add(&receipt).trying_to(format_args!("write {}", receipts.path.display()))
+    }
+
+    /// Tells whether the folder has a job's result under some name, as it was signed for. So it does if there is no folder.
+    pub fn has_saved(&self) -> impl Fn(&str, &JobName) -> bool {
+        let receipts = self.receipts().map(|receipts| receipts.read()).unwrap_or_default();
+        move |name, job| {
+            let Some(path) = self.file(name) else { return true };
+            let is_its = |receipt: &&Receipt| match job {
+                JobName::Number(number) => receipt.job == *number,
+                JobName::Key(key) => receipt.key == *key,
+            };
+            let is_intact =
+                |receipt: &Receipt| File::open(path).and_then(Hash::of_stream).is_ok_and(|it| it == receipt.file);
+            receipts.iter().rfind(is_its).is_some_and(is_intact)
+        }
+    }
+
+    fn receipts(&self) -> Option<Notes<Receipt>> {
+        Some(Notes::at(self.out.as_ref()?.join(".freewheel-receipts")))
     }
 }

@@ -32,11 +32,17 @@ impl FromJob {
             None => Ok(None),
             Some(Self::Number(job)) => Ok(Some(job)),
             Some(Self::Last) => {
-                let last = client.last_certified(model, key).await?;
+                // A submission that is repeated must ask for the same, whatever has been certified or deleted since.
+                if let Some(key) = key
+                    && let Some(job) = client.job_with_key(key).await?
+                {
+                    return Ok(job.from_job);
+                }
+                let last = client.last_certified(model).await?;
                 if last.is_none() {
                     display::warn(format!("{model} has no certified job yet, so there is none to start from"));
                 }
-                Ok(last.map(|job| job.id))
+                Ok(last)
             }
         }
     }

@@ -1,0 +1,128 @@
+//! Models that are made from others for the sake of some job: what they are called, and who may delete them.
+//!
+//! A derived model is found again by its name, so that has the hash of all that it is made from. A name or a path may mean
+//! other data tomorrow, so the parent counts by its number and a store by its hash. The series that it is for counts too.
+//! So no two series share a model, and each deletes only those whose records say that they are its own.
+
+use freewheel_model::{Hash, Layout, Origin};
+use freewheel_protocol::{Derivation, Difference, ModelId};
+use serde_json::{Value, json};
+
+use super::{Client, assembly::origin};
+use crate::{
+    Error, ErrorKind, Result,
+    json::{BeginLoad, Job, Model, Submission},
+};
+
+/// What a model is to be stored as.
+pub(super) struct Label {
+    pub name: String,
+    derivation: Option<Derivation>,
+}
+
+impl Label {
+    /// Of a model that a user loads.
+    pub fn given(name: &str) -> Self {
+        Self { name: name.into(), derivation: None }
+    }
+
+    /// Of a model that this submission needs. `inputs` are all that it is made from, besides its parent.
+    pub fn derived(parent: &Model, submission: &Submission, difference: Difference, inputs: &Value) -> Self {
+        let source = parent.derivation.as_ref().map_or(&parent.name, |derivation| &derivation.source).clone();
+        let derivation = Derivation { parent: ModelId(parent.id), source, owner: submission.owner(), difference };
+        let hash = Hash::of(json!([derivation, inputs]).to_string().as_bytes());
+        let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
+        let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);
+        Self { name, derivation: Some(derivation) }
+    }
+
+    pub fn begin(&self, layout: Layout) -> BeginLoad {
+        BeginLoad { name: self.name.clone(), layout, gallery: None, derivation: self.derivation.clone() }
+    }
+}
+
+/// The origin of a model whose store is to be read again, unless that would not be known to give the same model.
+pub(super) fn origin_to_read_again<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
+    let origin = origin(layout)?;
+    if origin.variables.values().any(Option::is_none) {
+        return Err(Error::invalid(format!(
+            "the store of {} was not hashed when it was loaded, and may have changed; load it under another name",
+            model.name
+        )));
+    }
+    Ok(origin)
+}
+
+/// The same if other rows are to be assembled from it, which would lack whatever edits made this model.
+pub(super) fn origin_to_assemble<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
+    // Of those that were derived before there were records of it, only the name tells.
+    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let looks_derived = model.name.rsplit_once('+').is_some_and(|(_, end)| is_hash(end));
+    if model.derivation.as_ref().map_or(looks_derived, |it| it.difference == Difference::Edited) {
+        return Err(Error::invalid(format!(
+            "{} was made by edits or by a night's wells, which rows from its store would lack; use the model that was \
+             loaded, and give the edits or the stresses too",
+            model.name
+        )));
+    }
+    origin_to_read_again(model, layout)
+}
+
+impl Client {
+    pub(super) async fn has_model(&self, name: &str) -> Result<bool> {
+        match self.model(name).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            found => found.map(|_| true),
+        }
+    }
+
+    /// Whether this key's job is on a model that edits made. A repeat must be compared with it there.
+    pub(super) async fn has_edited_model(&self, key: &str, is_alike: impl Fn(&Job) -> bool) -> Result<bool> {
+        let Some(job) = self.job_with_key(key).await?.filter(is_alike) else { return Ok(false) };
+        Ok(self.derivation_of(job.model).await?.is_some_and(|it| it.difference == Difference::Edited))
+    }
+
+    /// Deletes a job of the series `owner`, and the models that were made for it, down to one that `is_needed` again.
+    pub(crate) async fn discard(&self, job: &Job, owner: &str, is_needed: impl Fn(Difference) -> bool) -> Result<()> {
+        self.discard_job(job.id).await?;
+        let is_needless = |it: &Derivation| it.owner.as_deref() == Some(owner) && !is_needed(it.difference);
+        let mut model = job.model;
+        while let Some(derivation) = self.derivation_of(model).await?.filter(is_needless) {
+            if !self.discard_model(model).await? {
+                break;
+            }
+            model = derivation.parent.0;
+        }
+        Ok(())
+    }
+
+    /// Deletes whatever models of a series no job uses.
+    pub(crate) async fn discard_models_of(&self, owner: &str) -> Result<()> {
+        for model in self.models().await? {
+            if model.derivation.is_some_and(|it| it.owner.as_deref() == Some(owner)) {
+                self.discard_model(model.id).await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn discard_job(&self, job: u64) -> Result<()> {
+        self.delete(format!("/v1/jobs/{job}")).await
+    }
+
+    /// Returns whether it has gone.
+    async fn discard_model(&self, model: u64) -> Result<bool> {
+        match self.delete(format!("/v1/models/{model}")).await {
+            // Another job still uses it.
+            Err(Error { kind: ErrorKind::Conflict, .. }) => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    }
+
+    async fn derivation_of(&self, model: u64) -> Result<Option<Derivation>> {
+        match self.model(&model.to_string()).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(None),
+            model => Ok(model?.derivation),
+        }
+    }
+}

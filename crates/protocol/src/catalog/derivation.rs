@@ -1,0 +1,29 @@
+//! The record of a model that no user loaded: the cluster *derived* it from another, because some job needed other rows.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ModelId;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Derivation {
+    /// It may since have been deleted, and may itself be derived.
+    pub parent: ModelId,
+    /// The name of the loaded model from which it stems.
+    pub source: String,
+    /// The series for which it was made, if any. Nothing else deletes it unasked.
+    pub owner: Option<String>,
+    pub difference: Difference,
+}
+
+/// How a derived model differs from its parent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Difference {
+    /// The stored rows were edited, so no store has them.
+    Edited,
+    /// It was assembled from the store, with other conductivities.
+    Conductivity,
+    /// It was assembled from the store, for this time step.
+    Step(u32),
+}

@@ -1,0 +1,21 @@
+# B1 A series that tidied up deleted the kept results of another
+
+Status: fixed
+
+Tests: `tests/test_tidying.py::test_steps_that_are_discarded_leave_those_of_a_series_that_began_alike`, `tests/test_tidying.py::test_a_simulation_that_keeps_less_leaves_the_steps_of_one_that_kept_all`
+
+**How it showed.** `series what-if.json --discard` deleted the first four results of a kept baseline that began with the same steps. `simulate --send --keep-last` deleted
+five of six.
+
+**Cause.** A step's key followed from its edits and the job before it, so two series that began alike were given the same jobs, and one deleted them as its own.
+
+**Fix.** A series that the client runs, and that deletes anything, has keys of its own: the hash of the whole series and of what it keeps, an attempt, and the step's
+place (`client/trail.rs`). Series that keep everything still share jobs, so one that is made longer goes on from where it was. The tests fail on `9350df9`. The review's
+reproduction now loses 0 of 6 in both cases.
+
+A batch or a simulation that the cluster runs is still one series with or without `--discard`, since that is how one that was left with `--detach` is collected and
+cleared away.
+
+**Cost.** A series that discards no longer uses the steps that another has solved.
+
+**Attempt to break it.** Not yet made.

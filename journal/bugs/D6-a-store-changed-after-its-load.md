@@ -1,0 +1,22 @@
+# D6 An unsealed store that changed after the load was used without notice
+
+Status: fixed
+
+Tests: `tests/test_changing_data.py::test_a_conductivity_is_refused_once_an_unsealed_store_has_changed`, `tests/test_changing_data.py::test_a_simulation_stops_where_its_unsealed_store_changes_and_goes_on_once_that_is_put_back`, `tests/test_changing_data.py::test_a_conductivity_on_a_model_that_has_one_multiplies_both`, `tests/test_tidying.py::test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_have_changed`, `tests/test_changing_data.py::test_every_answer_is_of_the_data_that_was_meant_whatever_is_rewritten_and_reloaded`
+
+**How it showed.** After new recharge was written over the model's store, a conductivity times 1 gave 96.2 m for 48.0 m. As G5 it showed in the later steps of a running
+simulation too.
+
+**Cause.** Only a sealed store was compared with the hashes from its load.
+
+**Fix.** Whoever makes blocks from a store says which bytes it read (`layered/src/reading.rs`). Those are held against the acknowledged hashes before a model or a job is
+recorded, for a load, a night, a field and a time step alike. A store that a client sends or solves by itself is now hashed too. A member with `stresses` of its own is
+still solved when only the store's stresses were written over. The tests fail on `9350df9`. In the reproductions of D6 and G5 nothing is made from the changed store.
+
+Hashing the whole store before and after each step was not tried: it would cost a simulation the square of its length, and miss a change that is undone in between.
+
+**Cost.** Each chunk that is read from an unsealed store is hashed. A shard that is read in parts is also read whole, before and after, by each worker that needs it, so a
+change that is made and undone between those two is not seen. The first member or step after a coordinator changes hashes the store once. An unsealed store that an
+earlier version sent has no hashes, and must be loaded under another name for more steps or conductivities.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,238 @@
+"""Commands that delete as they go delete only what they made, say what they missed, and can be run again."""
+
+import contextlib
+import csv
+import json
+import os
+import shutil
+import subprocess
+
+import numpy as np
+import pytest
+
+from lab import wait_until
+from lab.build import program
+from local_cluster import LocalCluster
+from support import aquifer, save_system
+from valley import STRESSES, WELL, head_of, refusal, scenarios, through, true_head, valley, write
+
+MONTH = {"duration": 30}
+PUMPED = MONTH | {"edits": [{"row": 5, "column": 7, "layer": 3, "add": -500}]}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with LocalCluster(tmp_path_factory.mktemp("home"), "--sites=1", "--workers=2") as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def name(tmp_path):
+    return f"{tmp_path.name}-{abs(hash(tmp_path))}"
+
+
+@pytest.fixture
+def basin(cluster, name):
+    return cluster.run("load", "basin:side=16", "--name", name, "--blocks", 2).json()["name"]
+
+
+def steps_file(path, steps):
+    observe = [{"row": 5, "column": 7, "layer": 3}]
+    path.write_text(json.dumps({"storage": [{"capacity": 200}], "steps": steps, "observe": observe}))
+    return path
+
+
+def stored(cluster, name):
+    """The numbers of the jobs, and of the models, that stem from this model."""
+    models = {model["id"] for model in cluster.ask("GET", "/v1/models") if model["name"].startswith(name)}
+    return {job["id"] for job in cluster.ask("GET", "/v1/jobs") if job["model"] in models}, models
+
+
+def ids(outcome):
+    outcome.json()
+    return [line["id"] for line in outcome.lines]
+
+
+@contextlib.contextmanager
+def held_up(cluster, *arguments):
+    """A command that cannot get more than a few lines ahead of its reader."""
+    command, environment = [program("freewheel"), *map(str, arguments), "--json"], {"FREEWHEEL_HOME": str(cluster.home)}
+    with subprocess.Popen(
+        command, env=os.environ | environment, stdout=subprocess.PIPE, bufsize=0, pipesize=4096
+    ) as it:
+        try:
+            yield it
+        finally:
+            it.kill()
+
+
+def killed_after(lines, cluster, *arguments):
+    with held_up(cluster, *arguments) as command:
+        return [json.loads(command.stdout.readline())["id"] for _ in range(lines)]
+
+
+def test_steps_that_are_discarded_leave_those_of_a_series_that_began_alike(cluster, basin, tmp_path):
+    baseline = steps_file(tmp_path / "baseline.json", [MONTH] * 4)
+    kept, before = ids(cluster.run("series", basin, baseline)), stored(cluster, basin)
+    for file in (steps_file(tmp_path / "what-if.json", [MONTH] * 2 + [PUMPED] * 2), baseline):
+        last = cluster.run("series", basin, file, "--discard").json()
+        before[0].add(last["id"]), before[1].add(last["model"])
+        assert stored(cluster, basin) == before and last["id"] not in kept
+    assert ids(cluster.run("series", basin, steps_file(tmp_path / "longer.json", [MONTH] * 5)))[:4] == kept
+
+
+@pytest.mark.parametrize("option", ["--keep-last", "--discard"])
+def test_a_simulation_that_keeps_less_leaves_the_steps_of_one_that_kept_all(cluster, name, tmp_path, option):
+    simulate = ["simulate", write(through([1, 2, 3], valley()), tmp_path / "days.zarr"), "--send", "--name", name]
+    kept = ids(cluster.run(*simulate))
+    last = cluster.run(*simulate, option).json()
+    assert stored(cluster, name)[0] == {*kept, last["id"]}
+
+
+def test_a_batch_deletes_the_models_that_were_made_for_it_and_no_others(cluster, basin, tmp_path):
+    wall = {"edits": [{"column": [5, 7], "scale_couplings": 0.01}]}
+    job = cluster.run("watch", cluster.ask("POST", "/v1/jobs", {"model": basin, **wall})["id"]).json()
+    cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
+    models = stored(cluster, basin)[1]
+    (file := tmp_path / "wall.json").write_text(json.dumps({"scenarios": [wall]}))
+    cluster.run("series", basin, file, "--discard").json()
+    assert stored(cluster, basin)[1] == models
+
+    batch = cluster.run("series", basin, file, "--detach", "--rtol", 1e-9).json()["id"]
+    wait_until(lambda: cluster.ask("GET", f"/v1/batches/{batch}")["state"] == "finished", "the batch to finish")
+    cluster.run("batches", batch, "--delete").json()
+    assert stored(cluster, basin)[1] == models
+
+
+def test_a_batch_that_discards_leaves_none_of_the_models_that_its_wells_needed(cluster, name, tmp_path):
+    model = cluster.run(
+        "load", write(valley().assign(convertible=True), tmp_path / "valley.zarr"), "--name", name
+    ).json()
+    night, tight = {"stresses": write(valley(rate=-100.0)[STRESSES], tmp_path / "night.zarr")}, [{"factor": 2}]
+    off, half = ({"edits": [WELL | {"scale": scale}]} for scale in (0, 0.5))
+    members = [night, off, half | {"conductivity": tight}, night | {"conductivity": tight}, off, {}]
+    assert all(line["certified"] for line in scenarios(cluster, name, members, "--discard"))
+    assert stored(cluster, name)[1] == {model["id"]}
+
+
+def test_a_batch_does_not_delete_the_model_that_was_loaded_again_under_it(tmp_path):
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+        load = ["load", save_system(tmp_path / "aquifer", *aquifer(40)), "--blocks", 4]
+        old = cluster.run(*load).json()["id"]
+        each = {"model": "aquifer", "method": "gauss-seidel", "rtol": 1e-30}
+        plan = {"each": each, "members": [{}], "keep_only": [{"unknown": 7}]}
+        path = f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
+        job = wait_until(lambda: cluster.ask("GET", path)["members"][0], "the member to be acknowledged")["job"]
+        cluster.kill("worker2"), cluster.kill("worker3")
+        new = cluster.run(*load).json()["id"]
+        wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["model"] == new, "the member to move")
+        cluster.run("cancel", job)
+        wait_until(lambda: cluster.ask("GET", path)["state"] == "finished", "the batch to finish")
+        cluster.ask("DELETE", path)
+        assert [model["id"] for model in cluster.ask("GET", "/v1/models")] == [old, new]
+
+
+def test_a_job_does_not_move_to_the_same_data_under_another_name(tmp_path):
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+
+        def wait_for_machines(*counts):
+            machines = lambda: [site["machines"] for site in cluster.ask("GET", "/v1/cluster")["sites"]]  # noqa: E731
+            wait_until(lambda: machines() == list(counts), f"sites of {counts} machines")
+
+        models = {}
+        for name, (absent, *machines) in {"theirs": ("worker3", 2, 1), "mine": ("worker1", 1, 2)}.items():
+            cluster.kill(absent)
+            wait_for_machines(*machines)
+            models[name] = cluster.run("load", "basin:side=40", "--name", name).json()["id"]
+            cluster.run("cluster", "up").json()
+            wait_for_machines(2, 2)
+        job = cluster.ask("POST", "/v1/jobs", {"model": "mine", "method": "gauss-seidel", "rtol": 1e-30})
+        cluster.kill("worker2"), cluster.kill("worker3")
+        status = lambda: cluster.ask("GET", f"/v1/jobs/{job['id']}")  # noqa: E731
+        wait_until(lambda: cluster.ask("GET", "/v1/cluster")["sites"][1]["absent"], "the site to be missed")
+        wait_until(lambda: status()["state"] == "paused" or status()["model"] != models["mine"], "it to pause or move")
+        assert status()["model"] == models["mine"]
+        twin = cluster.run("load", "basin:side=40", "--name", "mine").json()["id"]
+        wait_until(lambda: status()["model"] == twin, "the job to move to its own model's twin")
+
+
+def test_a_simulation_fails_if_its_last_step_is_deleted_before_it_is_written(cluster, name, tmp_path):
+    store = write(through(range(1, 13), valley()), tmp_path / "days.zarr")
+    with held_up(cluster, "simulate", store, "--name", name, "--out", tmp_path / "heads.zarr") as command:
+        command.stdout.readline()
+        path = f"/v1/simulations/{name}"
+        jobs = wait_until(lambda: (it := cluster.ask("GET", path))["state"] == "finished" and it, "its end")[
+            "certified"
+        ]
+        cluster.ask("DELETE", f"/v1/jobs/{jobs[-1]}")
+        last = json.loads(command.stdout.read().splitlines()[-1])
+        assert command.wait() == 2 and f"job {jobs[-1]} of step 11 was deleted before it was read" in refusal(last)
+
+
+def test_a_deleted_step_is_passed_over_only_if_the_folder_has_its_very_heads(cluster, name, tmp_path):
+    simulate = ["simulate", write(through([1, 2, 3], valley()), tmp_path / "days.zarr"), "--name", name]
+    jobs = ids(cluster.run(*simulate, "--out", tmp_path / "heads"))
+    cluster.ask("DELETE", f"/v1/jobs/{jobs[1]}")
+    for options in ([], ["--out", tmp_path / "heads"]):
+        again = cluster.run(*simulate, *options)
+        assert ids(again) == jobs[::2] and "step 1" in again.stderr
+    shutil.copy(tmp_path / "heads/0.npy", tmp_path / "heads/1.npy")
+    for folder in ("heads", "empty"):
+        assert "of step 1 was deleted" in refusal(cluster.run(*simulate, "--out", tmp_path / folder).json(2))
+
+
+def test_a_nightly_command_gives_its_job_again_whatever_has_become_the_last(cluster, basin, tmp_path):
+    def night(number):
+        options = ["--night", number, "--from-job", "last", "--keep-last", 1, "--key", f"{basin}-{number}", "--wait"]
+        return cluster.run("submit", basin, *options).json()["id"]
+
+    night(1)
+    second = night(2)
+    wait_until(lambda: stored(cluster, basin)[0] == {second}, "the first night to go")
+    assert night(2) == second
+
+    np.save(tmp_path / "B.npy", np.ones((16 * 16 * 8, 2)))
+    columns = ["submit", basin, "--rhs", tmp_path / "B.npy", "--from-job", "last", "--key", f"{basin}-B", "--wait"]
+    assert ids(cluster.run(*columns)) == ids(cluster.run(*columns))
+
+
+def test_steps_that_are_discarded_go_on_where_they_stopped_and_give_the_whole_table(cluster, basin, tmp_path):
+    file, out, table = steps_file(tmp_path / "year.json", [MONTH, PUMPED] * 6), tmp_path / "out", tmp_path / "year.csv"
+    command = ["series", basin, file, "--discard", "--table", table, "--out", out]
+    seen = killed_after(2, cluster, *command)
+    assert killed_after(5, cluster, *command)[:2] == seen
+    newest = max(stored(cluster, basin)[0])
+    whole = cluster.run(*command)
+    jobs, rows = ids(whole), table.read_text()
+    assert jobs[:2] == seen and newest in jobs[4:-1] and [len(it) for it in stored(cluster, basin)] == [2, 2]
+    assert [line["out"] for line in whole.lines] == [str(out / f"{step}.npy") for step in range(12)]
+    assert ids(cluster.run(*command)) == jobs and table.read_text() == rows
+
+    # What was deleted and is not at hand must be solved again. The last step of a finished run stays.
+    (out / "3.npy").unlink()
+    assert not set(ids(cluster.run(*command))) & set(jobs) and jobs[-1] in stored(cluster, basin)[0]
+    undisturbed = [line["observed"][0] for line in cluster.run("series", basin, file).lines]
+    assert [float(row["value_0"]) for row in csv.DictReader(rows.splitlines())] == pytest.approx(undisturbed)
+    assert (out / "3.npy").exists()
+
+
+@pytest.mark.parametrize("options", [["--keep-every", 2], ["--discard"]], ids=["every other", "discard"])
+def test_a_simulation_that_is_sent_goes_on_where_it_stopped(cluster, name, tmp_path, options):
+    model, out = through(range(1, 13), valley()), tmp_path / "out"
+    command = ["simulate", write(model, tmp_path / "days.zarr"), "--send", "--name", name, "--out", out, *options]
+    killed_after(2, cluster, *command)
+    newest = max(stored(cluster, name)[0])
+    last = cluster.run(*command).json()
+    assert head_of(cluster, last) == pytest.approx(true_head(model))
+    assert cluster.run(*command).json()["id"] == last["id"] > newest
+    kept = range(12) if "--discard" in options else range(1, 12, 2)
+    assert {file.name for file in out.glob("*.npy")} == {f"{step}.npy" for step in kept}
+    assert [len(it) for it in stored(cluster, name)] == ([1, 2] if "--discard" in options else [6, 7])
+
+
+def test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_have_changed(cluster, name, tmp_path):
+    model = through([1, 2, 3], valley())
+    command = ["simulate", write(model, tmp_path / "days.zarr"), "--send", "--keep-last", "--name", name]
+    cluster.run(*command).json()
+    write(model.assign(recharge=model.recharge.where(model.time != 2, 0)), tmp_path / "days.zarr")
+    assert f"the model called {name} has other data" in refusal(cluster.run(*command).json(2))
