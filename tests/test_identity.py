@@ -1,6 +1,7 @@
 """An operator's mistakes about whose a folder or an address is. Each works, or is refused with the cure, and loses nothing."""
 
 import json
+import shutil
 
 import pytest
 
@@ -57,3 +58,26 @@ def test_a_folder_without_its_label_that_strays_into_another_cluster_can_return_
     assert "nothing was deleted" in cluster.refusal("worker1", prefix="another/")
     cluster.up().json()
     assert cluster.run("verify", job).json()["verified"]
+
+
+def test_a_machine_that_moves_to_another_site_under_its_address_counts_only_there(tmp_path):
+    with OperatedCluster(tmp_path, "--sites=2", "--workers=6") as cluster:
+        job = solved(cluster)
+
+        def sites_of(machine):
+            return [it["site"] for it in cluster.run("workers").json()["workers"] if it["machine"] == machine]
+
+        # Both ways, so that it once leaves the site whose lead has the later term.
+        for site in ("site1", "site0"):
+            cluster.run("drain", "worker0").json()
+            wait_until(lambda: not cluster.is_running("worker0"), "the drained worker to exit")
+            shutil.rmtree(cluster.data("worker0"))
+            cluster.start("worker0", site=site)
+            wait_until(lambda site=site: sites_of("worker0") == [site], "it to be listed at its new site alone", 30)
+            cluster.run("load", "basin:side=40", "--name", site, "--blocks", 12).json()
+
+        cluster.stop(*cluster.workers)
+        cluster.up().json()
+        assert cluster.run("verify", job).json()["verified"]
+        for model in ("site0", "site1"):
+            assert cluster.run("submit", model, "--wait").json()["certified"]

@@ -8,9 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
+use freewheel_model::Hash;
 use tokio::{net::TcpStream, sync::Mutex, task::JoinHandle, time::timeout_at};
 
-use crate::{NodeOptions, etcd, runtime::present_speed};
+use crate::{Handle, NodeOptions, etcd, runtime::present_speed};
 
 /// Time enough to issue new certificates.
 const CERTIFICATE_NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -21,6 +22,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 static DISK_TURN: Mutex<()> = Mutex::const_new(());
 
 pub struct Checkup {
+    /// The identity of the cluster that it belongs to.
+    pub cluster: Hash,
     pub disk: io::Result<Disk>,
     /// How fast it can compute just now. It is 0 if even the measurement took too long.
     pub speed: f64,
@@ -43,9 +46,10 @@ pub struct Disk {
 
 impl Checkup {
     /// Returns within a few seconds, whatever hangs.
-    pub async fn of(options: &NodeOptions, peers: &[SocketAddr]) -> Self {
+    pub async fn of(worker: &Handle, options: &NodeOptions, peers: &[SocketAddr]) -> Self {
         let deadline = tokio::time::Instant::now() + PATIENCE;
-        let probe = |&member| (member, tokio::spawn(etcd::time_a_read(options.credentials.clone(), member)));
+        let cluster = worker.cluster();
+        let probe = |&member| (member, tokio::spawn(etcd::time_a_read(options.clone(), cluster, member)));
         let probes: Vec<_> = options.etcd.iter().map(probe).collect();
         let ask = |&member| tokio::spawn(etcd::is_full(options.credentials.clone(), member));
         let alarms: Vec<_> = options.etcd.iter().map(ask).collect();
@@ -72,7 +76,7 @@ impl Checkup {
             etcd_is_full |= by(deadline, alarm).await == Some(true);
         }
         let certificate_lasts = options.credentials.lasts(CERTIFICATE_NOTICE);
-        Self { disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }
+        Self { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }
     }
 }
 

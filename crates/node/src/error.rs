@@ -1,6 +1,6 @@
 //! Why a worker cannot start, or cannot go on.
 
-use std::{fmt::Display, path::PathBuf};
+use std::{fmt::Display, net::SocketAddr, path::PathBuf};
 
 use freewheel_protocol::UnreadableEntry;
 
@@ -26,12 +26,18 @@ pub enum Error {
     OtherSite { folder: PathBuf, home: String, site: String },
     #[error(
         "etcd no longer holds the records that this worker's data belongs to, so carrying on would delete that data; \
-         check the etcd addresses and the prefix, or start etcd from its own folders, or empty the data folder to start afresh"
+         check the prefix and the etcd addresses, and that no member was added to them, or start etcd from its own folders. \
+         Empty the data folder only to give that data up and start afresh"
     )]
     StoreReplaced,
     #[error(
-        "etcd has forgotten jobs or models that it confirmed, as if restored from a backup, so carrying on would delete \
-         their data; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh"
+        "{0} and {1} are members of two different etcds, as when members are added to the cluster file of a running one; \
+         stop those that were added and take them out of the file. Their sites can use the members that there were"
+    )]
+    TwoStores(SocketAddr, SocketAddr),
+    #[error(
+        "etcd has forgotten something that it confirmed, as if restored from a backup, so carrying on would delete data \
+         or give out numbers again; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh"
     )]
     StoreRolledBack,
     #[error(

@@ -65,6 +65,8 @@ pub enum Input {
     Loaded(BlobName, Bytes),
     /// A blob turned out to be missing or corrupt, whoever tried to read it. It is no longer on the disk.
     Lost(BlobName),
+    /// A lineage with so many confirmations is synced on this worker's disk.
+    Remembered(u64),
     /// Every transaction gets one outcome. `None` means unknown: it may have taken effect, or may yet.
     Transacted(TransactionId, Option<Outcome>),
     /// Gets exactly one [`Output::Reply`], after `patience` at the latest.
@@ -123,7 +125,8 @@ pub enum Output {
         to: WorkerId,
     },
     Delete(BlobName),
-    /// Keep this on the disk in place of the last, for the next start.
+    /// Keep this on the disk for the next start, unless a longer one is there, and answer [`Input::Remembered`]. If the
+    /// write fails, say [`Input::SaveFailed`] and go on trying.
     Remember(Arc<Lineage>),
     Transact(TransactionId, Transaction),
     Reply(RequestId, Result<Reply, Refusal>),

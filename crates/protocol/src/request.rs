@@ -70,6 +70,9 @@ pub enum Request {
         state: SeriesState,
         note: Option<String>,
     },
+    /// Waits until every worker that is well and in reach has synced a [`Lineage`](crate::Lineage) with so many
+    /// confirmations: [`Reply::Done`]. Each of them will then refuse a backup of the store that has fewer.
+    Witness(u64),
     /// [`Reply::Cluster`].
     Cluster,
     /// [`Reply::Losses`].
@@ -83,6 +86,13 @@ pub enum Request {
         site: String,
         dataset: DatasetId,
     },
+}
+
+impl Request {
+    /// Whether its answer tells of the catalog, and so must outlast a restored store.
+    pub fn is_of_the_catalog(&self) -> bool {
+        !matches!(self, Self::Witness(_) | Self::Cluster | Self::Losses | Self::Workers { .. } | Self::Locate { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -16,6 +16,8 @@ pub struct Examination {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Checkup {
     pub version: String,
+    /// The identity of its cluster. Workers that differ in this share no models or jobs.
+    pub cluster: String,
     /// Its clock, in seconds since 1970. Only certificates and logs depend on it.
     pub clock_s: f64,
     /// Whether its certificate will still be valid in 30 days.
@@ -51,7 +53,7 @@ pub struct EtcdMember {
 
 impl From<freewheel_node::Checkup> for Checkup {
     fn from(
-        freewheel_node::Checkup { disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }: freewheel_node::Checkup,
+        freewheel_node::Checkup { cluster, disk, speed, out_of_reach, certificate_lasts, etcd, etcd_is_full }: freewheel_node::Checkup,
     ) -> Self {
         let members = etcd.into_iter().map(|(address, read)| EtcdMember {
             address: address.to_string(),
@@ -60,6 +62,7 @@ impl From<freewheel_node::Checkup> for Checkup {
         });
         Self {
             version: env!("CARGO_PKG_VERSION").into(),
+            cluster: cluster.to_string(),
             clock_s: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
             certificate_lasts,
             disk_trouble: disk.as_ref().err().map(ToString::to_string),

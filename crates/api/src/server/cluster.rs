@@ -84,11 +84,12 @@ async fn health() -> Json<&'static str> {
 /// This worker's examination of its disk, its processor, its certificate, and its paths to etcd and to other workers.
 #[utoipa::path(get, path = "/v1/checkup", tag = "cluster", params(Examination), responses((status = 200, body = Checkup)))]
 async fn checkup(
+    State(gateway): Worker,
     Extension(options): Extension<Arc<NodeOptions>>,
     Query(Examination { peers }): Query<Examination>,
 ) -> Result<Json<Checkup>> {
     let peers = peers.split_terminator(',').map(address_of_worker).collect::<Result<Vec<_>>>()?;
-    Ok(Json(freewheel_node::Checkup::of(&options, &peers).await.into()))
+    Ok(Json(freewheel_node::Checkup::of(&gateway.handle, &options, &peers).await.into()))
 }
 
 /// Has this worker hand over its work and data, and then exit.

@@ -9,7 +9,7 @@ use std::{
 
 use freewheel_node::{
     Credentials,
-    etcd::{make_room, replace_member},
+    etcd::{check_newcomer, make_room, replace_member},
 };
 use serde_json::json;
 
@@ -63,6 +63,8 @@ impl Etcd {
                 )));
             }
             replace_member(&credentials, &members, &member).await?;
+        } else if !folder.join("member").exists() {
+            check_newcomer(&credentials, &members, &member).await?;
         }
         let arguments = member.arguments(&members, &folder, &credentials, self.replace);
         Err(process::Command::new(&program).args(arguments).exec()).trying_to(format_args!("run {}", program.display()))

@@ -11,6 +11,7 @@ use super::{
     identity::{self, Identity},
     leadership::Leadership,
     messages::{Compare, Operation, Txn, TxnResponse},
+    roll_call,
 };
 use crate::{
     Credentials, Error, Result,
@@ -31,19 +32,27 @@ impl Etcd {
         expected: Option<Hash>,
     ) -> Result<Self> {
         let gateway = Arc::new(Gateway::new(credentials, members));
-        let prefix = format!("{}/", prefix.trim_end_matches('/'));
+        let prefix = super::with_slash(prefix);
         let key = format!("{prefix}{}", identity::KEY);
         let mut txn = Txn { success: vec![Operation::get(&key)], ..Txn::default() };
         if expected.is_none() {
+            let is_founded = insist(&gateway, &txn).await.entries(&prefix).next().is_some();
+            check_members(credentials, members, is_founded).await?;
             txn = swap(&key, Compare::written_at(&key, 0), random());
         }
-        let (mut identity, mut revision) = identity_after(&gateway, &prefix, &txn, expected).await?;
+        let (mut identity, mut revision) = match identity_after(&gateway, &prefix, &txn, expected).await {
+            Err(Error::StoreReplaced) => return Err(why_replaced(credentials, members).await),
+            found => found?,
+        };
         if identity.format < FORMAT {
             check_records(&gateway, &prefix).await?;
             let raise = swap(&key, Compare::holds(&key, identity.to_string().into()), identity.cluster);
             (identity, revision) = identity_after(&gateway, &prefix, &raise, Some(identity.cluster)).await?;
         }
+        let (credentials, members) = (credentials.clone(), members.to_vec());
         Ok(Self {
+            credentials,
+            members,
             gateway,
             prefix,
             identity,
@@ -52,6 +61,25 @@ impl Etcd {
             upkeep: Arc::default(),
         })
     }
+}
+
+/// A cluster is founded only with every member's word. One that is silent may hold the true cluster, to which the others
+/// have been added.
+async fn check_members(credentials: &Credentials, members: &[SocketAddr], is_founded: bool) -> Result<()> {
+    for tries in 0_u64.. {
+        let absentees = roll_call::absentees(credentials, members).await?;
+        let Some(absent) = absentees.first().filter(|_| !is_founded) else { break };
+        if tries % 50 == 5 {
+            tracing::warn!("waiting for etcd's member {absent}: a new cluster begins only once all of them answer");
+        }
+        tokio::time::sleep(JOIN_GAP).await;
+    }
+    Ok(())
+}
+
+/// Some member has answered without this worker's identity.
+pub(super) async fn why_replaced(credentials: &Credentials, members: &[SocketAddr]) -> Error {
+    roll_call::absentees(credentials, members).await.err().unwrap_or(Error::StoreReplaced)
 }
 
 /// Gives the store this build's format if `condition` holds, and reads its identity either way.

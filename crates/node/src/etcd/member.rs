@@ -12,6 +12,7 @@ use serde_json::json;
 use super::{
     gateway::{Failure, Gateway, Repeat},
     messages::MemberList,
+    roll_call,
 };
 use crate::{Credentials, Error, Result, error::Context};
 
@@ -74,6 +75,21 @@ impl Member {
 
 fn url(address: SocketAddr) -> String {
     format!("https://{address}")
+}
+
+/// Refuses to let an empty member start beside an etcd that is running without it, since it could found a second one.
+pub async fn check_newcomer(credentials: &Credentials, members: &[Member], newcomer: &Member) -> Result<()> {
+    let others = Vec::from_iter(members.iter().filter(|&member| member != newcomer).map(|member| member.client));
+    let is_listed = |list: &MemberList| list.members.iter().any(|it| it.peer_urls.contains(&url(newcomer.peer)));
+    let Some((other, _)) = roll_call::call(credentials, &others).await.into_iter().find(|(_, list)| !is_listed(list))
+    else {
+        return Ok(());
+    };
+    Err(Error::Invalid(format!(
+        "the etcd at {other} is running, and has no member at {}, so this one could found a second cluster beside it; \
+         take the `etcd` line of site {} out of the cluster file. Its workers will use the members that there are",
+        newcomer.peer, newcomer.name
+    )))
 }
 
 /// Removes a member that has lost its disk and adds it anew. Then start it with an empty folder, as `joining`.

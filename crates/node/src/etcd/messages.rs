@@ -87,6 +87,8 @@ impl TxnResponse {
 #[derive(Deserialize)]
 pub struct Header {
     #[serde(default, deserialize_with = "number")]
+    pub cluster_id: u64,
+    #[serde(default, deserialize_with = "number")]
     pub member_id: u64,
     #[serde(default, deserialize_with = "number")]
     pub revision: u64,
@@ -146,6 +148,7 @@ pub struct Alarm {
 
 #[derive(Deserialize)]
 pub struct MemberList {
+    pub header: Header,
     pub members: Vec<Listed>,
 }
 

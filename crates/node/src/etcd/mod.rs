@@ -11,6 +11,7 @@ mod leadership;
 mod member;
 pub(crate) mod messages;
 mod paging;
+mod roll_call;
 mod space;
 #[cfg(test)]
 mod tests;
@@ -30,21 +31,26 @@ use gateway::{Gateway, Repeat};
 use identity::Identity;
 pub(crate) use joining::JOIN_GAP;
 use leadership::Leadership;
-pub use member::{Member, replace_member};
+pub use member::{Member, check_newcomer, replace_member};
 use messages::{Compare, Operation, Txn, TxnResponse};
 use paging::FIRST_PAGE;
 use space::Upkeep;
 pub use space::make_room;
 
-use crate::{Credentials, Error, Result, format};
+use crate::{Credentials, NodeOptions, Result, format};
 
-/// A linearizable read through one member, on a new connection.
-pub(crate) async fn time_a_read(credentials: Credentials, member: SocketAddr) -> Result<Duration, String> {
-    let (gateway, started) = (Gateway::new(&credentials, &[member]), std::time::Instant::now());
-    let txn = Txn { success: vec![Operation::get(identity::KEY)], ..Txn::default() };
-    match gateway.call::<TxnResponse>("kv/txn", &txn, Repeat::Harmless).await {
-        Ok(_) => Ok(started.elapsed()),
-        Err(gateway::Failure::Unsent(_, why) | gateway::Failure::Unknown(_, why)) => Err(why),
+/// A linearizable read through one member, on a new connection. It must find this cluster's identity.
+pub(crate) async fn time_a_read(options: NodeOptions, cluster: Hash, member: SocketAddr) -> Result<Duration, String> {
+    let (gateway, started) = (Gateway::new(&options.credentials, &[member]), std::time::Instant::now());
+    let prefix = with_slash(&options.prefix);
+    let txn = Txn { success: vec![Operation::get(&format!("{prefix}{}", identity::KEY))], ..Txn::default() };
+    let found = match gateway.call::<TxnResponse>("kv/txn", &txn, Repeat::Harmless).await {
+        Ok(response) => response.entries(&prefix).next().and_then(|entry| Identity::parse(&entry.value)),
+        Err(gateway::Failure::Unsent(_, why) | gateway::Failure::Unknown(_, why)) => return Err(why),
+    };
+    match found {
+        Some(found) if found.cluster == cluster => Ok(started.elapsed()),
+        _ => Err("it is of another etcd, without this cluster's records; if it was added later, stop it".into()),
     }
 }
 
@@ -54,7 +60,13 @@ pub(crate) async fn is_full(credentials: Credentials, member: SocketAddr) -> boo
     status.is_ok_and(|status| status.errors.iter().any(|error| error.contains(space::ALARM)))
 }
 
+fn with_slash(prefix: &str) -> String {
+    format!("{}/", prefix.trim_end_matches('/'))
+}
+
 pub(crate) struct Etcd {
+    credentials: Credentials,
+    members: Vec<SocketAddr>,
     gateway: Arc<Gateway>,
     prefix: String,
     identity: Identity,
@@ -91,7 +103,7 @@ impl Etcd {
                 format::check(found.format, "etcd")?;
             }
             if found != Some(self.identity) {
-                return Err(Error::StoreReplaced);
+                return Err(joining::why_replaced(&self.credentials, &self.members).await);
             }
         }
         if revision < known {

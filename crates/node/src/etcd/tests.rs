@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::*;
+use crate::Error;
 
 const PATIENCE: Duration = Duration::from_secs(60);
 

@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Config, Input, Output, Refusal, Reply, Request, RequestId, SeriesRecord, Worker};
+use freewheel_protocol::{Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, SeriesRecord, Worker};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -72,7 +72,7 @@ pub fn launch(
     let services = Arc::new(services);
     let (commands, life) = (mpsc::unbounded_channel(), watch::channel(Life::Working));
     let driver = Driver {
-        worker: Worker::new(config.clone(), services.shelf.holdings(), services.shelf.lineage()),
+        worker: Worker::new(config.clone(), services.shelf.holdings(), Lineage::clone(&services.shelf.lineage())),
         started: Instant::now(),
         services: services.clone(),
         inbox,
@@ -86,7 +86,8 @@ pub fn launch(
         life: life.0,
     };
     thread.runtime.spawn(driver.run());
-    Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread }))
+    thread.runtime.spawn(services.shelf.clone().keep_history());
+    Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread, witnessed: 0.into() }))
 }
 
 struct Driver {
@@ -194,6 +195,10 @@ impl Driver {
     }
 
     fn carry_out(&mut self, output: Output) {
+        // What follows a failure may rest on a store that has just been found false.
+        if matches!(*self.life.borrow(), Life::Failed(_)) {
+            return;
+        }
         let services = self.services.clone();
         match output {
             Output::Send { to, frame } => services.network.send(to, frame),
@@ -207,7 +212,9 @@ impl Driver {
             Output::Check(name) => detach(async move { services.shelf.load(name).await.is_ok() }),
             Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
-            Output::Remember(lineage) => detach(services.shelf.remember(lineage)),
+            Output::Remember(lineage) => {
+                services.shelf.remember(lineage).unwrap_or_else(|error| self.obey(Command::Fail(error)));
+            }
             Output::Transact(id, transaction) => {
                 let (completions, commands) = (self.inbox.senders.completions.clone(), self.own_commands.clone());
                 detach(async move {

@@ -1,8 +1,13 @@
 //! What the rest of the program holds of a running worker.
 
-use std::{sync::Arc, thread, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicU64},
+    thread,
+    time::Duration,
+};
 
 use bytes::Bytes;
+use freewheel_model::Hash;
 use freewheel_protocol::{
     BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, SeriesRecord, Transaction, WorkerId,
     keys,
@@ -12,7 +17,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use super::{
     driver::{Command, Life},
     scheduling,
-    services::Services,
+    services::{Services, Store},
 };
 use crate::{Error, Result, error::Context, storage};
 
@@ -32,6 +37,8 @@ pub(super) struct Running {
     pub commands: mpsc::UnboundedSender<Command>,
     pub life: watch::Receiver<Life>,
     pub thread: ProtocolThread,
+    /// How many of the store's confirmations clients may be told of.
+    pub witnessed: AtomicU64,
 }
 
 impl Handle {
@@ -40,7 +47,24 @@ impl Handle {
         &self.0.config
     }
 
+    /// The identity that its cluster has in etcd.
+    pub(crate) fn cluster(&self) -> Hash {
+        match &self.0.services.store {
+            Store::Etcd(etcd) => etcd.identity(),
+            Store::Memory(_) => Hash::default(),
+        }
+    }
+
     pub async fn request(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
+        let is_of_the_catalog = request.is_of_the_catalog();
+        let answer = self.ask(request, patience).await;
+        if is_of_the_catalog && !matches!(answer, Err(Refusal::Unavailable)) {
+            self.await_witnesses().await?;
+        }
+        answer
+    }
+
+    pub(super) async fn ask(&self, request: Request, patience: Duration) -> Result<Reply, Refusal> {
         let (reply, replied) = oneshot::channel();
         self.0.commands.send(Command::Request { request: request.into(), patience, reply }).ok();
         replied.await.unwrap_or(Err(Refusal::Unavailable))
@@ -54,8 +78,18 @@ impl Handle {
     }
 
     /// The records under these key prefixes, read linearizably and all at one revision.
-    pub async fn read(&self, prefixes: Vec<String>) -> Result<Catalog, Refusal> {
-        self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() }).await
+    ///
+    /// A store that has forgotten something of which this worker knew when it asked ends the worker.
+    pub async fn read(&self, mut prefixes: Vec<String>) -> Result<Catalog, Refusal> {
+        let shelf = &self.0.services.shelf;
+        let known = shelf.lineage();
+        prefixes.push(keys::LINEAGE.into());
+        let catalog = self.read_catalog(Transaction { reads: prefixes, ..Transaction::default() }).await?;
+        if !catalog.lineage.includes(&known) || shelf.remember(catalog.lineage.clone()).is_err() {
+            self.0.commands.send(Command::Fail(Error::StoreRolledBack)).ok();
+            return Err(Refusal::Unavailable);
+        }
+        self.await_witnesses().await.map(|()| catalog)
     }
 
     /// The same as the nearest member of etcd has them, which may be out of date but takes no trip between sites.

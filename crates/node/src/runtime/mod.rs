@@ -17,6 +17,7 @@ mod scheduling;
 mod services;
 mod speed;
 mod vitals;
+mod witnessing;
 
 pub use cluster::{NodeOptions, start};
 pub use embedded::start_embedded;

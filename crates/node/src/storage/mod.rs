@@ -7,6 +7,7 @@ mod contents;
 mod direct;
 mod disk;
 mod folder;
+mod history;
 mod label;
 mod parcel;
 mod queue;
@@ -27,6 +28,7 @@ pub use folder::Folder;
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
+use history::History;
 pub use queue::DISK_THREADS;
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 use writer::Writer;
@@ -37,9 +39,7 @@ pub struct Shelf {
     held: Mutex<Contents<Place>>,
     disk: Option<Arc<Disk>>,
     writer: Writer,
-    /// The latest that it was told to remember, and the turn to write that down.
-    lineage: Mutex<Arc<Lineage>>,
-    remembering: Turn<()>,
+    history: History,
     /// Operations on one name take turns, so that a slow deletion cannot remove a later save.
     turns: [Turn<()>; 256],
     worker: UnboundedSender<Input>,
@@ -57,8 +57,7 @@ impl Shelf {
             held: Mutex::new(Contents::from_iter([])),
             disk: None,
             writer: Default::default(),
-            lineage: Default::default(),
-            remembering: Default::default(),
+            history: History::new(Lineage::default()),
             turns: std::array::from_fn(|_| Turn::new(())),
             worker,
         }
@@ -66,31 +65,14 @@ impl Shelf {
 
     /// Reads the whole folder, and keeps what is sound.
     pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
-        let lineage = Mutex::new(Arc::new(folder.lineage()?));
+        let history = History::new(folder.lineage()?);
         let disk = Arc::new(Disk::open(folder)?);
         let held = disk.scrub()?.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect();
-        Ok(Self { held: Mutex::new(held), disk: Some(disk), lineage, ..Self::in_memory(worker) })
+        Ok(Self { held: Mutex::new(held), disk: Some(disk), history, ..Self::in_memory(worker) })
     }
 
     pub fn holdings(&self) -> Vec<BlobName> {
         self.held.lock().unwrap().names().collect()
-    }
-
-    pub fn lineage(&self) -> Lineage {
-        Lineage::clone(&self.lineage.lock().unwrap())
-    }
-
-    /// The future writes whichever lineage is the latest by then, so that a slow write cannot undo a later one.
-    pub fn remember(self: &Arc<Self>, lineage: Arc<Lineage>) -> impl Future<Output = ()> + use<> {
-        *self.lineage.lock().unwrap() = lineage;
-        let shelf = self.clone();
-        async move {
-            let _turn = shelf.remembering.lock().await;
-            let (Some(disk), lineage) = (shelf.disk.clone(), shelf.lineage()) else { return };
-            if let Err(error) = disk.run(move |disk| disk.folder.remember(lineage)).await {
-                shelf.refuse(error.to_string());
-            }
-        }
     }
 
     pub fn take_disk_wait(&self) -> Duration {

@@ -2,8 +2,9 @@
 //!
 //! A store that was restored from a backup looks sound, and its revision soon passes any that a worker has seen. Its
 //! catalog would then call the newer data dead, and give out their numbers again. So the catalog counts what it has
-//! confirmed to clients, and by whose hand, as a timeline history does in PostgreSQL. Each worker keeps on its disk the
-//! longest lineage that it has heard of, and serves no store whose own does not include it.
+//! confirmed to clients, and its reservations of numbers, and by whose hand, as a timeline history does in PostgreSQL.
+//! Each worker keeps on its disk the longest lineage that it has heard of, and serves no store whose own does not
+//! include it. A client is told nothing until its lineage has been [witnessed](crate::Request::Witness).
 
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,15 @@ impl Lineage {
         is_forgotten || self.reigns.iter().any(|reign| reign.token == last.token && reign.to >= last.to)
     }
 
+    /// How many confirmations there have been in this history.
+    pub fn confirmations(&self) -> u64 {
+        self.reigns.last().map_or(0, |reign| reign.to)
+    }
+
+    pub fn has_forked_from(&self, other: &Self) -> bool {
+        !self.includes(other) && !other.includes(self)
+    }
+
     /// Whether a disk with this lineage knows of something that a store does not, whose own lineage has just been read.
     pub fn is_ahead_of(&self, store: &Outcome, newest_on_disk: Option<DatasetId>) -> bool {
         if self.reigns.is_empty() {
@@ -45,7 +55,7 @@ impl Lineage {
     }
 
     pub(crate) fn add_confirmation(&mut self, token: u64) {
-        let count = self.reigns.last().map_or(0, |reign| reign.to);
+        let count = self.confirmations();
         let from = self.reigns.pop_if(|reign| reign.token == token).map_or(count, |reign| reign.from);
         self.reigns.push(Reign { token, from, to: count + 1 });
         self.reigns.drain(..self.reigns.len().saturating_sub(MOST_REIGNS));

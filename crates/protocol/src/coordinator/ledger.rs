@@ -17,7 +17,9 @@ use crate::{
     StoreSpace, Term, Transaction, TransactionId, UnreadableEntry, keys, name_bytes, worker::Outputs,
 };
 
-/// A write at revision `r` reserves this many numbers, from `r` times this. A later coordinator has a later revision.
+/// A write at revision `r` may reserve this many numbers, from `r` times this. A later coordinator has a later revision,
+/// unless the store is restored from a backup. So such a write is also a confirmation in the [`Lineage`](crate::Lineage):
+/// a backup either has it, and goes on above its numbers, or is refused by the workers that have heard of them.
 const NUMBERS_PER_REVISION: u64 = 100;
 /// No one step of the coordinator takes more numbers than this.
 const NUMBERS_PER_STEP: u64 = 8;
@@ -40,6 +42,8 @@ pub(super) struct Ledger {
     /// What the catalog is to become.
     pub wanted: Catalog,
     writing: Option<(TransactionId, Catalog)>,
+    /// Whether that write reserves numbers.
+    is_reserving: bool,
     /// Changes to `wanted` since the last write began.
     changes: usize,
     /// Entries for the next write that are not kept in memory.
@@ -59,15 +63,17 @@ pub(super) struct Ledger {
 enum Opening {
     Due,
     Reading(TransactionId),
+    /// Its first numbers.
+    Reserving,
     Unreadable(UnreadableEntry),
     Done,
 }
 
 impl Ledger {
     pub fn new(term: Term, nonce: u64, catalog: Catalog) -> Self {
-        let (agreed, wanted, numbers) = (catalog.clone(), catalog, reserved_by(term.0));
+        let (agreed, wanted, numbers) = (catalog.clone(), catalog, 0..0);
         let (token, revision) = (nonce ^ term.0, term.0);
-        let opening = if agreed.models.is_empty() { Opening::Done } else { Opening::Due };
+        let opening = if agreed.models.is_empty() { Opening::Reserving } else { Opening::Due };
         Self {
             term,
             token,
@@ -75,6 +81,7 @@ impl Ledger {
             agreed,
             wanted,
             writing: None,
+            is_reserving: false,
             changes: 0,
             attachments: BTreeMap::new(),
             writes_begun: 0,
@@ -87,9 +94,12 @@ impl Ledger {
         }
     }
 
-    /// Whether the whole catalog has been read, without which nothing else may be done. The nearest member of the store
-    /// can answer by itself, since the guard shows that nothing has been written since the claim.
+    /// Whether the whole catalog has been read and numbers reserved, without which nothing else may be done. The nearest
+    /// member of the store can answer the read by itself, since the guard shows that nothing has been written since the claim.
     pub fn open(&mut self, out: &mut Outputs) -> bool {
+        if let Opening::Reserving = self.opening {
+            self.write(out);
+        }
         if let Opening::Due = self.opening {
             let (guard, reads) = (Some((keys::RESERVATION.into(), self.revision)), keys::BULK.map(String::from).into());
             let read = Transaction { guard, reads, may_lag: true, ..Transaction::default() };
@@ -223,7 +233,8 @@ impl Ledger {
         self.wanted.manifests.retain(|dataset, _| needed.contains(dataset));
         self.changes = 0;
 
-        if self.wanted.confirms_more_than(&self.agreed) {
+        self.is_reserving = self.is_short_of_numbers();
+        if self.is_reserving || self.wanted.confirms_more_than(&self.agreed) {
             Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
         }
         let mut writes = self.wanted.changes_since(&self.agreed);
@@ -254,8 +265,11 @@ impl Ledger {
         }
         let recalled = Catalog::decode(&outcome.entries).map(|read| read.jobs).unwrap_or_default();
         self.recalled.extend(recalled.into_iter().filter(|&(id, _)| self.wanted.archive.contains(id)));
-        if self.is_short_of_numbers() {
+        if self.is_reserving {
             self.numbers = reserved_by(outcome.revision);
+        }
+        if let Opening::Reserving = self.opening {
+            self.opening = Opening::Done;
         }
         true
     }
@@ -269,7 +283,7 @@ impl Ledger {
                 return true;
             }
         };
-        (self.agreed, self.wanted, self.opening) = (catalog.clone(), catalog, Opening::Done);
+        (self.agreed, self.wanted, self.opening) = (catalog.clone(), catalog, Opening::Reserving);
         self.agreed.datasets().all(|(dataset, _)| self.agreed.manifests.contains_key(&dataset))
     }
 

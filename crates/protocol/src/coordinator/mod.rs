@@ -86,7 +86,7 @@ impl Coordinator {
             recent_jobs: config.recent_jobs,
             one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
-            first_number: ledger.horizon(),
+            first_number: reserved_by(term.0).start,
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),

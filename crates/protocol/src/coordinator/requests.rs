@@ -51,7 +51,11 @@ impl Coordinator {
             // after a write that began later than the request, unless the answer cannot be out of date.
             let is_timeless = matches!(
                 request,
-                Request::Watch { .. } | Request::Cluster | Request::Losses | Request::BeginUpload { .. }
+                Request::Watch { .. }
+                    | Request::Witness(_)
+                    | Request::Cluster
+                    | Request::Losses
+                    | Request::BeginUpload { .. }
             );
             let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             match waiting.reply.take() {
@@ -59,7 +63,9 @@ impl Coordinator {
                     if !is_timeless && self.replies.len() < MOST_WAITING {
                         self.replies.insert(key, (now, reply.clone()));
                     }
-                    answered.push(waiting.errand.answered(reply.map(|reply| self.up_to_date(reply))))
+                    let lineage = request.is_of_the_catalog().then(|| self.ledger.agreed.lineage.clone());
+                    let reply = reply.map(|reply| self.up_to_date(reply));
+                    answered.push(Errand { lineage, ..waiting.errand.answered(reply) })
                 }
                 reply if now < waiting.repeated_at + FORGET_AFTER => {
                     if reply.is_some() && self.ledger.writes_begun == waiting.writes_before {
@@ -101,6 +107,7 @@ impl Coordinator {
             Request::UpdateSeries { series, attempt, state, note } => {
                 self.update_series(*series, *attempt, *state, note)
             }
+            Request::Witness(count) => Ok((sites.witnessed() >= *count).then_some(Reply::Done)),
             Request::Cluster => {
                 // The first is the one whose blocks the leads tell of.
                 let mut running = self.running_by_claim(sites);

@@ -26,13 +26,16 @@ pub(super) struct Site {
     pub is_absent: bool,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
+    witnessed: u64,
 }
 
 impl Sites {
     /// `heard_at` is when each site was last in reach, or else first looked for.
     pub fn survey(now: Time, directory: &Directory, post: &Post, heard_at: &mut BTreeMap<String, Time>) -> Self {
         let sites = directory.leads.iter().map(|(name, lead)| {
-            let heard = post.heard(lead.worker);
+            // Its address may have passed to the lead of another site.
+            let leads_elsewhere = directory.leads.values().any(|other| other.worker == lead.worker && other > lead);
+            let heard = post.heard(lead.worker).filter(|_| !leads_elsewhere);
             let state = heard.and_then(|heard| heard.site_state.clone()).filter(|state| state.term == lead.term);
             let reachable = state.is_some() && !post.is_silent(now, lead.worker, 1);
             let (progress, round_trip) =
@@ -41,7 +44,8 @@ impl Sites {
                 heard_at.insert(name.clone(), now);
             }
             let is_absent = now >= heard_at[name] + ABSENCE;
-            (name.clone(), Site { lead: lead.worker, state, reachable, is_absent, round_trip, progress })
+            let witnessed = heard.and_then(|heard| heard.site_witnessed).unwrap_or(0);
+            (name.clone(), Site { lead: lead.worker, state, reachable, is_absent, round_trip, progress, witnessed })
         });
         Self(sites.collect())
     }
@@ -67,6 +71,11 @@ impl Sites {
 
     pub fn unreachable<'a>(&self, layout: &'a Layout) -> Option<&'a str> {
         layout.sites.iter().find(|site| !self.0.get(*site).is_some_and(|site| site.reachable)).map(String::as_str)
+    }
+
+    /// How many confirmations every site in reach has on its disks.
+    pub fn witnessed(&self) -> u64 {
+        self.0.values().filter(|site| site.reachable).map(|site| site.witnessed).min().unwrap_or(0)
     }
 
     pub fn is_absent(&self, site: &str) -> bool {

@@ -13,6 +13,10 @@ impl Host {
         if *self.holdings.blobs != blobs {
             self.holdings.blobs = Arc::new(blobs);
         }
+        let made = self.made.values().filter_map(|(name, _)| *name).collect();
+        if *self.holdings.made != made {
+            self.holdings.made = Arc::new(made);
+        }
         if *self.holdings.scope != scope {
             self.holdings.scope = Arc::new(scope);
         }

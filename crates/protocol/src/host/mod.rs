@@ -169,6 +169,7 @@ impl Host {
             Input::Crashed(culprit, why) => {
                 self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));
             }
+            Input::Remembered(count) => self.shelf.witnessed = count.max(self.shelf.witnessed),
             Input::Speed(speed) => self.speed = speed,
             Input::Room(room) => self.room = room,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,

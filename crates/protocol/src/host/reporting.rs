@@ -17,6 +17,7 @@ impl Host {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
         post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
+        post.tell(lead.worker, Notice::Witnessed(self.shelf.witnessed));
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
         }

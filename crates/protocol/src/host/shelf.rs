@@ -26,6 +26,8 @@ pub(super) struct Shelf {
     on_disk: BTreeSet<BlobName>,
     /// The history of the store that these blobs belong to, as far as this worker has heard it.
     pub lineage: Arc<Lineage>,
+    /// How many of that history's confirmations the disk has.
+    pub witnessed: u64,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
@@ -41,6 +43,7 @@ impl Shelf {
     pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
             on_disk: holdings.into_iter().collect(),
+            witnessed: lineage.confirmations(),
             lineage: Arc::new(lineage),
             horizon: None,
             saving: Default::default(),

@@ -3,6 +3,11 @@
 //! Nobody records where copies ought to be. Each worker says what its disk really holds, so one that comes back with an
 //! old or an empty disk is simply not counted for what it lacks.
 
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
 use freewheel_model::{BlockId, Hash};
 
 use super::members::Members;
@@ -12,6 +17,7 @@ use crate::{BlobName, DatasetId, WorkerId, notice::Scope, post::Post};
 pub(super) struct Census {
     /// Sorted.
     copies: Vec<(BlobName, WorkerId)>,
+    made: BTreeMap<WorkerId, Arc<BTreeSet<BlobName>>>,
 }
 
 impl Census {
@@ -26,7 +32,8 @@ impl Census {
             .filter(|(name, _)| scope.covers(name.dataset))
             .collect();
         copies.sort_unstable();
-        Self { copies }
+        let made = |&id| Some((id, post.heard(id)?.holdings.as_ref()?.made.clone()));
+        Self { copies, made: members.alive.keys().filter_map(made).collect() }
     }
 
     pub fn len(&self) -> usize {
@@ -43,6 +50,12 @@ impl Census {
 
     pub fn any_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
         self.versions(dataset, block).first().map(|(name, _)| name.hash)
+    }
+
+    /// The version of a block that some worker has made from its recipe. To have its number is not enough.
+    pub fn made_hash(&self, dataset: DatasetId, block: BlockId) -> Option<Hash> {
+        let is_its_makers = |(name, holder): &&(BlobName, WorkerId)| self.made[holder].contains(name);
+        self.versions(dataset, block).iter().find(is_its_makers).map(|(name, _)| name.hash)
     }
 
     pub fn held_by(&self, worker: WorkerId) -> impl Iterator<Item = BlobName> {

@@ -101,7 +101,7 @@ impl Lead {
                 Guessing::Strict { gaps } => run.guess.and_then(blob).filter(|name| !gaps.contains(&name.block)),
             };
             // Until it is pinned, the right-hand side is whichever has been made.
-            let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.any_hash(run.rhs, block)? });
+            let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
             let (centre, past) = (run.centre().and_then(blob), run.past.and_then(blob));
             let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));

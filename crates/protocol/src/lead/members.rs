@@ -65,6 +65,11 @@ impl Members {
         Turnover { changed, lost, arrived }
     }
 
+    /// Forgets the addresses that have passed to workers of other sites.
+    pub fn forget_strangers(&mut self, site: &str, post: &Post) {
+        self.known.retain(|&id| post.heard(id).and_then(|heard| heard.site.as_deref()).is_none_or(|its| its == site));
+    }
+
     /// Among hundreds of workers some one is always late, but seldom all those of one machine. So that is believed sooner,
     /// unless other machines have just done the same.
     fn dark_workers(&self, now: Time, followers: &BTreeMap<WorkerId, Member>, post: &Post) -> BTreeSet<WorkerId> {
@@ -124,7 +129,7 @@ impl Members {
     }
 
     /// Heirs are well and brisk, and on other machines than the lead if there are any.
-    pub fn bulletin(&self, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
+    pub fn bulletin(&self, site: &str, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
         let brisk = self.brisk_speed();
         let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
 
@@ -137,6 +142,13 @@ impl Members {
             None => self.alive.contains_key(&lead),
         });
         let heirs = heirs.iter().take(HEIRS).map(|&(id, _)| id).collect();
-        Bulletin { term, members: self.known.iter().copied().collect(), heirs, abdicating, aside: self.aside.clone() }
+        Bulletin {
+            site: site.into(),
+            term,
+            members: self.known.iter().copied().collect(),
+            heirs,
+            abdicating,
+            aside: self.aside.clone(),
+        }
     }
 }

@@ -26,6 +26,7 @@ mod room;
 mod summary;
 mod views;
 mod watch;
+mod witnesses;
 
 use std::{
     cmp::Reverse,
@@ -198,6 +199,7 @@ impl Lead {
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
+        directory.coordinator.into_iter().for_each(|coordinator| self.report_witnesses(coordinator.worker, post));
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);
         }

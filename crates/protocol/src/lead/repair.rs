@@ -48,7 +48,7 @@ impl Lead {
             };
             let (mut receipts, mut short, mut all_have_one) = (Some(Vec::new()), Vec::new(), true);
             for (block, place) in placement.units.iter().filter_map(|(unit, place)| Some((unit.block()?, place))) {
-                let Some(name) = self.held_blob(dataset, block, manifest) else {
+                let Some(name) = self.held_blob(dataset, block, order, manifest) else {
                     (receipts, all_have_one) = (None, false);
                     if !make(dataset, block, order, place, plan) && order.pinned {
                         storage.missing.entry(dataset).or_default().push(block);
@@ -115,9 +115,16 @@ impl Lead {
     }
 
     /// The version of a block that counts, if some worker has it.
-    fn held_blob(&self, dataset: DatasetId, block: BlockId, manifest: Option<&Manifest>) -> Option<BlobName> {
+    fn held_blob(
+        &self,
+        dataset: DatasetId,
+        block: BlockId,
+        order: &DatasetOrder,
+        manifest: Option<&Manifest>,
+    ) -> Option<BlobName> {
         let hash = match manifest {
             Some(manifest) => *manifest.get(block.index())?,
+            None if order.recipe.is_some() => self.census.made_hash(dataset, block)?,
             None => self.frozen_hash(dataset, block).or_else(|| self.census.any_hash(dataset, block))?,
         };
         Some(BlobName { dataset, block, hash }).filter(|&name| self.census.holders(name).next().is_some())

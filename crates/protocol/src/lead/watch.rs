@@ -12,6 +12,7 @@ use crate::{
 
 impl Lead {
     pub(super) fn keep_watch(&mut self, now: Time, beat: Option<Duration>, directory: &Directory, post: &mut Post) {
+        self.members.forget_strangers(&self.site, post);
         let Turnover { changed, lost, arrived } = self.members.update(now, self.term, post);
         for worker in lost {
             tracing::warn!("lost worker {worker}");
@@ -47,7 +48,7 @@ impl Lead {
     /// Stops waiting for those of the last lead's members that have reported, or fallen silent, or had long enough.
     fn muster(&mut self, now: Time, post: &Post) {
         let was_mustering = !self.mustering.is_empty();
-        let has_reported = |&id: &WorkerId| self.members.alive.contains_key(&id);
+        let has_reported = |id: &WorkerId| self.members.alive.contains_key(id) || !self.members.known.contains(id);
         self.mustering.retain(|id| now < self.muster_ends && !has_reported(id) && !post.is_silent(now, *id, 1));
         if was_mustering && self.mustering.is_empty() {
             tracing::debug!(target: "timeline", "mustered");
@@ -61,7 +62,7 @@ impl Lead {
         }
         let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling) && self.lateness.is_still_slow(post.me());
         let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls);
-        let bulletin = self.members.bulletin(self.term, post.me(), should_go);
+        let bulletin = self.members.bulletin(&self.site, self.term, post.me(), should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
         for &worker in &self.members.known {
             post.tell(worker, Notice::Bulletin(bulletin.clone()));

@@ -196,6 +196,8 @@ impl Live {
 /// Who leads a site, and who should next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bulletin {
+    /// An address may pass to a worker of another site, which must not take this for its own site's.
+    pub site: String,
     pub term: Term,
     pub members: Vec<WorkerId>,
     pub heirs: Vec<WorkerId>,

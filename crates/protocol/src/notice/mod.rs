@@ -69,6 +69,7 @@ macro_rules! notices {
 
 notices! {
     Greeting greeting: Directory,
+    Site site: String,
     Orders orders: Arc<Orders>,
     Archive archive: Arc<Archive>,
     Bulletin bulletin: Arc<Bulletin>,
@@ -78,6 +79,8 @@ notices! {
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
     Tallied tallied: Arc<[Tallied]>,
+    Witnessed witnessed: u64,
+    SiteWitnessed site_witnessed: u64,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
 }

@@ -58,6 +58,8 @@ pub(crate) struct Holdings {
     pub scope: Arc<Scope>,
     /// All that it has within that scope.
     pub blobs: Arc<BTreeSet<BlobName>>,
+    /// Those that it has itself made from recipes since it started. Any other may be left from another history of the store.
+    pub made: Arc<BTreeSet<BlobName>>,
     /// Counts the archived blobs that it has lost, or been sent unasked. The lead does not see those come and go.
     pub surprises: u64,
 }

@@ -1,11 +1,13 @@
 //! The three kinds of message, the slots that they wait in, and who goes first.
 
+use std::sync::Arc;
+
 use freewheel_iteration::{Channel, UnitId};
 use serde::{Deserialize, Serialize};
 
 use super::{Lane, Letter};
 use crate::{
-    Incarnation, Refusal, Reply, Request, RequestId, TrackId, WorkerId,
+    Incarnation, Lineage, Refusal, Reply, Request, RequestId, TrackId, WorkerId,
     notice::{Notice, Topic},
 };
 
@@ -30,6 +32,8 @@ pub(crate) struct Errand {
     pub hops: u8,
     pub request: Option<Request>,
     pub reply: Option<Result<Reply, Refusal>>,
+    /// The history of the catalog that the reply tells of.
+    pub lineage: Option<Arc<Lineage>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

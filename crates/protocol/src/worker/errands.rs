@@ -39,7 +39,7 @@ impl Running {
         }
         for (id, request) in due {
             let (asker, site, incarnation) = (self.config.id, self.config.site.clone(), self.incarnation);
-            self.pass_on(now, Errand { asker, site, incarnation, id, hops: 0, request, reply: None });
+            self.pass_on(now, Errand { asker, site, incarnation, id, hops: 0, request, reply: None, lineage: None });
         }
     }
 
@@ -75,6 +75,8 @@ impl Running {
     fn deal_with(&mut self, now: Time, errand: Errand) {
         let reply = match (&errand.request, &mut self.lead, &mut self.coordinator) {
             (None, ..) => return self.deliver(errand),
+            // That site's seat still names an earlier worker at this address.
+            (Some(Request::Workers { site } | Request::Locate { site, .. }), ..) if *site != self.config.site => None,
             (Some(Request::Workers { .. }), Some(lead), _) => {
                 Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))
             }
@@ -103,6 +105,7 @@ impl Running {
         if let Some(reply) = errand.reply.filter(|_| errand.incarnation == self.incarnation)
             && self.asked.remove(&errand.id).is_some()
         {
+            errand.lineage.into_iter().for_each(|lineage| self.out.push(Output::Remember(lineage)));
             self.out.push(Output::Reply(errand.id, reply));
         }
     }

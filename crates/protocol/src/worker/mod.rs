@@ -19,7 +19,7 @@ use registering::Registering;
 use seat::Seat;
 
 use crate::{
-    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId,
+    BlobName, Config, Incarnation, Input, Lineage, Output, RequestId, Time, TrackId, TransactionId,
     coordinator::Coordinator,
     host::Host,
     keys,
@@ -54,6 +54,8 @@ struct Running {
     /// What it knew of the store's history when it last claimed to coordinate. The claim must find all of that there.
     lineage_at_claim: Arc<Lineage>,
     next_seat_check: Time,
+    /// The latest check, and what it knew of the store's history then.
+    seat_check: Option<(TransactionId, Arc<Lineage>)>,
     /// The latest from any lead. They stand in until a new lead has issued its own.
     bulletin: Option<Arc<Bulletin>>,
     routes: Arc<BTreeMap<TrackId, Routes>>,
@@ -152,6 +154,7 @@ impl Running {
             coordinator_seat: Seat::new(keys::COORDINATOR_SEAT.into()),
             lineage_at_claim: Arc::default(),
             next_seat_check: now,
+            seat_check: None,
             bulletin: None,
             routes: Arc::default(),
             asked: start.asked.drain(..).map(ask).collect(),

@@ -24,7 +24,8 @@ const DEFERENCE: Duration = Duration::from_secs(5);
 const MEMBERS_PER_PATIENCE: u32 = 100;
 /// How often a site's first heir calls on the other sites' leads.
 const KEEP_IN_TOUCH: Duration = Duration::from_secs(10);
-/// How often a lead reads the seats, in case it has been deposed by someone who does not know of it.
+/// How often a lead reads the seats, in case it has been deposed by someone who does not know of it, and the lineage,
+/// in case the store has been restored.
 const SEAT_CHECK: Duration = Duration::from_secs(3);
 
 impl Running {
@@ -54,12 +55,16 @@ impl Running {
 
     fn update_directory(&mut self) {
         let before = self.directory.clone();
+        let mut mistaken = Vec::new();
         for (worker, heard) in self.post.all_heard() {
             if let Some(bulletin) = &heard.bulletin {
-                self.directory.learn_lead(&self.config.site, Holder { term: bulletin.term, worker });
+                self.directory.learn_lead(&bulletin.site, Holder { term: bulletin.term, worker });
+                mistaken.extend((bulletin.site != self.config.site).then_some(worker));
             }
             heard.greeting.iter().for_each(|greeting| self.directory.learn_from_peer(greeting));
         }
+        // They knew an earlier worker at this address.
+        mistaken.into_iter().for_each(|lead| self.post.tell(lead, Notice::Site(self.config.site.clone())));
         if self.directory != before {
             self.note_new_directory();
         }
@@ -149,11 +154,17 @@ impl Running {
         }
         if now >= self.next_seat_check {
             self.next_seat_check = now + SEAT_CHECK;
-            self.out.transact(|_| Transaction { reads: vec![keys::SEATS.into()], ..Transaction::default() });
+            let check = Transaction { reads: vec![keys::SEATS.into(), keys::LINEAGE.into()], ..Transaction::default() };
+            self.seat_check = Some((self.out.transact(|_| check), self.host.lineage().clone()));
         }
     }
 
     pub(super) fn handle_outcome(&mut self, now: Time, id: TransactionId, outcome: Option<Outcome>) {
+        if let Some(((_, known), outcome)) = self.seat_check.take_if(|(check, _)| *check == id).zip(outcome.as_ref())
+            && known.is_ahead_of(outcome, None)
+        {
+            return self.out.push(Output::StoreRolledBack);
+        }
         let before = self.directory.clone();
         outcome.iter().for_each(|outcome| self.directory.learn_from_store(&outcome.entries));
         if self.directory != before {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    sync::Arc,
     time::Duration,
 };
 
@@ -48,13 +49,6 @@ impl Disk {
     /// Checks every blob, as a worker does when it starts.
     pub(super) fn scrub(&mut self, now: Duration) -> Vec<BlobName> {
         Vec::from_iter(self.synced.keys().copied()).into_iter().filter(|&name| self.read(now, name).is_some()).collect()
-    }
-
-    /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
-    pub(super) fn remember(&mut self, lineage: &Lineage) {
-        if !self.is_full && lineage.includes(&self.lineage) {
-            self.lineage = lineage.clone();
-        }
     }
 
     /// How long it has been over its oldest read or write.
@@ -117,6 +111,21 @@ impl World {
         tracing::debug!("saved block {} of dataset {}", name.block, name.dataset);
         disk.synced.insert(name, bytes);
         Input::Saved(name)
+    }
+
+    /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
+    pub(super) fn finish_remembering(&mut self, node: Node, lineage: Arc<Lineage>) -> Input {
+        let disk = &mut self[node].disk;
+        if !disk.lineage.includes(&lineage) {
+            if disk.is_full {
+                self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage));
+                return Input::SaveFailed { reason: "the disk is full".into() };
+            }
+            if lineage.includes(&disk.lineage) {
+                disk.lineage = Lineage::clone(&lineage);
+            }
+        }
+        Input::Remembered(disk.lineage.confirmations())
     }
 
     pub(super) fn finish_reading(&mut self, node: Node, name: BlobName) -> Input {

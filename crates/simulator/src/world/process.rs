@@ -176,7 +176,7 @@ impl World {
                 Input::Loaded(..) => return,
                 lost => lost,
             },
-            Happening::Remembered(lineage) => return self[node].disk.remember(&lineage),
+            Happening::Remembered(lineage) => self.finish_remembering(node, lineage),
         };
         let process = self[node].process.as_mut().expect("it is running");
         process.worker.handle(process.clock.read(now), input);
@@ -241,6 +241,10 @@ impl World {
             Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Delete(name) => self.delete(node, name),
+            Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {
+                self.carry_out(node, life, Output::StoreRolledBack);
+            }
+            Output::Remember(lineage) if slot.disk.lineage.includes(&lineage) => {}
             Output::Remember(lineage) => {
                 let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
                 self.schedule(took, node, Some(life), Happening::Remembered(lineage));

@@ -41,6 +41,17 @@ pub fn workers(cluster: &freewheel_api::Result<Cluster>, examined: &[Examined], 
     Finding::new("workers", summary, problems)
 }
 
+/// The workers that belong to another cluster than the first does.
+pub fn strangers<'a>(mut examined: impl Iterator<Item = &'a Examined>) -> Vec<String> {
+    let Some((first, ours)) = examined.next() else { return Vec::new() };
+    let problem = |(name, _): &Examined| {
+        format!(
+            "{name} and {first} are of two different clusters; give all workers the same members of etcd and prefix"
+        )
+    };
+    examined.filter(|(_, theirs)| theirs.cluster != ours.cluster).map(problem).collect()
+}
+
 fn crawling_workers(examined: &[Examined]) -> impl Iterator<Item = String> {
     let mut speeds = Vec::from_iter(examined.iter().map(|(_, checkup)| checkup.speed));
     speeds.sort_by(f64::total_cmp);

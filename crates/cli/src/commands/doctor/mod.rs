@@ -61,11 +61,7 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
     // With no coordinator to name the workers, those that we were told of may show why there is none.
     let patients = match &cluster {
         Ok(cluster) => patients(cluster),
-        Err(_) => client
-            .endpoints()
-            .iter()
-            .map(|api| Patient { name: api.clone(), api: api.clone(), peers: Vec::new() })
-            .collect(),
+        Err(_) => client.endpoints().iter().map(Patient::at).collect(),
     };
     let deadline = started + LAST_DEADLINE;
     let of_the_whole = async {
@@ -73,7 +69,12 @@ async fn examine(client: &Client, started: Instant) -> Result<Vec<Finding>> {
         let (losses, jobs) = tokio::join!(by(deadline, client.losses()), by(deadline, client.jobs(unended)));
         Some([findings::copies(cluster, losses), findings::jobs(jobs)])
     };
-    let ((examined, problems), of_the_whole) = tokio::join!(check_up(client, patients, deadline), of_the_whole);
+    // Those that we were told of and the cluster does not list may be down, or go by other names, or be another cluster's.
+    let is_unlisted = |api: &&String| cluster.as_ref().is_ok_and(|it| it.workers.iter().all(|it| it.api != **api));
+    let unlisted = check_up(client, client.endpoints().iter().filter(is_unlisted).map(Patient::at).collect(), deadline);
+    let ((examined, mut problems), (unlisted, _), of_the_whole) =
+        tokio::join!(check_up(client, patients, deadline), unlisted, of_the_whole);
+    problems.extend(findings::strangers(examined.iter().chain(&unlisted)));
     let mut all = vec![findings::workers(&cluster, &examined, problems)];
     if !examined.is_empty() {
         all.extend([findings::certificates(&examined), findings::disks(&examined), findings::etcd(&examined)]);
@@ -88,6 +89,12 @@ struct Patient {
     name: String,
     api: String,
     peers: Vec<String>,
+}
+
+impl Patient {
+    fn at(api: impl ToString) -> Self {
+        Self { name: api.to_string(), api: api.to_string(), peers: Vec::new() }
+    }
 }
 
 /// A cut between two workers shows otherwise only while a job gives them something to say to each other.

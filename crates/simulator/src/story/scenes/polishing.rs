@@ -33,8 +33,8 @@ fn a_job_that_is_polished_keeps_its_method() {
 /// Gauss-Seidel alone would take hours from there.
 #[test]
 fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
-    let statistics = [(None, 0.04), (None, 0.004), (Some(2), 0.001)].map(|trial| {
-        play(0..4, &[2, 2], async move |simulation, client, _| {
+    let is_taken_up = |seeds, trial| {
+        let statistics = play(seeds, &[2, 2], async move |simulation, client, _| {
             let job = submit_at_the_floor(simulation, client, trial).await?;
             let is_past_it = |job: &JobRecord| job.state.has_ended() || tells_of(job, POLISHED);
             while !is_past_it(&simulation.auditor().catalog.jobs[&job.id]) {
@@ -46,10 +46,14 @@ fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_met
                 simulation.sleep(Duration::from_millis(5)).await;
             }
             see_certified_and_count(simulation, client, job, TAKEN_UP).await
-        })
-    });
+        });
+        statistics.counts.contains_key(TAKEN_UP)
+    };
+    let in_strips = (Some(2), 0.001);
+    let taken_up = [(None, 0.04), (None, 0.004), in_strips].map(|trial| is_taken_up(0..4, trial));
+    // About one job in 25 comes to it, and any change to a message moves which. Each that is played must be certified.
     assert!(
-        statistics.iter().any(|it| it.counts.contains_key(TAKEN_UP)),
+        taken_up.contains(&true) || (4..200).any(|seed| is_taken_up(seed..seed + 1, in_strips)),
         "every job was lucky enough to need no polishing"
     );
 }

@@ -1,0 +1,81 @@
+//! An address that passes to another site, and a store that could be restored at any moment.
+
+use std::time::Duration;
+
+use freewheel_model::{BlockId, Hash};
+use freewheel_protocol::{BlobName, Catalog, DatasetId, Reply, Request, keys};
+
+use super::{order, play, problem, see_certified, submit};
+use crate::{Fleet, Node, Simulation, world::Death};
+
+#[test]
+fn an_address_that_passes_to_another_site_belongs_to_that_site_alone() {
+    play(0..16, &[3, 3], async |simulation, client, dice| {
+        see_certified(client, submit(client, &order("before", &problem(simulation, "cube:side=8,seed=1", 6))).await?)
+            .await?;
+        // A lead or not, and from the site with the later term or the other.
+        let mover = Node(dice.count(0..=5) as u16);
+        simulation.world().crash(mover, Death::Killed);
+        simulation.sleep(dice.seconds(0.5, 3.0)).await;
+        let site = {
+            let world = &mut *simulation.world();
+            let now = world.now;
+            world[mover].disk.restore(now, Default::default());
+            world[mover].site = 1 - world[mover].site;
+            world.start(mover);
+            world[mover].site
+        };
+        simulation.sleep(Duration::from_secs(10)).await;
+
+        for other in [0, 1] {
+            let answer = client.ask(Request::Workers { site: Fleet::site_name(other) }).await?;
+            let Ok(Reply::Workers(workers, _)) = answer else { panic!("{answer:?}") };
+            assert_eq!(workers.iter().filter(|worker| worker.alive).count(), if other == site { 4 } else { 2 });
+            assert_eq!(workers.iter().any(|worker| worker.id == mover.id()), other == site);
+        }
+        let job = submit(client, &order("after", &problem(simulation, "cube:side=8,seed=2", 6))).await?;
+        see_certified(client, job).await.map(drop)
+    });
+}
+
+fn catalog(simulation: &Simulation) -> Catalog {
+    Catalog::decode(&simulation.world().store.contents.read(keys::CATALOG)).expect("it can be read")
+}
+
+#[test]
+fn an_end_is_witnessed_only_once_it_is_on_every_disk() {
+    play(0..8, &[2, 2, 2], async |simulation, client, dice| {
+        let job = submit(client, &order("witnessed", &problem(simulation, "cube:side=8,seed=1", 6))).await?;
+        see_certified(client, job).await?;
+        let (lineage, slow) = (catalog(simulation).lineage, Node(dice.count(0..=5) as u16));
+        simulation.world()[slow].disk.stalled_until = simulation.now() + Duration::from_millis(300);
+
+        assert!(client.ask(Request::Witness(lineage.confirmations())).await?.is_ok());
+        let world = simulation.world();
+        assert!(world.nodes().all(|node| world[node].disk.lineage.includes(&lineage)));
+        Ok(())
+    });
+}
+
+#[test]
+fn blobs_of_another_history_are_not_taken_for_what_a_recipe_makes() {
+    play(0..4, &[2], async |simulation, client, _| {
+        let earlier = problem(simulation, "cube:side=8,seed=1", 1);
+        let model = client.load(&earlier).await?;
+        let rows = catalog(simulation).models[&model].rows.id;
+        // Its rows, under each number that the next model could be given.
+        for node in [0, 1].map(Node) {
+            let world = &mut *simulation.world();
+            world.crash(node, Death::Killed);
+            let disk = &mut world[node].disk.synced;
+            let bytes = disk.iter().find(|(name, _)| name.dataset == rows).expect("it has a copy").1.clone();
+            let named = |number| BlobName { dataset: DatasetId(number), block: BlockId(0), hash: Hash::of(&bytes) };
+            disk.extend((rows.0 + 10..rows.0 + 3000).map(|number| (named(number), bytes.clone())));
+            world.start(node);
+        }
+        let later = client.load(&problem(simulation, "cube:side=8,seed=2", 1)).await?;
+        let models = catalog(simulation).models;
+        assert!(models[&later].rows.id.0 < rows.0 + 3000 && models[&later].rows.hash != models[&model].rows.hash);
+        Ok(())
+    });
+}

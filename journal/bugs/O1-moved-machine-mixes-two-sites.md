@@ -1,0 +1,16 @@
+# O1 A machine that moved to another site mixed up both
+
+Status: fixed
+
+Tests: `tests/test_identity.py::test_a_machine_that_moves_to_another_site_under_its_address_counts_only_there`, `crates/simulator/src/story/scenes/identity.rs::an_address_that_passes_to_another_site_belongs_to_that_site_alone`
+
+**How it showed.** A machine was drained, emptied and started at another site under its address. It counted at both, or one lead came to lead both, and an acknowledged model was stored at the wrong site.
+
+**Cause.** A lead tells its bulletin for ever to every address that has followed it. A bulletin named no site, and its receiver took it for its own site's.
+
+**Fix.** A bulletin names its site. A worker that gets another site's answers with its own, and that lead forgets the address. A lead answers no question about another site, and the coordinator does not
+take its word for a site whose seat still names its address. The test of processes fails on `9350df9`, and the review's reproduction finds the bug gone.
+
+**Cost.** A change to the wire, in version 4.
+
+**Attempt to break it.** Not yet made.

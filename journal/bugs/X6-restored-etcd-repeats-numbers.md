@@ -1,0 +1,18 @@
+# X6 A restored etcd gave out snapshot numbers again
+
+Status: fixed
+
+Tests: `tests/test_backups.py::test_a_backup_that_would_give_out_numbers_again_is_refused`
+
+**How it showed.** After a backup that lacked only reports was restored, a job reported snapshots 1502 to 1506 after 1512, each for another vector. The documents admitted it (W5).
+
+**Cause.** Numbers follow from etcd's revision, which a restore takes back. The lineage counted models, jobs and endings, but not numbers.
+
+**Fix.** Each reservation of numbers is a confirmation in the lineage, and a new coordinator has no numbers until it has made one. A backup from after a reservation goes on above it, and one from before is refused.
+By [X9](X9-confirmation-told-before-it-is-remembered.md), no client sees a number before the workers' disks have its reservation. The exception has left docs/guarantees.md.
+Both cases of the test fail on `9350df9`, and the review's reproduction finds the backup refused.
+
+**Cost.** A new coordinator makes one more write to etcd before it begins. A backup is refused once there has been a new coordinator, so also one that was made while the cluster was stopped, once it has run again.
+To accept those, a coordinator would have to hear from every worker, even those that are down.
+
+**Attempt to break it.** Not yet made.
