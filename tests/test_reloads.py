@@ -66,7 +66,6 @@ def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
         wait_until(lambda: submitted() >= min(120, before + 20), "more members to be submitted", 6)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="P11: the night's model is made again, with the new layout")
 def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster, tmp_path):
     load = ["load", write(valley := varied("table"), tmp_path / "valley.zarr"), "--blocks", 9]
     model = cluster.run(*load).json()["id"]

@@ -1,13 +1,16 @@
 # P11 A night with a model of its own cannot be repeated after a reload
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_reloads.py::test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload`
 
 **How it showed.** A site is away, the model is loaded again, and the site returns. A night that moved a well in a water table is run again with its key, and is refused: "the model called valley+baeb… has other data, or is cut differently".
 
-**Cause.** `api/src/client/forced.rs` names the night's model by its parent's name and the key, and stores it again with the layout of the reloaded parent.
+**Cause.** `api/src/client/forced.rs` named the night's model by its parent's name and the key, and stored it again with the layout of the reloaded parent.
 
-**Proposed fix.** If the key has a job, compare the repeat with that job on its own model, and make nothing.
+**Fix.** That of [D4](D4-a-scenario-on-a-deleted-aquifer.md). The night's model is named by its parent's number, so the reloaded parent gets one of its own. That is a twin of the first,
+and the repeat is compared with its job there. The test was seen to fail before, and the review's reproduction now gives the same job twice.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** The repeat stores that twin, which stays until it is deleted.
+
+**Attempt to break it.** Not yet made.
