@@ -1,12 +1,16 @@
 """Layered models in xarray, judged by the same model in MODFLOW's files and by sums worked out by hand."""
 
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+import zarr
 from flopy import mf6
 
 import modflow_cases
+import province_store
 from freewheel import BadInput, layered, modflow
+from province import Province
 from support import freewheel
 
 CELL = ("layer", "y", "x")
@@ -158,9 +162,69 @@ def test_a_rectangular_model_is_numbered_so_that_the_solver_takes_it_for_a_grid(
         ({"river_bottom": 23.0}, "wrong values for its rivers"),
         ({"well_x": ("well", [801.0])}, "x 801.0 is outside the grid"),
         ({"x": np.arange(8.0) ** 2}, "coordinate dx"),
+        ({"dx": 50.0}, "x 50.0 and 150.0 are 100.0 apart, but by dx they would be 50.0"),
+        ({"dy": ("y", [50.0, 50, 50, 60, 50, 50])}, "y 175.0 and 125.0 are 50.0 apart, but by dy they would be 55.0"),
         ({"time": [1.0]}, "needs a specific_storage"),
     ],
 )
 def test_a_wrong_model_is_refused_by_name_and_place(valley, changes, message):
     with pytest.raises(BadInput, match=message):
         layered.solve(valley.assign(changes))
+
+
+def test_widths_fit_centres_that_were_rounded_or_are_held_in_single_precision(valley):
+    even = valley.drop_vars([name for name in valley.variables if str(name).startswith("well")]).assign(dx=25.1)
+    centres = 5.8e6 + 25.1 * np.arange(8)
+    expected = layered.solve(even.assign_coords(x=centres))["head"].values
+    for rough in (centres.round(), centres.astype("float32")):
+        np.testing.assert_allclose(layered.solve(even.assign_coords(x=rough))["head"].values, expected, atol=1e-5)
+
+
+def test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable(valley):
+    dx = np.array([300.0, 200, 50, 50, 50, 50, 50, 50])
+    result = layered.solve(valley.assign_coords(x=dx.cumsum() - dx / 2).assign(dx=("x", dx)))
+    found = layered.at_wells(result, x=[290.0, 490, 510, 590], y=125.0, layer=2)
+    assert list(found.x) == [150, 400, 525, 575]
+    with pytest.raises(BadInput, match="needs its cells' widths, dx"):
+        layered.at_wells(result.drop_vars("dx"), x=290.0, y=125.0, layer=2)
+
+
+@pytest.fixture
+def masked(valley):
+    """Its mask is a coordinate, and nothing else shows which cells are inactive."""
+    return valley.assign(k=5.0).set_coords("active")
+
+
+@pytest.mark.parametrize("oddity", ["nan in the mask", "nan in a variable", "objects"])
+def test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type(masked, oddity):
+    expected = layered.solve(masked.reset_coords("active"))["head"].values
+    if oddity == "objects":
+        masked = masked.assign_coords(active=masked.active.astype(object))
+    else:
+        masked["active" if "mask" in oddity else "k"].attrs |= {"nodata": np.nan, "range": [-np.inf, np.inf]}
+    np.testing.assert_allclose(layered.solve(masked)["head"].values, expected, atol=1e-5)
+
+
+def test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name(masked, tmp_path):
+    packed = {"active": {"filters": [numcodecs.PackBits()]}}
+    masked.to_zarr(tmp_path / "packed.zarr", zarr_format=2, encoding=packed, consolidated=False)
+    with pytest.raises(BadInput, match="as Zarr: active: "):
+        layered.solve(tmp_path / "packed.zarr")
+    with pytest.raises(BadInput, match="the coordinate idomain would be ignored"):
+        layered.solve(masked.rename(active="idomain"))
+    layered.solve(masked.assign_coords(idomain=masked.active.variable))
+
+
+def test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of(masked, tmp_path):
+    masked.to_zarr(store := tmp_path / "model.zarr", encoding={"active": {"chunks": (1, 3, 4)}}, consolidated=False)
+    (store / "active/c/1/1/0").unlink()
+    assert "lacks chunks of active" in freewheel("solve", store).stderr
+
+
+def test_a_variable_that_has_both_a_formula_and_chunks_is_refused(tmp_path):
+    province_store.write(Province(side=60), store := str(tmp_path / "model.zarr"), as_formula=True)
+    layered.seal(store)
+    freewheel("solve", store, "--json").json()
+    zarr.open_array(store, path="k", mode="r+")[...] = 1e-3
+    layered.seal(store)
+    assert "k has both chunks and the attribute freewheel_formula" in freewheel("solve", store).stderr

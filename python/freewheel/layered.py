@@ -11,6 +11,7 @@ import uuid
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
+from numbers import Real
 from pathlib import Path
 from typing import Any
 
@@ -251,12 +252,20 @@ def _opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterat
         if not is_zarr:
             # A coordinate that holds numbers may be one of the model's variables, as a mask often is.
             labels = {name for name, it in dataset.coords.items() if it.dtype.kind not in "biuf"} - {*AXES, "time"}
-            dataset.drop_vars(labels).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
+            numbers = {
+                name: dataset[name].variable.astype(float)
+                for name in labels
+                if dataset[name].dtype == object
+                and all(isinstance(it, Real | np.bool_) for it in dataset[name].values.flat)
+            }
+            dataset = dataset.assign_coords(numbers)
+            dataset.drop_vars(labels - set(numbers)).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
             seal(scratch / "model.zarr")
         yield dataset, str(model if is_zarr else scratch / "model.zarr")
 
 
 def _result(dataset: xr.Dataset, line: dict[str, Any]) -> xr.Dataset:
+    dataset = dataset.set_coords({"dy", "dx"} & set(dataset.variables))
     coordinates = {name: values.compute() for name, values in dataset.coords.items() if set(values.dims) <= set(AXES)}
     heads = xr.DataArray(np.load(line["out"]).reshape([dataset.sizes[axis] for axis in AXES]), coordinates, AXES)
     heads = heads.where(dataset.get("active", 1) > 0)
@@ -276,7 +285,11 @@ def _budget(budget: dict[str, Any]) -> xr.Dataset:
 def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
     """The index of the cell that holds each place, or -1."""
     centres = result[axis].values
-    widths = abs(result[f"d{axis}"].values if f"d{axis}" in result.coords else centres[1] - centres[0])
+    widths = abs(result[f"d{axis}"].values if f"d{axis}" in result.variables else np.diff(centres))
+    if f"d{axis}" not in result.variables:
+        if not widths.size or not np.allclose(widths, widths.mean(), rtol=1e-6, atol=0):
+            raise BadInput(f"{axis} is not evenly spaced, so the result needs its cells' widths, d{axis}")
+        widths = widths.mean()
     order = np.argsort(centres)
     begins = (centres - widths / 2)[order]
     index = order[np.searchsorted(begins, places, side="right") - 1]

@@ -106,6 +106,7 @@ impl Aquifer {
 
     fn of(store: Store) -> Result<Self> {
         check_variables(&store)?;
+        check_mask(&store)?;
         ["top", "bottom"].into_iter().try_for_each(|name| store.require(name).map(drop))?;
         let (y, x, layers) = (Axis::read(&store, "y")?, Axis::read(&store, "x")?, coordinate(&store, "layer")?);
         let has = |name| store.get(name).is_some();
@@ -373,9 +374,22 @@ fn perhaps_lost(variable: &str, gap: &Chunk) -> Error {
     )
 }
 
+/// Whether a variable of this name is read as a part of a model.
+pub(crate) fn is_known(name: &str) -> bool {
+    ["dx", "dy"].contains(&name) || VARIABLES.iter().any(|(names, _)| names.contains(&name))
+}
+
+/// Other coordinates only label a model, but whoever gives one of these and no `active` expects it to be obeyed.
+fn check_mask(store: &Store) -> Result<()> {
+    let is_mask = |name: &&String| ["active", "ibound", "idomain", "mask"].contains(&name.to_lowercase().as_str());
+    match store.folder.variables.iter().find(is_mask).filter(|_| store.get("active").is_none()) {
+        Some(name) => Err(invalid!("the coordinate {name} would be ignored; rename it to active, or drop it")),
+        None => Ok(()),
+    }
+}
+
 /// Nothing may be ignored, not even a misspelt name.
 fn check_variables(store: &Store) -> Result<()> {
-    let is_known = |name: &&str| ["dx", "dy"].contains(name) || VARIABLES.iter().any(|(names, _)| names.contains(name));
     let unknown: Vec<_> = store.data().filter(|name| !is_known(name)).collect();
     if !unknown.is_empty() {
         let unknown = unknown.join(", ");

@@ -26,11 +26,30 @@ impl Axis {
                 return Err(invalid!("{name} is not evenly spaced, so give the cells' widths as a coordinate d{name}"));
             }
         };
-        if widths.iter().all(|width| width.is_normal()) {
-            Ok(Self { centres, widths })
-        } else {
-            Err(invalid!("every d{name} must be a width"))
+        if !widths.iter().all(|width| width.is_normal()) {
+            return Err(invalid!("every d{name} must be a width"));
         }
+        let axis = Self { centres, widths };
+        axis.check_touching(name).map(|()| axis)
+    }
+
+    /// Flows are worked out from the widths, and wells are placed by the centres, so the two must tell of one grid.
+    fn check_touching(&self, name: &str) -> Result<()> {
+        for (centres, widths) in self.centres.windows(2).zip(self.widths.windows(2)) {
+            let (step, by_widths) = ((centres[1] - centres[0]).abs(), (widths[0] + widths[1]) / 2.0);
+            // A map's coordinates may have been rounded to whole numbers, or held in single precision.
+            let single = f64::from(f32::EPSILON) * centres[0].abs().max(centres[1].abs());
+            let rounding = if centres.iter().all(|centre| centre.fract() == 0.0) { single.max(1.0) } else { single };
+            if (step - by_widths).abs() > (0.01 * by_widths + rounding).min(0.25 * by_widths) {
+                return Err(invalid!(
+                    "the centres at {name} {:?} and {:?} are {step:?} apart, but by d{name} they would be {by_widths:?}; \
+                     correct d{name}, or drop it if the cells are even",
+                    centres[0],
+                    centres[1]
+                ));
+            }
+        }
+        Ok(())
     }
 
     /// The cell that holds a place. One on an edge belongs to the cell with the higher coordinate.

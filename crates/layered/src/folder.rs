@@ -11,7 +11,7 @@ use zarrs::storage::{
     byte_range::{ByteRange, ByteRangeIterator, InvalidByteRangeError},
 };
 
-use crate::{invalid, location::Location, seal::Seal};
+use crate::{description, invalid, location::Location, seal::Seal};
 
 pub(crate) struct Folder {
     pub location: Location,
@@ -91,6 +91,7 @@ impl ReadableStorageTraits for Folder {
             None => self.note_part(variable, file),
         };
         checked.map_err(failure)?;
+        let whole = whole.map(|it| if description::is_description(path) { description::as_json(&it) } else { it });
         let size = if needs_all { whole.as_ref().map(|whole| whole.len() as u64) } else { self.size_key(key)? };
         let Some(size) = size else { return Ok(None) };
         let part = |range: ByteRange| {

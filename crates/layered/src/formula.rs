@@ -5,9 +5,19 @@
 use freewheel_model::{Province, Result, Tile};
 use zarrs::array::ArraySubset;
 
-use crate::{invalid, store::Variable};
+use crate::{description::is_description, folder::Folder, invalid, seal::files_of, store::Variable};
 
 pub(crate) const ATTRIBUTE: &str = "freewheel_formula";
+
+/// Other readers of Zarr would take the chunks, where we take the formula.
+pub(crate) fn check_has_no_chunks(variable: &Variable, folder: &Folder) -> Result<()> {
+    let name = &variable.name;
+    if variable.attribute(ATTRIBUTE).is_some() && !files_of(&folder.location, name)?.iter().all(|it| is_description(it))
+    {
+        return Err(invalid!("{name} has both chunks and the attribute {ATTRIBUTE}; remove whichever is not meant"));
+    }
+    Ok(())
+}
 
 /// The values of a window that lies within the variable.
 pub(crate) fn values(variable: &Variable, formula: &str, window: &ArraySubset) -> Result<Vec<f64>> {

@@ -18,6 +18,7 @@ mod axis;
 mod balance;
 mod budget;
 mod chunks;
+mod description;
 mod edits;
 mod export;
 mod folder;

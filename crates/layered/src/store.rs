@@ -15,7 +15,7 @@ use zarrs::{
     group::Group,
 };
 
-use crate::{chunks::RecentChunks, folder::Folder, formula, invalid};
+use crate::{aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, invalid};
 
 /// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
 const MOST_VALUES: usize = 1 << 30;
@@ -82,10 +82,14 @@ impl Store {
                 return Err(unreadable(&format!("{name} does not name its dimensions; write it with xarray")));
             }
             labels.extend(listed_labels(array.attributes()).chain(dimensions.iter().cloned()));
-            variables.insert(name.clone(), Variable { name, dimensions, array, recent: RecentChunks::default() });
+            let variable = Variable { name: name.clone(), dimensions, array, recent: RecentChunks::default() };
+            formula::check_has_no_chunks(&variable, &folder)?;
+            variables.insert(name, variable);
         }
+        // To xarray a mask is often a coordinate, but it is no less a part of the model.
+        labels.retain(|name| !is_known(name));
         // Wells' names, say, may be of a type that only Python reads.
-        match unopened.iter().find(|(name, _)| !labels.contains(name) || ["dx", "dy", "time"].contains(&&**name)) {
+        match unopened.iter().find(|(name, _)| !labels.contains(name) || name == "time") {
             Some((name, why)) => Err(unreadable(&format!("{name}: {why}"))),
             None => Ok(Self { folder, variables, labels }),
         }
@@ -238,7 +242,8 @@ impl Variable {
             let markers = [marker, f64::from(marker as f32)];
             values.iter_mut().filter(|value| markers.contains(value)).for_each(|value| *value = f64::NAN);
         }
-        let [scale, offset] = ["scale_factor", "add_offset"].map(|name| self.listed(name).find_map(Value::as_f64));
+        let [scale, offset] =
+            ["scale_factor", "add_offset"].map(|name| self.listed(name).find_map(description::number));
         if scale.or(offset).is_some() {
             values.iter_mut().for_each(|value| *value = *value * scale.unwrap_or(1.0) + offset.unwrap_or(0.0));
         }
@@ -251,10 +256,8 @@ impl Variable {
             ArrayMetadata::V2(metadata) => serde_json::to_value(&metadata.fill_value).ok(),
             ArrayMetadata::V3(_) => None,
         };
-        let number = |marker: &Value| match marker.as_str() {
-            Some(text) => Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?)),
-            None => marker.as_f64(),
-        };
+        let encoded = |text: &str| Some(f64::from_le_bytes(BASE64_STANDARD.decode(text).ok()?.try_into().ok()?));
+        let number = |marker: &Value| description::number(marker).or_else(|| encoded(marker.as_str()?));
         fill.iter().chain(self.listed("_FillValue")).chain(self.listed("missing_value")).filter_map(number).collect()
     }
 

@@ -5,7 +5,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Mutex},
+    time::Instant,
 };
 
 use freewheel_layered::{Export, Record, Writer};
@@ -21,7 +22,7 @@ use crate::{
 
 /// No bulk passes through the client, so only its sockets limit this.
 const ORDERS_AT_ONCE: usize = 256;
-/// Keeps an order's answer well within the time that a call may take, and a worker's death from undoing much.
+/// Keeps an order small, and a worker's death from undoing much.
 const GROUPS_PER_ORDER: usize = 32;
 /// While one group is being compressed, another is read and a third written.
 const GROUPS_AT_ONCE: usize = 3;
@@ -132,11 +133,10 @@ impl Reader {
         batches.sort_by_key(|&(turn, _)| turn);
         let order = |&(_, batch): &(usize, &[(BlockId, Vec<Tile>)])| {
             let groups = batch.iter().map(|(_, chunks)| chunks.clone()).collect();
-            let part = ExportPart::Chunks { job: self.job.id, snapshot: self.snapshot(), state, groups };
             let block = batch[0].0;
             let of_site = places.iter().find(|place| self.layout.site_of(place.block) == self.layout.site_of(block));
             let nonce = of_site.unwrap_or(&places[0]).nonce;
-            self.order(block, export, nonce, part).map_ok(move |written| (nonce, written))
+            self.order_all(block, export, nonce, state, groups).map_ok(move |written| (nonce, written))
         };
         let orders = Vec::from_iter(batches.iter().map(order));
         let (mut orders, mut written, mut done) =
@@ -149,15 +149,42 @@ impl Reader {
         Ok(written)
     }
 
+    /// Orders these groups of chunks, and again whatever the worker had no time for.
+    async fn order_all(
+        &self,
+        block: BlockId,
+        export: &Export,
+        nonce: u64,
+        state: usize,
+        groups: Vec<Vec<Tile>>,
+    ) -> Result<Written> {
+        let mut written = Written { left: groups, ..Written::default() };
+        while !written.left.is_empty() {
+            let groups = std::mem::take(&mut written.left);
+            let part = ExportPart::Chunks { job: self.job.id, snapshot: self.snapshot(), state, groups };
+            written.merge(self.order(block, export, nonce, part).await?);
+        }
+        Ok(written)
+    }
+
     /// Any worker at the block's site could do it, so if the block's home fails another of its holders is asked.
     async fn order(&self, block: BlockId, export: &Export, nonce: u64, part: ExportPart) -> Result<Written> {
         let call =
             Call::post("/v1/exports", &ExportOrder { export: export.clone(), model: self.job.model, nonce, part });
-        let settled = |bytes: bytes::Bytes| {
-            let outcome = parse::<Result<Written>>(&bytes).flatten();
-            Some(outcome).filter(|outcome| !outcome.as_ref().is_err_and(Error::is_passing))
+        let hitch = Arc::new(Mutex::new(None));
+        let noted = hitch.clone();
+        let settled = move |bytes: bytes::Bytes| match parse::<Result<Written>>(&bytes).flatten() {
+            Err(error) if error.is_passing() => {
+                *noted.lock().expect("no holder panics") = Some(error);
+                None
+            }
+            outcome => Some(outcome),
         };
-        self.rows.ask_home_first(block, &call.slow(), settled).await?
+        // A worker's own word says more than that none of them gave a usable answer.
+        let explained = |error: Error| {
+            hitch.lock().expect("no holder panics").take().filter(|_| error.is_passing()).unwrap_or(error)
+        };
+        self.rows.ask_home_first(block, &call.slow(), settled).await.map_err(explained)?
     }
 
     /// The job and its certificate, as attributes.
@@ -184,10 +211,10 @@ impl Reader {
             .collect()
     }
 
-    /// To be called at the worker that was given these chunks.
-    pub(crate) async fn write_chunks(&self, writer: Writer, groups: Vec<Vec<Tile>>) -> Result<Written> {
+    /// To be called at the worker that was given these chunks. Those that are not begun by `until` are left.
+    pub(crate) async fn write_chunks(&self, writer: Writer, groups: Vec<Vec<Tile>>, until: Instant) -> Result<Written> {
         let writer = Arc::new(writer);
-        let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), group)));
+        let groups = Vec::from_iter(groups.into_iter().map(|group| self.write_group(writer.clone(), group, until)));
         let (mut groups, mut written) = (stream::iter(groups).buffer_unordered(GROUPS_AT_ONCE), Written::default());
         while let Some(part) = groups.try_next().await? {
             written.merge(part);
@@ -195,7 +222,10 @@ impl Reader {
         Ok(written)
     }
 
-    async fn write_group(&self, writer: Arc<Writer>, chunks: Vec<Tile>) -> Result<Written> {
+    async fn write_group(&self, writer: Arc<Writer>, chunks: Vec<Tile>, until: Instant) -> Result<Written> {
+        if Instant::now() > until {
+            return Ok(Written { left: vec![chunks], ..Written::default() });
+        }
         let meets = |&block: &BlockId| {
             self.layout.tile(block).is_some_and(|(_, tile)| chunks.iter().any(|it| it.intersection(tile).area() > 0))
         };
@@ -204,6 +234,10 @@ impl Reader {
         blocking(move || {
             let mut written = Written::default();
             for (at, chunk) in chunks.iter().enumerate() {
+                if at > 0 && Instant::now() > until {
+                    written.left.push(chunks[at..].into());
+                    break;
+                }
                 let cells = pieces.iter().flat_map(|of_block| of_block[at].0.iter().zip(&*of_block[at].1));
                 written.cells += pieces.iter().map(|of_block| of_block[at].0.len() as u64).sum::<u64>();
                 written.chunks.extend(writer.write_chunk(chunk, cells.map(|(&id, &head)| (id, head)))?);

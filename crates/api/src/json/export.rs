@@ -50,6 +50,8 @@ pub struct Written {
     pub chunks: BTreeMap<String, Hash>,
     /// The active cells in those.
     pub cells: u64,
+    /// The groups of chunks for which there was no time, and which are to be ordered again.
+    pub left: Vec<Vec<Tile>>,
     /// That of the claim to the store's place.
     pub nonce: u64,
     /// Whether the store has all of the state already, from an earlier solve.
@@ -73,5 +75,6 @@ impl Written {
     pub fn merge(&mut self, other: Self) {
         self.chunks.extend(other.chunks);
         self.cells += other.cells;
+        self.left.extend(other.left);
     }
 }

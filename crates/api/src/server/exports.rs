@@ -1,6 +1,10 @@
 //! The routes by which workers write heads as Zarr, and give each other the pieces of chunks.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{Extension, Json, body::Body, extract::State};
 use freewheel_model::{Slab, Tile};
@@ -16,8 +20,11 @@ use crate::{
     json::{ExportOrder, ExportPart, Extent, GetPieces, Piece, Runs, Which, Written},
 };
 
+/// After this long an order begins no more chunks, and gives the rest back. So a slow store is not taken for one that
+/// hangs, and a worker's death undoes little.
+const SHIFT: Duration = Duration::from_secs(5);
 /// After this long a worker's way to the store is taken to hang, and the client turns to another.
-const WRITING_LIMIT: Duration = Duration::from_secs(120);
+const WRITING_LIMIT: Duration = Duration::from_secs(240);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(export)).routes(routes!(pieces))
@@ -55,8 +62,10 @@ async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -
             let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
             let vector = reader.hash();
             let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
-            let _turn = gateway.windows.acquire().await;
-            reader.write_chunks(writer, groups).await
+            match timeout(WRITING_LIMIT / 4, gateway.windows.acquire()).await {
+                Ok(_turn) => reader.write_chunks(writer, groups, Instant::now() + SHIFT).await,
+                Err(_) => Ok(Written { left: groups, ..nothing }),
+            }
         }
         ExportPart::Record { state, vector, record } => {
             blocking(move || Ok(export.record(nonce, state, vector, record).map(|()| nothing)?)).await
