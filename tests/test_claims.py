@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import subprocess
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -17,6 +18,8 @@ import xarray as xr
 from freewheel import BadInput
 from lab import CommandFailed, Fleet, Lab
 from lab.build import program
+from lab.waiting import wait_until
+from local_cluster import LocalCluster
 from object_store import LATE, ObjectStore
 from support import BAD_INPUT, freewheel
 from test_exports import opened, transient
@@ -241,3 +244,30 @@ def test_a_store_that_lacks_a_chunk_is_not_finished(bucket, tmp_path):
     outcome = bucket.export(first)
     assert outcome.status == BAD_INPUT and "lacks head/c/0/1/1" in outcome.stderr
     assert not (bucket.folder / "zarr.json").exists()
+
+
+def test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer_dies(bucket, tmp_path, monkeypatch):
+    chunks, is_at_the_second = [], threading.Event()
+
+    def be_slow(request):
+        if request.verb == "PUT" and "/head/c/" in request.key:
+            chunks.append(request.key)
+            if len(chunks) == 2:
+                is_at_the_second.set()
+            time.sleep(6 * (len(chunks) <= 2))
+
+    bucket.server.fault = be_slow
+    for name, value in bucket.environment().items():
+        monkeypatch.setenv(name, value)
+    with LocalCluster(tmp_path / "home", "--sites", 1, "--workers", 2) as local, ThreadPoolExecutor() as pool:
+        local.run("load", write(plain(24), tmp_path / "plain.zarr"), "--blocks", 1).json()
+        job = local.run("submit", "plain", "--wait").json()["id"]
+        export = pool.submit(local.run, "fetch", job, "--out", bucket.name, "--chunk", 8, "--patience", 120)
+        assert is_at_the_second.wait(60)
+        pids = [local.pid(f"worker{number}") for number in range(2)]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(os.path.exists(f"/proc/{pid}/cwd") for pid in pids), "the workers to end")
+        local.run("cluster", "up", "--dir", local.folder).json()
+        export.result().json()
+    assert chunks.count(chunks[0]) == 1 and imbalance(plain(24), opened(bucket.folder)["head"]) <= 1.001e-8

@@ -159,7 +159,9 @@ def test_heads_come_back_by_window_and_by_well_and_a_scenarios_budget_has_its_ed
         state.window(x=(900, 0), y=(100, 400), layer=1), whole.sel(x=slice(0, 900), y=slice(400, 100), layer=[1])
     )
     wells = {"x": [400, 30], "y": [170, 0], "layer": [3, 1], "names": ["pump", "inactive"]}
-    xr.testing.assert_equal(state.at_wells(**wells), layered.at_wells(whole.to_dataset(), **wells))
+    xr.testing.assert_equal(
+        state.at_wells(**wells), layered.at_wells(whole.to_dataset().assign(dx=model.dx.variable), **wells)
+    )
     assert state.budget.inflow.values.sum() == pytest.approx(state.budget.outflow.values.sum(), rel=1e-6)
 
     edited = connected.watch(connected.submit("windows", edits=[{"row": 9, "column": 9, "layer": 1, "add": -70}]))
