@@ -1,0 +1,15 @@
+# G15 `at_wells` read the wrong cell of an uneven grid
+
+Status: fixed
+
+Tests: `tests/test_layered.py::test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable`
+
+**How it showed.** With `dx` as a data variable, the well at x = 1275 got the head at x = 1475.
+
+**Cause.** The result kept only coordinates, and without widths every cell was taken to be as wide as the first step.
+
+**Fix.** The result has `dx` and `dy` as coordinates, however they were given. An uneven grid with no widths is refused. The test fails on `9350df9`, and the review's reproduction gets the right cell.
+
+**Cost.** A dataset that was made by hand from a window of an uneven grid needs its widths. One test did that, and now gives them.
+
+**Attempt to break it.** Not yet made.

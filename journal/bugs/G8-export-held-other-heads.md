@@ -1,0 +1,23 @@
+# G8 A finished export could hold another job's heads
+
+Status: fixed
+
+Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_half_written_state_is_taken_over_and_a_recorded_one_is_kept`
+
+**How it showed.** Two exports to one path both ended with 0 (also found as D7). A paused worker woke, and wrote over the next store at that path. `simulate --here --out` took up what another model had left. Each store opened, and said `certified`.
+
+**Cause.** Each export's marker had its own name, and so excluded nobody. A writer looked at it once, and then replaced whatever it met. A simulation's token had the model's number, and not its data.
+
+**Fix.** One protocol, for folders and object stores (`export/claim.rs` and `state.rs`).
+- A place is claimed by creating one lock exclusively, and is listed again before the marker is written.
+- Every write is fenced. In a folder the draft is made before the claim is checked, and whoever ends a claim removes the drafts. At an object store a write creates, or replaces only the version that it saw before the check. A writer that finds afterwards that it was late takes back the file that it made.
+- Each state names the vector that it is written from. A later run takes over a half-written state, and keeps a whole one.
+- The token has the hashes of the model's variables.
+
+The first five tests fail on `9350df9`; the sixth holds what must go on working, and the Rust tests are of the new code. The reproductions of G8 and D7 now find every store sound.
+
+**Cost.** At an object store a chunk takes three requests in place of one, and the server must take conditional writes, or be [declared not to](../../docs/stores.md#object-stores). Each state takes one more order. The time was not measured.
+The bodies of `/v1/exports` and the files of an unfinished store have changed, so a store that `9350df9` left unfinished must be removed. Finished stores are as before.
+An object store has no condition on another key. So a late request can still add a chunk where the next store has none, until its writer takes it back; if that writer is killed just then, it stays, and `seal --check` names it.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,16 @@
+# X2 A gateway's 404 was taken for absence
+
+Status: fixed
+
+Tests: `tests/test_confinement.py::test_a_gateways_404_is_not_an_absent_chunk`, `tests/test_claims.py::test_a_gateways_answer_is_not_taken_for_an_empty_place`
+
+**How it showed.** A chunk that got a gateway's 404 was read as fill, and the heads were certified 2 m wrong. An export whose first listing got a 404, or a page of HTML, wrote over a finished store.
+
+**Cause.** Every 404 was absence, and any XML was a listing.
+
+**Fix.** An object is absent only if the server says `NoSuchKey`. A 404 to HEAD, which has no body, is asked again with GET. A listing must be a `ListBucketResult` (`location/answers.rs`), and one that fails is an error.
+An export also asks for `zarr.json` by name, and [claims its place](G8-export-held-other-heads.md). Both tests fail on `9350df9`, and the review's reproduction now finds all three cases sound.
+
+**Cost.** One more request when the size of an absent object is asked. A server whose 404 has no code cannot be used.
+
+**Attempt to break it.** Not yet made.
