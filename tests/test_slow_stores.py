@@ -11,7 +11,6 @@ import pytest
 
 from lab import s3, wait_until
 from lab.build import ROOT
-from open_bugs import Breach, promised
 from support import freewheel
 from test_zarr import plain, write
 
@@ -60,7 +59,6 @@ def slow_link(tmp_path):
                 store.kill()
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="X3: a whole request is limited, and not its silences")
 def test_a_chunk_that_takes_over_two_minutes_to_come_is_read(slow_link, tmp_path):
     """By the command's clock, which runs twenty times as fast."""
     store = write(plain(40), tmp_path / "models/plain.zarr")
@@ -73,5 +71,4 @@ def test_a_chunk_that_takes_over_two_minutes_to_come_is_read(slow_link, tmp_path
     assert freewheel(*seal, **environment).status == 0
     slow_link.pause_s = 140 / 20 / 100
     checked = freewheel(*seal, "--check", **environment, LD_PRELOAD=str(tmp_path / "clock.so"))
-    with promised():
-        assert checked.status == 0, checked.stderr
+    assert checked.status == 0, checked.stderr

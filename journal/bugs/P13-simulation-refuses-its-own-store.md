@@ -1,13 +1,17 @@
-# P13 `simulate --out` refuses its own half-written store after a site was away
+# P13 `simulate --out` refused its own half-written store after a site was away
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_reloads.py::test_a_simulation_takes_up_its_own_store_after_a_site_was_away`
 
-**How it showed.** A site is away for over 10 s, and the command is run again at once. From then on, also with the site back, it ends with status 2: the store "exists, and nothing is ever written over".
+**How it showed.** A site was away for over 10 s, and the command was run again at once. From then on it ended with status 2: the store "exists, and nothing is ever written over".
 
-**Cause.** Each run loads the model. With a site absent that makes a twin, with a new number, and the store's token has the model's number (`cli/src/commands/simulate.rs`).
+**Cause.** Each run loads the model. With a site absent that makes a twin with a new number, and the store's token had that number.
 
-**Proposed fix.** Follow the simulation that is already running on that data, and make no twin unasked. Put the model's hashes in the token, and not its number.
+**Fix.** The token has the hashes of the model's data, so a twin's simulation takes the store up. It keeps the steps that are whole, and takes over one that is not ([G8](G8-export-held-other-heads.md)).
+The review's reproduction now finishes the store. The test fails on `9350df9`.
+As first written it took for granted that the run with the site away cannot finish, and so met the refusal of a finished store. It now judges that run too, and checks the store's seal and heads.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** The twin is still made, and solves the earlier steps again. The store's attributes name the job of each step, which may be of either model.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,16 @@
-# X3 A slow but working object store is given up
+# X3 A slow but working object store was given up
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_slow_stores.py::test_a_chunk_that_takes_over_two_minutes_to_come_is_read`
+Tests: `tests/test_slow_stores.py::test_a_chunk_that_takes_over_two_minutes_to_come_is_read`, `tests/test_claims.py::test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer_dies`
 
-**How it showed.** A load whose one chunk comes steadily over 80 s fails after 60 s, with the status of bad input. An export whose PUTs take 0.1 s each, with 1,600 chunks in a block, fails after 120 s and says that a worker "gave the wrong bytes". By reading, each new try writes the same chunks again from the first.
+**How it showed.** A load whose one chunk came steadily over 80 s failed after 60 s. An export whose PUTs took 0.1 s each, with 1,600 chunks in a block, failed after 120 s and said that a worker "gave the wrong bytes". Each new try wrote the same chunks again from the first.
 
-**Cause.** `layered/src/location/bucket.rs` leaves the client's limit of 30 s on a whole request. `WRITING_LIMIT` (`api/src/server/exports.rs`) is of a whole order, whose chunks are written one after another, and the worker's own error is dropped.
+**Cause.** The client's limit of 30 s was on a whole request, and the worker's of 120 s on a whole order. The worker's own error was dropped.
 
-**Proposed fix.** Limit silence, and not the whole. Size an order by its chunks, write several at once, and pass over those that are there.
+**Fix.** A read is limited in its silences. An upload, during which a server says nothing, gets 30 s and a second more for each 10 kB. An order begins no chunk after 5 s, and gives back the rest, which the client orders again.
+So the worker's limit, now 240 s, is in effect on one chunk. The worker's error is passed on. Both tests fail on `9350df9`, and in the review's reproduction both the export and the read finish.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test shows the read, under a clock that runs fast. The export has no test yet.
+**Cost.** A worker whose way to the store hangs is passed over after 240 s, and no longer 120.
+
+**Attempt to break it.** Not yet made.

@@ -180,9 +180,7 @@ fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize) -> Option
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
     // A model's number says nothing of its data, and the same data may be loaded again under another.
     let origin = layout.origin.as_ref().expect("a model with times is from Zarr");
-    // Data whose hashes are not known is like no other run's.
-    let run = origin.variables.values().any(Option::is_none).then(std::process::id);
-    let simulation = json!([origin.variables, run, plan]);
+    let simulation = json!([origin.variables, plan]);
     let index = kept.clone().take_while(|&earlier| earlier < step).count();
     Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index })
 }
