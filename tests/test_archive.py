@@ -1,12 +1,14 @@
 """Old jobs cost etcd next to nothing, and are still all that they were."""
 
 import shutil
+import time
 
 import numpy as np
 import pytest
 
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.client import CommandFailed
+from one_site import OneSite
 from support import aquifer, relative_residual, save_system, with_rotten_values
 
 A, B = aquifer()
@@ -100,3 +102,24 @@ def test_an_archived_result_that_rots_is_reported_as_lost_and_deleting_it_frees_
     cluster.client("delete", "--job", job["id"])
     wait_until(lambda: not files_of(job, cluster.workers), "its files to go")
     assert job["id"] not in [listed["id"] for listed in cluster.client("jobs")]
+
+
+def test_the_archive_is_repaired_and_collected_while_a_job_runs(tmp_path):
+    with OneSite(tmp_path, "ab") as site:
+        deleted = site.solve(blocks=4)
+        kept = [site.run("submit", "basin", "--night", night, "--wait").json()["snapshot"] for night in range(1, 8)]
+        site.run("load", "basin:side=200", "--name", "long", "--blocks", 2).json()
+        endless = {"model": "long", "method": "gauss-seidel", "rtol": 1e-30, "status_share": 0}
+        endless = site.ask("POST", "/v1/jobs", endless)["id"]
+        wait_until(lambda: len(site.workers[0].blobs(kept[2])) > 4, "the manifests of the old jobs to be filed")
+        # A new lead would look at everything anyway.
+        lead, victim = sorted(site.workers, key=lambda worker: worker.id != site.view()["sites"][0]["lead"])
+
+        victim.wipe()
+        wait_until(lambda: site.view()["sites"][0]["short_of_copies"], "the loss to be noticed")
+        time.sleep(3)  # The round that this began finds nowhere to put a copy.
+        site.start(victim)
+        wait_until(lambda: victim.blobs(*kept) >= lead.blobs(*kept), "the results to be copied again", 30)
+        site.run("delete", "--job", deleted["id"]).json()
+        wait_until(lambda: not lead.blobs(deleted["snapshot"]), "the deleted result to go", 30)
+        assert site.run("status", endless).json()["state"] in ("running", "paused")

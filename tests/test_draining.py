@@ -1,26 +1,32 @@
 """Status 0 from a drain, by any command or signal, means that all that was held is on two other machines."""
 
-import contextlib
 import os
+import random
+import re
 import shutil
+import signal
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+
+import pytest
 
 from lab import wait_until
 from one_site import OneSite
 
 
+def has_a_handler_for_sigterm(worker):
+    caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1]
+    return int(caught, 16) >> (signal.SIGTERM - 1) & 1
+
+
 def start_and_terminate(site, worker, *options):
     """Before it can join, since etcd does not answer. Gives its status, if it ends within two seconds."""
 
-    def holds_its_folder():
-        with contextlib.suppress(FileNotFoundError):
-            return worker.data in [file.readlink().parent for file in Path(f"/proc/{worker.process.pid}/fd").iterdir()]
-
     with site.paused("etcd0"):
         worker.start(*options)
-        wait_until(holds_its_folder, "it to begin starting")
+        wait_until(lambda: has_a_handler_for_sigterm(worker), "it to begin starting")
         worker.process.terminate()
         try:
             return worker.process.wait(2)
@@ -86,3 +92,45 @@ def test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained(tm
                 emptied.kill()
         assert "no longer holds" in "".join(worker.log() for worker in site.workers)
         assert all(site.fewest_copies(worker.blobs(), without=gone) >= 2 for worker in gone if worker.blobs())
+
+
+def test_one_worker_hands_over_to_other_machines_than_its_own(tmp_path):
+    with OneSite(tmp_path, "aabc") as site:
+        job, leaver = site.solve(blocks=24), site.workers[0]
+        held = leaver.blobs(job["snapshot"])
+        assert site.run("drain", leaver.id).json()["drained"] == [leaver.id]
+        assert not held or site.fewest_copies(held, without=[leaver]) == 2
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them(tmp_path, seed):
+    dice = random.Random(seed)
+
+    def by_command(leavers):
+        return site.run("drain", leavers[0].machine, "--patience", 30).status == 0
+
+    def by_signal(leavers):
+        for worker in leavers:
+            wait_until(lambda worker=worker: has_a_handler_for_sigterm(worker), "it to listen for signals")
+            worker.process.terminate()
+        return all([worker.process.wait(90) == 0 for worker in leavers])
+
+    with OneSite(tmp_path, "aabbccdd") as site, ThreadPoolExecutor(1) as threads:
+        jobs = [site.solve(blocks=16)]
+        jobs += [site.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 6)]
+        results, staying = [job["snapshot"] for job in jobs], list(site.workers)
+        for machine, retire in zip(dice.sample("abcd", 2), dice.sample([by_command, by_signal], 2)):
+            leavers = [worker for worker in staying if worker.machine == machine]
+            staying = [worker for worker in staying if worker not in leavers]
+            starting = dice.choice(leavers)
+            starting.kill(), starting.start()
+            retirement = threads.submit(retire, leavers)
+            for victim in dice.sample(staying, 2):
+                time.sleep(dice.uniform(0, 1))
+                victim.kill(), victim.start()
+            assert retirement.result()
+            for worker in leavers:
+                assert worker.process.wait(60) == 0
+                assert all(site.fewest_copies([blob], without=leavers) >= 2 for blob in worker.blobs(*results))
+                worker.wipe()
+        assert all(map(site.verifies, jobs))

@@ -116,7 +116,7 @@ impl Cluster {
                 self.inputs.push_back((index, Input::Transacted(id, Some(self.store.transact(transaction)))));
             }
             Output::Reply(_, reply) => self.answered(reply),
-            Output::Check(_) | Output::Remember(_) | Output::Drained | Output::StoreRolledBack => {}
+            Output::Check(_) | Output::Recheck(_) | Output::Remember(_) | Output::Drained | Output::StoreRolledBack => {}
         }
     }
 

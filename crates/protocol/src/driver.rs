@@ -67,6 +67,10 @@ pub enum Input {
     Lost(BlobName),
     /// A lineage with so many confirmations is synced on this worker's disk.
     Remembered(u64),
+    /// A blob could not be read, whoever tried. Its file is kept, since that says nothing of what is in it.
+    Unreadable(BlobName),
+    /// A write failed, and not for want of room. What the disk holds may have gone too.
+    DiskFailed,
     /// Every transaction gets one outcome. `None` means unknown: it may have taken effect, or may yet.
     Transacted(TransactionId, Option<Outcome>),
     /// Gets exactly one [`Output::Reply`], after `patience` at the latest.
@@ -115,10 +119,12 @@ pub enum Output {
         bytes: Bytes,
         mirror: Option<WorkerId>,
     },
-    /// Answer [`Input::Loaded`] or [`Input::Lost`].
+    /// Answer [`Input::Loaded`], [`Input::Lost`] or [`Input::Unreadable`].
     Load(BlobName),
-    /// Read a blob, and answer [`Input::Lost`] unless it is sound.
+    /// Read a blob, and answer [`Input::Lost`] or [`Input::Unreadable`] unless it is sound.
     Check(BlobName),
+    /// The same, past any cache, and answer [`Input::Saved`] if it is sound.
+    Recheck(BlobName),
     /// Offer a blob from the disk to a peer. Best effort, and may be repeated while it is under way.
     Copy {
         name: BlobName,

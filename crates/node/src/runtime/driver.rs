@@ -87,6 +87,7 @@ pub fn launch(
     };
     thread.runtime.spawn(driver.run());
     thread.runtime.spawn(services.shelf.clone().keep_history());
+    thread.runtime.spawn(services.shelf.clone().probe());
     Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread, witnessed: 0.into() }))
 }
 
@@ -210,6 +211,7 @@ impl Driver {
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),
             Output::Load(name) => detach(async move { services.shelf.load_for_worker(name).await }),
             Output::Check(name) => detach(async move { services.shelf.load(name).await.is_ok() }),
+            Output::Recheck(name) => detach(async move { services.shelf.recheck(name).await }),
             Output::Copy { name, to } => detach(async move { services.network.offer(to, name, None).await }),
             Output::Delete(name) => detach(services.shelf.delete(name)),
             Output::Remember(lineage) => {

@@ -74,6 +74,15 @@ fn set_direct(file: &File, direct: bool) {
     unsafe { libc::fcntl(file.as_raw_fd(), libc::F_SETFL, if direct { libc::O_DIRECT } else { 0 }) };
 }
 
+/// So that the next read asks the disk.
+#[cfg(target_os = "linux")]
+pub fn uncache(file: &File) {
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn uncache(_file: &File) {}
+
 #[cfg(not(target_os = "linux"))]
 fn set_direct(_file: &File, _direct: bool) {}
 

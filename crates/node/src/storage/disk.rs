@@ -6,18 +6,29 @@ use std::{
     fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
-    time::Duration,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
 };
 
-use freewheel_model::{BlockId, Hash, Packed};
+use freewheel_model::{BlockId, Packed};
 use freewheel_protocol::{BlobName, DatasetId};
 
-use super::{Folder, folder::BLOBS, parcel, queue::Queue};
+use super::{
+    Folder,
+    folder::BLOBS,
+    parcel,
+    queue::Queue,
+    reading::{Reading, Trust, is_of_the_process},
+};
 use crate::{Result, error::Context};
 
+/// Ends the name of a file that is to replace another.
+const DRAFT: &str = "part";
+
 pub struct Disk {
-    blobs: PathBuf,
-    directory: File,
+    pub(super) blobs: PathBuf,
+    pub(super) directory: File,
+    /// A write has failed, and not for want of room, since this was last cleared.
+    pub has_failed: AtomicBool,
     pub folder: Folder,
     pub queue: Queue,
 }
@@ -26,29 +37,37 @@ impl Disk {
     pub fn open(folder: Folder) -> Result<Self> {
         let blobs = folder.path().join(BLOBS);
         let directory = File::open(&blobs).trying_to(format_args!("use {}", blobs.display()))?;
-        Ok(Self { blobs, directory, folder, queue: Queue::new() })
+        Ok(Self { blobs, directory, has_failed: false.into(), folder, queue: Queue::new() })
     }
 
-    /// The blobs that match their hashes. What a crash left half written, or has rotted since, is removed.
-    pub fn scrub(&self) -> Result<Vec<BlobName>> {
+    /// The blobs that match their hashes, and those that cannot be read. What a crash left half written, or has rotted
+    /// since, is removed.
+    pub fn scrub(&self) -> Result<(Vec<BlobName>, Vec<BlobName>)> {
         let scrub = || -> io::Result<_> {
-            let mut sound = Vec::new();
+            let (mut sound, mut unreadable) = (Vec::new(), Vec::new());
             for entry in fs::read_dir(&self.blobs)? {
                 let path = entry?.path();
-                let Some(name) = name_of(&path).filter(|&name| self.path(name) == path) else { continue };
+                let Some(name) = name_of(&path.with_extension("")) else { continue };
                 if fs::metadata(&path).is_ok_and(|about| !about.is_file()) {
                     tracing::warn!("{} is no file of this worker's; remove it", path.display());
                     continue;
                 }
-                // A worker that was killed may have left files and names that were never synced.
-                match self.read(&path, name.hash).and_then(|_| File::open(&path)?.sync_all()) {
-                    Ok(()) => sound.push(name),
-                    Err(error) if is_damage(&error) => self.discard(name, &error.to_string()),
-                    Err(error) => return Err(error),
+                if path == self.path(name).with_extension(DRAFT) {
+                    fs::remove_file(&path).ok();
+                }
+                match (path == self.path(name)).then(|| self.examine(name, Trust::None)) {
+                    Some(Reading::Sound(_)) => sound.push(name),
+                    // The worker runs as the wrong user, and waiting will not mend that.
+                    Some(Reading::Failed(error)) if error.kind() == ErrorKind::PermissionDenied => return Err(error),
+                    Some(Reading::Failed(error)) => {
+                        tracing::warn!("cannot read {}: {error}", path.display());
+                        unreadable.push(name);
+                    }
+                    Some(Reading::Gone) | None => {}
                 }
             }
             self.directory.sync_all()?;
-            Ok(sound)
+            Ok((sound, unreadable))
         };
         scrub().trying_to(format_args!("check the data in {}", self.blobs.display()))
     }
@@ -71,55 +90,39 @@ impl Disk {
             file.sync_all()?;
             self.directory.sync_all()
         };
-        write().map_err(|error| {
-            remove_all();
-            let folder = self.blobs.display();
-            match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => format!(
-                    "the disk that holds {folder} is full, with {length} bytes to write; \
-                     free some space there, or delete old jobs and models"
-                ),
-                _ => format!("cannot write to {folder}: {error}; check that disk"),
-            }
-        })
+        write().inspect_err(|_| remove_all()).map_err(|error| self.explain(&error, length))
+    }
+
+    /// Writes a blob whose file cannot be read. That may be sound all the same, so it stays until the new one has been read back.
+    pub fn replace(&self, name: BlobName, blob: Packed) -> Result<(), String> {
+        let (draft, length) = (self.path(name).with_extension(DRAFT), blob.bytes.len() as u64);
+        self.queue.allow_for(length);
+        let replace = || {
+            parcel::write(&mut File::create(&draft)?, &[(name, blob)])?;
+            self.read(&draft, name.hash, Trust::None)?;
+            fs::rename(&draft, self.path(name))?;
+            self.directory.sync_all()
+        };
+        replace().inspect_err(|_| drop(fs::remove_file(&draft))).map_err(|error| self.explain(&error, length))
+    }
+
+    fn explain(&self, error: &io::Error, length: u64) -> String {
+        let folder = self.blobs.display();
+        if matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) {
+            return format!(
+                "the disk that holds {folder} is full, with {length} bytes to write; \
+                 free some space there, or delete old jobs and models"
+            );
+        }
+        self.has_failed.fetch_or(!is_of_the_process(error), Relaxed);
+        format!("cannot write to {folder}: {error}; check that disk")
     }
 
     /// Gives a blob's file a second, durable name. It is read first, since one that has rotted must not pass for new.
     pub fn link(&self, twin: BlobName, name: BlobName) -> io::Result<()> {
-        self.read(&self.path(twin), name.hash)?;
+        self.read(&self.path(twin), name.hash, Trust::Cache)?;
         fs::hard_link(self.path(twin), self.path(name))?;
         self.directory.sync_all()
-    }
-
-    pub fn read_or_discard(&self, name: BlobName) -> Option<Packed> {
-        loop {
-            match self.read(&self.path(name), name.hash) {
-                Ok(blob) => return Some(blob),
-                // Not the file's fault, and it may be the last copy.
-                Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
-                    std::thread::sleep(Duration::from_millis(100));
-                }
-                Err(error) if is_damage(&error) => {
-                    self.discard(name, &error.to_string());
-                    return None;
-                }
-                Err(error) => {
-                    tracing::warn!("cannot read {}: {error}", self.path(name).display());
-                    return None;
-                }
-            }
-        }
-    }
-
-    fn read(&self, path: &Path, hash: Hash) -> io::Result<Packed> {
-        let mut file = File::open(path)?;
-        self.queue.allow_for(file.metadata()?.len());
-        parcel::read(&mut file, hash)
-    }
-
-    fn discard(&self, name: BlobName, reason: &str) {
-        tracing::warn!("dropping {}: {reason}", self.path(name).display());
-        self.remove(name);
     }
 
     /// Not synced: a blob that comes back after a crash is still what its name says, and is collected again.
@@ -127,14 +130,9 @@ impl Disk {
         fs::remove_file(self.path(name)).ok();
     }
 
-    fn path(&self, BlobName { dataset, block, hash }: BlobName) -> PathBuf {
+    pub(super) fn path(&self, BlobName { dataset, block, hash }: BlobName) -> PathBuf {
         self.blobs.join(format!("{dataset}-{}-{hash}", block.0))
     }
-}
-
-/// Any other error, such as a file that belongs to another user, is no reason to delete anything.
-fn is_damage(error: &io::Error) -> bool {
-    error.kind() == ErrorKind::InvalidData || error.raw_os_error() == Some(libc::EIO)
 }
 
 /// The names in a data folder, whatever their files hold.

@@ -2,6 +2,7 @@
 //!
 //! A blob is on the *shelf* only once it is synced, and every change to the shelf is told to the worker, in order,
 //! whoever caused it. Bytes that are there already under another dataset's name, a *twin*, are not written again.
+//! A blob that cannot be read leaves the shelf but keeps its file, and is put back by the first read that succeeds.
 
 mod contents;
 mod direct;
@@ -11,12 +12,14 @@ mod history;
 mod label;
 mod parcel;
 mod queue;
+mod reading;
 #[cfg(test)]
 pub mod tests;
 mod writer;
 
 use std::{
-    sync::{Arc, Mutex},
+    collections::BTreeSet,
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -30,13 +33,18 @@ pub use freewheel_protocol::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, Input, Lineage, Refusal};
 use history::History;
 pub use queue::DISK_THREADS;
+use reading::{Reading, Trust};
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 use writer::Writer;
 
 use crate::Result;
 
+/// How soon a disk that dies or hangs is found out, even if nobody has any use for it.
+const PROBE_INTERVAL: Duration = Duration::from_secs(2);
+
 pub struct Shelf {
     held: Mutex<Contents<Place>>,
+    unreadable: Mutex<BTreeSet<BlobName>>,
     disk: Option<Arc<Disk>>,
     writer: Writer,
     history: History,
@@ -55,6 +63,7 @@ impl Shelf {
     pub fn in_memory(worker: UnboundedSender<Input>) -> Self {
         Self {
             held: Mutex::new(Contents::from_iter([])),
+            unreadable: Default::default(),
             disk: None,
             writer: Default::default(),
             history: History::new(Lineage::default()),
@@ -67,8 +76,11 @@ impl Shelf {
     pub fn on_disk(folder: Folder, worker: UnboundedSender<Input>) -> Result<Self> {
         let history = History::new(folder.lineage()?);
         let disk = Arc::new(Disk::open(folder)?);
-        let held = disk.scrub()?.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect();
-        Ok(Self { held: Mutex::new(held), disk: Some(disk), history, ..Self::in_memory(worker) })
+        let (sound, unreadable) = disk.scrub()?;
+        let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());
+        let shelf = Self { held, disk: Some(disk), history, ..Self::in_memory(worker) };
+        unreadable.into_iter().for_each(|name| shelf.doubt(name));
+        Ok(shelf)
     }
 
     pub fn holdings(&self) -> Vec<BlobName> {
@@ -108,11 +120,18 @@ impl Shelf {
             let place = match self.disk.clone() {
                 None => Place::Memory(blob),
                 Some(disk) => {
-                    self.writer.write(&disk, name, blob).await.map_err(|reason| self.refuse(reason))?;
+                    let written = match self.is_unreadable(&name) {
+                        true => disk.run(move |disk| disk.replace(name, blob)).await,
+                        false => self.writer.write(&disk, name, blob).await,
+                    };
+                    if written.is_err() && disk.has_failed.swap(false, Relaxed) {
+                        self.tell(Input::DiskFailed);
+                    }
+                    written.map_err(|reason| self.refuse(reason))?;
                     Place::Disk(disk)
                 }
             };
-            self.held.lock().unwrap().insert(name, place);
+            self.shelve(name, place);
         }
         self.tell(Input::Saved(name));
         Ok(())
@@ -127,8 +146,28 @@ impl Shelf {
         {
             return false;
         }
-        self.held.lock().unwrap().insert(name, place);
+        self.shelve(name, place);
         true
+    }
+
+    fn shelve(&self, name: BlobName, place: Place) {
+        self.unreadable.lock().unwrap().remove(&name);
+        self.held.lock().unwrap().insert(name, place);
+    }
+
+    fn doubt(&self, name: BlobName) {
+        self.held.lock().unwrap().remove(&name);
+        self.unreadable.lock().unwrap().insert(name);
+        self.tell(Input::Unreadable(name));
+    }
+
+    fn is_unreadable(&self, name: &BlobName) -> bool {
+        self.unreadable.lock().unwrap().contains(name)
+    }
+
+    /// Returns whether it had a file or a place in memory.
+    fn forget(&self, name: &BlobName) -> bool {
+        self.held.lock().unwrap().remove(name).is_some() | self.unreadable.lock().unwrap().remove(name)
     }
 
     fn refuse(&self, reason: String) -> Refusal {
@@ -143,7 +182,7 @@ impl Shelf {
 
     pub async fn load_packed(&self, name: BlobName) -> Result<Packed, Refusal> {
         let _turn = self.turn(name).lock().await;
-        self.read(name).await.ok_or_else(|| {
+        self.read(name, Trust::Cache).await.ok_or_else(|| {
             Refusal::NotFound(format!(
                 "this worker has no sound copy of block {} of dataset {}",
                 name.block, name.dataset
@@ -153,32 +192,72 @@ impl Shelf {
 
     pub async fn load_for_worker(&self, name: BlobName) {
         let _turn = self.turn(name).lock().await;
-        if let Some(blob) = self.read(name).await {
+        if let Some(blob) = self.read(name, Trust::Cache).await {
             self.tell(Input::Loaded(name, unpacked(blob).await));
         }
     }
 
-    /// Tells the worker if there is no sound copy.
-    async fn read(&self, name: BlobName) -> Option<Packed> {
-        let place = self.held.lock().unwrap().get(&name).cloned();
-        let bytes = match place {
-            Some(Place::Memory(bytes)) => Some(bytes),
-            Some(Place::Disk(disk)) => disk.run(move |disk| disk.read_or_discard(name)).await,
-            None => None,
-        };
-        if bytes.is_none() {
-            self.held.lock().unwrap().remove(&name);
-            self.tell(Input::Lost(name));
+    pub async fn recheck(&self, name: BlobName) {
+        let _turn = self.turn(name).lock().await;
+        if self.read(name, Trust::Synced).await.is_some() {
+            self.tell(Input::Saved(name));
         }
-        bytes
+    }
+
+    /// Asks the disk for a little of one blob, over and over. Returns only if there is no disk.
+    pub async fn probe(self: Arc<Self>) {
+        let Some(disk) = &self.disk else { return };
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            let Some(name) = self.held.lock().unwrap().names().next() else { continue };
+            if !disk.run(move |disk| disk.answers(name)).await {
+                self.recheck(name).await;
+            }
+        }
+    }
+
+    /// Tells the worker if there is no sound copy, or if there is one again.
+    async fn read(&self, name: BlobName, trust: Trust) -> Option<Packed> {
+        let (place, was_unreadable) = (self.held.lock().unwrap().get(&name).cloned(), self.is_unreadable(&name));
+        let trust = if was_unreadable { Trust::None } else { trust };
+        let place = place.or(self.disk.clone().filter(|_| was_unreadable).map(Place::Disk));
+        let reading = match place.clone() {
+            Some(Place::Memory(bytes)) => Reading::Sound(bytes),
+            Some(Place::Disk(disk)) => disk.run(move |disk| disk.examine(name, trust)).await,
+            None => Reading::Gone,
+        };
+        // It may have been deleted meanwhile.
+        match reading {
+            Reading::Sound(blob) => {
+                if let Some(place) = place.filter(|_| self.is_unreadable(&name)) {
+                    self.shelve(name, place);
+                    self.tell(Input::Saved(name));
+                }
+                return Some(blob);
+            }
+            Reading::Failed(error) if self.holds(&name) => {
+                tracing::warn!(
+                    "cannot read block {} of dataset {}, and will try again: {error}",
+                    name.block,
+                    name.dataset
+                );
+                self.doubt(name);
+            }
+            Reading::Failed(_) if self.is_unreadable(&name) => self.doubt(name),
+            Reading::Failed(_) | Reading::Gone => {
+                self.forget(&name);
+                self.tell(Input::Lost(name));
+            }
+        }
+        None
     }
 
     /// The blob is off the shelf at once. The future removes its file, unless it has been saved again by then.
     pub fn delete(self: &Arc<Self>, name: BlobName) -> impl Future<Output = ()> + use<> {
-        let (shelf, place) = (self.clone(), self.held.lock().unwrap().remove(&name));
+        let (shelf, was_here) = (self.clone(), self.forget(&name));
         async move {
             let _turn = shelf.turn(name).lock().await;
-            if let Some(Place::Disk(disk)) = place.filter(|_| !shelf.holds(&name)) {
+            if let Some(disk) = shelf.disk.as_ref().filter(|_| was_here && !shelf.holds(&name)) {
                 disk.run(move |disk| disk.remove(name)).await;
             }
         }

@@ -242,3 +242,34 @@ async fn a_full_disk_says_so_and_loses_nothing() {
         assert!(refusal.to_string().contains("is full") && Instant::now() < deadline, "{refusal}");
     }
 }
+
+#[tokio::test]
+async fn a_file_that_cannot_be_read_is_kept_until_it_is_read_replaced_or_deleted() {
+    let parent = tempdir().unwrap();
+    let (folder, away) = (parent.path().join("data"), parent.path().join("away"));
+    let ((shelf, mut news), blobs) = (open(&folder), [0, 1, 2].map(|block| blob(block, 1000)));
+    for (name, bytes) in &blobs {
+        shelf.save(*name, bytes.clone()).await.unwrap();
+        news.try_recv().unwrap();
+    }
+    fs::rename(&folder, &away).unwrap();
+    for (name, _) in blobs.iter().chain(&blobs) {
+        assert!(shelf.load(*name).await.is_err() && !shelf.holds(name));
+        assert!(matches!(news.try_recv(), Ok(Input::Unreadable(told)) if told == *name));
+    }
+    fs::rename(&away, &folder).unwrap();
+
+    let [read, replaced, deleted] = blobs;
+    shelf.recheck(read.0).await;
+    assert!(matches!(news.try_recv(), Ok(Input::Saved(told)) if told == read.0));
+    // A write that fails leaves the old file.
+    let draft = files(&folder)[1].with_extension("part");
+    fs::create_dir(&draft).unwrap();
+    assert!(shelf.save(replaced.0, replaced.1.clone()).await.is_err());
+    fs::remove_dir(draft).unwrap();
+    assert_eq!(files(&folder).len(), 3);
+    shelf.save(replaced.0, replaced.1.clone()).await.unwrap();
+    shelf.delete(deleted.0).await;
+    assert_eq!((shelf.holdings(), files(&folder).len()), (vec![read.0, replaced.0], 2));
+    assert_eq!(shelf.load(replaced.0).await.unwrap(), replaced.1);
+}

@@ -3,7 +3,10 @@
 use std::sync::Arc;
 
 use super::Host;
-use crate::{BlobName, notice::Scope};
+use crate::{
+    BlobName,
+    notice::{Scope, numbered},
+};
 
 impl Host {
     /// Keeps the old allocations if nothing has changed, so that telling them again compares only pointers.
@@ -17,6 +20,11 @@ impl Host {
         if *self.holdings.made != made {
             self.holdings.made = Arc::new(made);
         }
+        let unreadable = scope.ranges().flat_map(|numbers| numbered(&self.shelf.doubts.unreadable, numbers)).collect();
+        if *self.holdings.unreadable != unreadable {
+            self.holdings.unreadable = Arc::new(unreadable);
+        }
+        self.holdings.newest = self.newest_dataset();
         if *self.holdings.scope != scope {
             self.holdings.scope = Arc::new(scope);
         }
@@ -28,6 +36,7 @@ impl Host {
         let is_archived =
             name.dataset.0 < self.briefing.live.archived_below && self.briefing.live.omits(name.dataset.0);
         let is_expected = will_be_held && self.briefing.review.kept.contains(&name.dataset.0);
-        self.holdings.surprises += u64::from(is_news && is_archived && !is_expected);
+        // Any loss counts, since the blob may be on its way into the archive.
+        self.holdings.surprises += u64::from(is_news && (is_archived || !will_be_held) && !is_expected);
     }
 }

@@ -5,6 +5,7 @@
 //! Its units of each job are a [`troupe`], and the troupes take turns by [`fair_share`].
 
 mod cut;
+mod doubts;
 mod due;
 mod effort;
 mod fair_share;
@@ -123,9 +124,9 @@ impl Host {
         &self.shelf.lineage
     }
 
-    /// The highest number of any dataset on its disk.
+    /// The highest number of any dataset on its disk, readable or not.
     pub fn newest_dataset(&self) -> Option<DatasetId> {
-        self.shelf.on_disk().last().map(|name| name.dataset)
+        self.shelf.on_disk().last().max(self.shelf.doubts.unreadable.last()).map(|name| name.dataset)
     }
 
     pub fn is_busy(&self) -> bool {
@@ -158,7 +159,7 @@ impl Host {
 
     /// What the driver has to say about the disk and the machine.
     pub fn handle(&mut self, now: Time, input: Input) {
-        if let Input::Saved(name) | Input::Lost(name) = input {
+        if let Input::Saved(name) | Input::Lost(name) | Input::Unreadable(name) = input {
             self.note_surprise(name, matches!(input, Input::Saved(_)));
         }
         match input {
@@ -170,6 +171,13 @@ impl Host {
                 self.defects.note_death(culprit, &format!("on machine {}, {why}", self.machine));
             }
             Input::Remembered(count) => self.shelf.witnessed = count.max(self.shelf.witnessed),
+            Input::Unreadable(name) => {
+                let (is_news, bytes) = self.shelf.handle_unreadable(now, name);
+                self.unsaved.extend(bytes.map(|bytes| (name, bytes, None)));
+                self.changed |= is_news;
+                return;
+            }
+            Input::DiskFailed => self.shelf.handle_disk_failure(now),
             Input::Speed(speed) => self.speed = speed,
             Input::Room(room) => self.room = room,
             Input::Drain if self.drain == Drain::No => self.drain = Drain::Asked,
@@ -210,6 +218,7 @@ impl Host {
         for (name, bytes, mirror) in self.unsaved.drain(..) {
             self.shelf.save(name, bytes, mirror, out);
         }
+        self.shelf.doubts.poll(now, out);
         let has_changed = std::mem::take(&mut self.changed);
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));

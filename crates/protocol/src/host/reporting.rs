@@ -32,6 +32,8 @@ impl Host {
             room: self.room.clone(),
             draining: self.drain != Drain::No,
             trouble: self.shelf.trouble(now),
+            doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
+            has_unreadable_blobs: !self.shelf.doubts.unreadable.is_empty(),
             failure: self.running().find_map(Troupe::failure),
             defects: self.defects.clone(),
             detours: post.detours(now),

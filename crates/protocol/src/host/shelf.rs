@@ -8,11 +8,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_model::{BlockId, Hash, Patch};
+use freewheel_model::{Hash, Patch};
 
+use super::doubts::Doubts;
 use crate::{
     BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, WorkerId,
-    notice::{Live, Review, Warm},
+    notice::{Live, Review, Warm, numbered},
     worker::Outputs,
 };
 
@@ -24,6 +25,7 @@ const TROUBLE_LASTS: Duration = Duration::from_secs(5);
 pub(super) struct Shelf {
     /// Only what the driver has said is synced. This is the worker's receipt.
     on_disk: BTreeSet<BlobName>,
+    pub doubts: Doubts,
     /// The history of the store that these blobs belong to, as far as this worker has heard it.
     pub lineage: Arc<Lineage>,
     /// How many of that history's confirmations the disk has.
@@ -44,6 +46,7 @@ impl Shelf {
         Self {
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
+            doubts: Doubts::default(),
             lineage: Arc::new(lineage),
             horizon: None,
             saving: Default::default(),
@@ -61,8 +64,7 @@ impl Shelf {
 
     /// The blobs on disk whose datasets have these numbers.
     pub fn numbered(&self, numbers: Range<u64>) -> impl Iterator<Item = BlobName> {
-        let first = BlobName { dataset: DatasetId(numbers.start), block: BlockId(0), hash: Hash::default() };
-        self.on_disk.range(first..).copied().take_while(move |name| name.dataset.0 < numbers.end)
+        numbered(&self.on_disk, numbers)
     }
 
     /// Stores a manifest as a blob. After a failure it is left to the lead to ask another worker.
@@ -98,11 +100,16 @@ impl Shelf {
         tracing::debug!(target: "timeline", "saved dataset {}", name.dataset);
         self.saving.remove(&name);
         self.on_disk.insert(name);
+        self.doubts.handle_saved(name);
     }
 
     pub fn handle_failure(&mut self, now: Time, reason: String) {
         self.saving.clear();
         self.trouble = Some((reason, now));
+    }
+
+    pub fn handle_disk_failure(&mut self, now: Time) {
+        self.doubts.handle_failed_write(now, &self.on_disk);
     }
 
     pub fn handle_loaded(&mut self, name: BlobName, bytes: Bytes) {
@@ -114,6 +121,16 @@ impl Shelf {
 
     /// Returns the blob's bytes if the disk has lost them and memory has not. They may be the last that there are.
     pub fn handle_lost(&mut self, name: BlobName) -> Option<Bytes> {
+        self.doubts.forget(name);
+        self.take_off(name)
+    }
+
+    /// The same for one that cannot be read, and whether that is news.
+    pub fn handle_unreadable(&mut self, now: Time, name: BlobName) -> (bool, Option<Bytes>) {
+        (self.doubts.handle_unreadable(now, name, &self.on_disk), self.take_off(name))
+    }
+
+    fn take_off(&mut self, name: BlobName) -> Option<Bytes> {
         self.loading.remove(&name);
         let was_on_disk = self.on_disk.remove(&name);
         self.in_memory.get(&name).filter(|_| was_on_disk).cloned()
@@ -170,10 +187,13 @@ impl Shelf {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));
         }
-        let recent = self.numbered(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
-        let reviewed = self.numbered(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
+        let files =
+            |numbers: Range<u64>| self.numbered(numbers.clone()).chain(numbered(&self.doubts.unreadable, numbers));
+        let recent = files(live.archived_below..live.horizon).filter(|name| live.omits(name.dataset.0));
+        let reviewed = files(review.window.clone()).filter(|name| !review.kept.contains(&name.dataset.0));
         for name in BTreeSet::from_iter(recent.chain(reviewed)) {
             self.on_disk.remove(&name);
+            self.doubts.forget(name);
             out.push(Output::Delete(name));
         }
     }

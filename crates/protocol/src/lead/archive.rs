@@ -7,13 +7,14 @@ use freewheel_model::BlockId;
 
 use super::{
     Lead,
-    curator::{Flaws, Roll},
+    curator::{Flaws, Roll, Standing},
+    members::Member,
     placement::Placement,
     plan::{Plan, ROUTINE_COPY},
 };
 use crate::{
     Dataset, DatasetId, Time, WorkerId,
-    notice::{Holdings, Orders, RunOrder},
+    notice::{Orders, RunOrder},
     post::Post,
     worker::Directory,
 };
@@ -35,16 +36,15 @@ impl Lead {
             self.curator.handle_archive(archive);
         }
         let roll = self.members.alive.iter().filter_map(|(&id, member)| {
-            Some((id, (post.incarnation_of(id)?, holdings_of(id, post)?.surprises, member.profile.draining)))
+            let (incarnation, surprises) = (post.incarnation_of(id)?, post.holdings_of(id)?.surprises);
+            let (is_leaving, is_keeper) = (member.profile.draining, self.members.keeper_profile(id).is_some());
+            Some((id, Standing { incarnation, surprises, is_leaving, is_keeper }))
         });
         self.curator.handle_roll(now, roll.collect::<Roll>());
         let blocks_of = |model| self.placements.get(&model).map_or(0, Placement::blocks);
-        self.curator.aim(
-            now,
-            orders.works().any(|work| work.running),
-            LEAST_WINDOW.max(self.census.len() / 4),
-            blocks_of,
-        );
+        let is_at_ease = |member: &Member| !member.profile.draining && member.profile.trouble.is_none();
+        let spares_jobs = orders.works().any(|work| work.running) && self.members.alive.values().all(is_at_ease);
+        self.curator.aim(now, spares_jobs, LEAST_WINDOW.max(self.census.len() / 4), blocks_of);
     }
 
     /// Files manifests, and repairs the datasets in view. Both come after all other copies.
@@ -66,20 +66,21 @@ impl Lead {
                     flaws.missing.push(block);
                     flaws
                         .lost
-                        .extend(self.losses.is_lost(now, (dataset, block, None), &self.members, post).then_some(block));
+                        .extend(self.losses.is_lost((dataset, block, None), &self.members, post).then_some(block));
                 }
             }
+            repairs += self.hand_over(dataset, model, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
         }
         // A worker that died just before may not be suspected yet, so its standing word is not enough.
         let has_answered = |&id: &WorkerId| {
-            holdings_of(id, post).is_some_and(|holdings| holdings.scope.window == self.curator.review.window)
+            post.holdings_of(id).is_some_and(|holdings| holdings.scope.window == self.curator.review.window)
                 && post.has_answered_since(id, self.curator.opened_at)
         };
         if has_seen_all && self.members.alive.keys().all(has_answered) {
             self.plan_is_stale |= self.curator.finish(now, repairs);
         }
-        self.curator.report(&mut self.storage);
+        self.curator.report(orders, &mut self.storage);
     }
 
     /// A new run's guess, if it comes from the archive and some worker has yet to say which blocks of it it has. The run
@@ -92,7 +93,7 @@ impl Lead {
 
     /// Whether the census of this dataset is complete.
     fn have_all_told_of(&self, dataset: DatasetId, post: &Post) -> bool {
-        self.members.alive.keys().all(|&id| holdings_of(id, post).is_some_and(|it| it.scope.covers(dataset)))
+        self.members.alive.keys().all(|&id| post.holdings_of(id).is_some_and(|it| it.scope.covers(dataset)))
     }
 
     fn file_manifest(&mut self, dataset: DatasetId, orders: &Orders, post: &Post, plan: &mut Plan) -> Option<()> {
@@ -122,8 +123,4 @@ impl Lead {
         }
         (short, asked)
     }
-}
-
-fn holdings_of(worker: WorkerId, post: &Post) -> Option<&Holdings> {
-    post.heard(worker)?.holdings.as_ref()
 }

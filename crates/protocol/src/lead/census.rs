@@ -58,10 +58,6 @@ impl Census {
         self.versions(dataset, block).iter().find(is_its_makers).map(|(name, _)| name.hash)
     }
 
-    pub fn held_by(&self, worker: WorkerId) -> impl Iterator<Item = BlobName> {
-        self.copies.iter().filter(move |(_, holder)| *holder == worker).map(|&(name, _)| name)
-    }
-
     pub fn holders(&self, name: BlobName) -> impl Iterator<Item = WorkerId> + Clone {
         self.versions(name.dataset, name.block).iter().filter(move |(held, _)| *held == name).map(|&(_, holder)| holder)
     }

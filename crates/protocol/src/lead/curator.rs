@@ -2,7 +2,8 @@
 //!
 //! A lead that kept a census of every blob would take longer over each plan with every job that was ever kept. So it sees
 //! the archive through a window, which it moves only when something may have changed: over all of it when a worker comes,
-//! goes or loses a blob, and else over the datasets that were just archived or deleted.
+//! goes or loses a blob, and else over the datasets that were just archived or deleted. Repair never waits for a gap
+//! between jobs, since there may be none.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -12,37 +13,54 @@ use std::{
 
 use freewheel_model::BlockId;
 
+use super::release::Handover;
 use crate::{
     DatasetId, Incarnation, ModelId, Time, WorkerId,
-    notice::{Archive, Review, Storage},
+    notice::{Archive, Orders, Review, Storage},
 };
 
 /// A silent worker may be back in a moment.
 const GRACE: Duration = Duration::from_millis(1500);
-/// A window whose repairs make no progress for this long is left for the next round, which begins `RETRY` later.
+/// A window whose repairs make no progress for this long lets the others have their turn.
 const PATIENCE: Duration = Duration::from_secs(12);
+/// How often a dataset is looked at while nothing can be done about its flaws.
 const RETRY: Duration = Duration::from_secs(15);
-/// Routine reviews wait for a gap between jobs, until this many are due.
+/// Reviews of what is known to be whole wait for a gap between jobs, until this many are due...
 const MOST_PUT_OFF: usize = 256;
+/// ...and those that collect what is dead, for this long.
+const COLLECTION: Duration = Duration::from_secs(5);
 /// How long a dataset stays in view after a client has asked where it is, and how many do.
 const READING: Duration = Duration::from_secs(5);
 const MOST_WANTED: usize = 64;
 /// The coordinator hears of the missing blocks of so many datasets.
 const MOST_REPORTED: usize = 256;
 
-/// Each living worker's start, how many surprises its disk has had, and whether it is draining. One that arrives
-/// already draining counts too, since it may hold the last copy of something.
-pub(super) type Roll = BTreeMap<WorkerId, (Incarnation, u64, bool)>;
+pub(super) type Roll = BTreeMap<WorkerId, Standing>;
+
+/// All of a living worker that bears on the archive.
+#[derive(Clone, PartialEq)]
+pub(super) struct Standing {
+    pub incarnation: Incarnation,
+    pub surprises: u64,
+    pub is_leaving: bool,
+    /// Whether its copies count.
+    pub is_keeper: bool,
+}
 
 #[derive(Default)]
 pub(super) struct Curator {
     pub archive: Arc<Archive>,
     pub review: Arc<Review>,
     pub opened_at: Time,
-    /// The numbers that are to be looked at, and whether copies of them may have been lost.
+    /// The numbers that are to be looked at.
     due: BTreeSet<u64>,
-    is_urgent: bool,
+    /// The datasets that have not been seen since something changed, and whether each was whole and can only still be.
+    unseen: BTreeMap<DatasetId, bool>,
+    /// The same of the working set, from which a dataset takes it along into the archive.
+    working: BTreeMap<DatasetId, bool>,
     resumes_at: Time,
+    /// Since when something dead has been waiting to be collected.
+    dead_since: Option<Time>,
     /// Where the next window begins. It goes round, so that a worker which keeps restarting starves no part.
     cursor: u64,
     /// How many blobs in the window were short of copies, and when that last changed.
@@ -51,8 +69,8 @@ pub(super) struct Curator {
     wanted_until: BTreeMap<u64, Time>,
     /// The datasets in view of which the latest census is complete.
     seen: BTreeSet<DatasetId>,
-    flaws: BTreeMap<DatasetId, Flaws>,
-    retry_at: Time,
+    /// With the time to look again.
+    flaws: BTreeMap<DatasetId, (Flaws, Time)>,
 }
 
 /// What was wrong with a dataset when it was last seen.
@@ -61,6 +79,7 @@ pub(super) struct Flaws {
     pub short_of_copies: u32,
     pub missing: Vec<BlockId>,
     pub lost: Vec<BlockId>,
+    pub handover: Handover,
 }
 
 impl Curator {
@@ -72,21 +91,43 @@ impl Curator {
         let only_in = |one: &Archive, other: &Archive| {
             Vec::from_iter(one.datasets.keys().filter(|id| !other.datasets.contains_key(id)).map(|id| id.0))
         };
-        self.due.extend(only_in(&old, new).into_iter().chain(only_in(new, &old)));
+        let entered = only_in(new, &old);
+        let is_whole = |dataset| (dataset, self.working.get(&dataset) == Some(&true));
+        self.unseen.extend(entered.iter().map(|&number| is_whole(DatasetId(number))));
+        self.unseen.retain(|dataset, _| new.datasets.contains_key(dataset));
+        self.due.extend(only_in(&old, new).into_iter().chain(entered));
         self.due.extend(old.spared.difference(&new.spared));
         self.due.retain(|&number| number < new.below);
         self.flaws.retain(|dataset, _| new.datasets.contains_key(dataset));
-        // Nobody has told a new lead how far the last one had come.
-        self.is_urgent |= old.edition == Archive::default().edition;
     }
 
     pub fn handle_roll(&mut self, now: Time, roll: Roll) {
         let Some(before) = self.roll.replace(roll.clone()).filter(|before| *before != roll) else { return };
         self.due.extend(self.archive.datasets.keys().map(|dataset| dataset.0));
-        self.is_urgent |= before.iter().any(|(worker, was)| roll.get(worker) != Some(was));
+        // One that only arrives takes nothing away, though it may bring the last copy of something.
+        let has_lost_none = before.iter().all(|(worker, was)| roll.get(worker) == Some(was));
+        for &dataset in self.archive.datasets.keys() {
+            *self.unseen.entry(dataset).or_insert(true) &= has_lost_none;
+        }
+        self.working.values_mut().for_each(|is_whole| *is_whole &= has_lost_none);
         if now >= self.resumes_at + GRACE {
             self.resumes_at = now + GRACE;
         }
+    }
+
+    /// A dataset that has left the orders is remembered until the list has come that may have it.
+    pub fn begin_working_set(&mut self, orders: &Orders) {
+        if self.archive.edition >= orders.archive_edition {
+            self.working.clear();
+        }
+    }
+
+    pub fn note_working(&mut self, dataset: DatasetId, is_whole: bool) {
+        self.working.insert(dataset, is_whole);
+    }
+
+    pub fn look_again_at_gaps(&mut self) {
+        self.due.extend(self.flaws.iter().filter(|(_, (flaws, _))| !flaws.missing.is_empty()).map(|(id, _)| id.0));
     }
 
     /// Brings a dataset into view for a client. Returns whether that is news.
@@ -95,15 +136,21 @@ impl Curator {
         has_room && self.wanted_until.insert(dataset.0, now + READING).is_none()
     }
 
-    /// Opens the next window if there is none, with about `budget` blocks in it.
-    pub fn aim(&mut self, now: Time, is_job_running: bool, budget: usize, blocks_of: impl Fn(ModelId) -> usize) {
+    /// Opens the next window if there is none, with about `budget` blocks in it. One that is only routine may be
+    /// put off if it `spares_jobs`.
+    pub fn aim(&mut self, now: Time, spares_jobs: bool, budget: usize, blocks_of: impl Fn(ModelId) -> usize) {
         self.seen.clear();
         self.wanted_until.retain(|_, until| now < *until);
-        if self.due.is_empty() && now >= self.retry_at {
-            self.due.extend(self.flaws.keys().map(|dataset| dataset.0));
-        }
+        let retries = self.flaws.iter().filter(|(_, (_, retry_at))| now >= *retry_at).map(|(dataset, _)| dataset.0);
+        self.due.extend(retries.filter(|number| !self.review.window.contains(number)));
         let mut review = Review { wanted: self.wanted_until.keys().copied().collect(), ..Review::clone(&self.review) };
-        let can_wait = is_job_running && !self.is_urgent && self.due.len() < MOST_PUT_OFF;
+        let is_dead = |&number: &u64| !self.archive.datasets.contains_key(&DatasetId(number));
+        self.dead_since = self.due.iter().any(is_dead).then(|| self.dead_since.unwrap_or(now));
+        let can_wait = spares_jobs
+            && self.due.len() < MOST_PUT_OFF
+            && self.dead_since.is_none_or(|since| now < since + COLLECTION)
+            && self.flaws.is_empty()
+            && self.unseen.values().all(|&is_whole| is_whole);
         let first = self.due.range(self.cursor..).chain(&self.due).next().copied();
         if let Some(first) = first.filter(|_| review.window.is_empty() && now >= self.resumes_at && !can_wait) {
             // It takes in the gaps on either side, so that the windows of a whole round leave no dead number out.
@@ -122,7 +169,6 @@ impl Curator {
             self.due.retain(|number| !review.window.contains(number));
             (self.cursor, self.opened_at, self.headway) = (end, now, (0, now));
         }
-        self.is_urgent &= !(self.due.is_empty() && review.window.is_empty());
         if review != *self.review {
             self.review = Arc::new(review);
         }
@@ -139,8 +185,7 @@ impl Curator {
         if flaws == Flaws::default() {
             self.flaws.remove(&dataset);
         } else {
-            self.flaws.insert(dataset, flaws);
-            self.retry_at = now + RETRY;
+            self.flaws.insert(dataset, (flaws, now + RETRY));
         }
     }
 
@@ -155,31 +200,37 @@ impl Curator {
         }
         let is_done = !self.review.window.is_empty() && (repairs == 0 || now >= self.headway.1 + PATIENCE);
         if is_done {
+            let window = DatasetId(self.review.window.start)..DatasetId(self.review.window.end);
+            self.unseen.extract_if(window.clone(), |dataset, _| !self.due.contains(&dataset.0)).for_each(drop);
+            // Its copies may only have been queued behind others.
+            self.due.extend(self.flaws.range(window).filter(|_| repairs > 0).map(|(dataset, _)| dataset.0));
             self.review = Arc::new(Review { wanted: self.review.wanted.clone(), ..Review::default() });
         }
         is_done
     }
 
-    /// Whether everything has been seen since it last changed.
-    pub fn is_settled(&self) -> bool {
-        self.due.is_empty() && self.review.window.is_empty()
+    /// Whether all the datasets up to this one have been seen since anything last changed.
+    pub fn has_seen_up_to(&self, newest: DatasetId) -> bool {
+        self.unseen.range(..=newest).next().is_none()
     }
 
-    /// Whether that takes in what a worker holds.
-    pub fn is_settled_with(&self, worker: WorkerId) -> bool {
-        self.is_settled() && self.roll.as_ref().is_some_and(|roll| roll.contains_key(&worker))
+    pub fn handovers(&self) -> impl Iterator<Item = &Handover> {
+        self.flaws.values().map(|(flaws, _)| &flaws.handover)
     }
 
     pub fn needs_attention(&self) -> bool {
-        !(self.is_settled() && self.wanted_until.is_empty() && self.flaws.is_empty())
+        !(self.due.is_empty() && self.review.window.is_empty() && self.wanted_until.is_empty() && self.flaws.is_empty())
     }
 
-    pub fn report(&self, storage: &mut Storage) {
-        // Until the round is over, nobody may take it that every copy is in place.
-        storage.short_of_copies += u32::from(self.is_urgent && !self.is_settled());
-        storage.short_of_copies += self.flaws.values().map(|flaws| flaws.short_of_copies).sum::<u32>();
-        let with_gaps = self.flaws.iter().rev().filter(|(_, flaws)| !flaws.missing.is_empty());
-        for (&dataset, Flaws { missing, lost, .. }) in with_gaps.take(MOST_REPORTED) {
+    pub fn report(&self, orders: &Orders, storage: &mut Storage) {
+        // While anything may be short unseen, nobody may take it that every copy is in place.
+        let on_their_way = self.working.iter().filter(|(dataset, _)| !orders.datasets.contains_key(dataset));
+        let has_a_list = self.archive.edition != Archive::default().edition;
+        let are_all_whole = has_a_list && self.unseen.iter().chain(on_their_way).all(|(_, &is_whole)| is_whole);
+        storage.short_of_copies += u32::from(!are_all_whole);
+        storage.short_of_copies += self.flaws.values().map(|(flaws, _)| flaws.short_of_copies).sum::<u32>();
+        let with_gaps = self.flaws.iter().rev().filter(|(_, (flaws, _))| !flaws.missing.is_empty());
+        for (&dataset, (Flaws { missing, lost, .. }, _)) in with_gaps.take(MOST_REPORTED) {
             storage.missing.entry(dataset).or_insert_with(|| missing.clone());
             storage.lost.extend(lost.iter().map(|&block| (dataset, block)));
         }

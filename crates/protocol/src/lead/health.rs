@@ -22,7 +22,7 @@ const DISK_SLACK: f64 = 4.0;
 const LEAST_STALL_S: f64 = 0.4;
 /// Units that are under way need no disk, and others store their snapshots. But those pile up behind one that hangs.
 const LONGEST_STALL_S: f64 = 6.0;
-/// A disk that has hung for this long may never be read again, so what it holds is copied once more.
+/// A disk that has hung for this long may never be read again, so its copies no longer count.
 const HUNG_FOR_GOOD_S: f64 = 20.0;
 /// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
 /// idle, that is no mere unevenness, and less of it is put up with.
@@ -39,13 +39,15 @@ impl Lead {
         let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(&pulses));
         let some_are_stranded = self.members.aside.keys().any(|&worker| self.is_stranded(worker, post));
         let hung = pulses.iter().filter(|(.., pulse)| pulse.vitals.disk_wait_s > HUNG_FOR_GOOD_S);
-        let former_hung_disks = std::mem::replace(&mut self.hung_disks, hung.map(|&(worker, ..)| worker).collect());
+        let hung = hung.map(|&(worker, ..)| worker).collect();
+        let former_hung_disks = std::mem::replace(&mut self.members.hung, hung);
 
         let former_stragglers = std::mem::take(&mut self.lateness.stragglers);
         self.lateness.reckon(self.foremost().map(|cast| cast.work.run.job).unwrap_or_default(), &sightings);
         ailments.extend(self.lateness.ailments());
         ailments.into_iter().for_each(|(worker, ailment)| self.quarantine.note(now, worker, ailment));
-        let has_news = !self.lateness.stragglers.is_subset(&former_stragglers) || self.hung_disks != former_hung_disks;
+        let has_news =
+            !self.lateness.stragglers.is_subset(&former_stragglers) || self.members.hung != former_hung_disks;
         self.set_aside(now) || some_are_stranded || has_news
     }
 

@@ -1,23 +1,22 @@
 //! Telling a blob that is lost from one that is only out of reach, so that a reader knows whether to wait.
 //!
+//! A lead knows only the workers that have called on it. One that has yet to, however long it takes over starting, is
+//! on the roster. So that is read whenever something is missing, and nothing is lost until all on it have been heard.
+//!
 //! The verdict only decides what clients are told. Nothing is deleted for it, and a copy that turns up overturns it.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use freewheel_model::{BlockId, Hash};
 
-use super::members::Members;
-use crate::{BlobName, DatasetId, Time, notice::Storage, post::Post};
-
-/// A site that is starting up has workers of which its lead knows nothing yet. It is whole once none has come for this long.
-const SETTLING: Duration = Duration::from_secs(15);
+use super::{Lead, members::Members};
+use crate::{DatasetId, Entry, Registration, WorkerId, keys, notice::Storage, post::Post};
 
 #[derive(Default)]
 pub(super) struct Losses {
-    /// Datasets from this number on were stored under this lead, so it has met all of their holders.
-    first_horizon: Option<u64>,
-    known_workers: usize,
-    settled_at: Time,
+    /// The site's workers, as read since something went missing.
+    roster: Option<BTreeSet<WorkerId>>,
+    has_asked: bool,
 }
 
 /// A block of a dataset: with this hash, or with any.
@@ -25,39 +24,43 @@ type Sought = (DatasetId, BlockId, Option<Hash>);
 
 impl Losses {
     /// Which of the missing blocks are lost.
-    pub fn judge(
-        &mut self,
-        now: Time,
-        storage: &Storage,
-        members: &Members,
-        post: &Post,
-    ) -> BTreeSet<(DatasetId, BlockId)> {
-        self.first_horizon.get_or_insert(storage.horizon);
-        if std::mem::replace(&mut self.known_workers, members.known.len()) != members.known.len() {
-            self.settled_at = now + SETTLING;
-        }
+    pub fn judge(&self, storage: &Storage, members: &Members, post: &Post) -> BTreeSet<(DatasetId, BlockId)> {
         let is_lost = |&(dataset, block): &(DatasetId, BlockId)| {
             let hash = post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
-            self.is_lost(now, (dataset, block, hash.copied()), members, post)
+            self.is_lost((dataset, block, hash.copied()), members, post)
         };
         let missing = storage.missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
         missing.filter(is_lost).collect()
     }
 
     /// Whether every worker, alive or not, last said that it lacks this block.
-    pub fn is_lost(&self, now: Time, (dataset, block, hash): Sought, members: &Members, post: &Post) -> bool {
-        let [first, last] =
-            [[0; 32], [u8::MAX; 32]].map(|any| BlobName { dataset, block, hash: hash.unwrap_or(Hash(any)) });
-        let lacks = |&id| {
-            let holdings = post.heard(id).and_then(|heard| heard.holdings.as_ref());
-            holdings.is_some_and(|it| it.scope.covers(dataset) && it.blobs.range(first..=last).next().is_none())
-        };
-        let has_met_all = self.first_horizon.is_some_and(|horizon| dataset.0 >= horizon) || now >= self.settled_at;
-        has_met_all && members.known.iter().all(lacks)
+    pub fn is_lost(&self, (dataset, block, hash): Sought, members: &Members, post: &Post) -> bool {
+        let lacks = |&id| post.holdings_of(id).is_some_and(|holdings| holdings.lacks(dataset, block, hash));
+        self.roster.as_ref().is_some_and(|roster| roster.union(&members.known).all(lacks))
+    }
+}
+
+impl Lead {
+    /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
+    pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
+        if self.storage.missing.is_empty() {
+            self.losses = Losses::default();
+            return false;
+        }
+        !std::mem::replace(&mut self.losses.has_asked, true) || is_read
     }
 
-    /// Whether a blob that is missing may yet be judged lost, merely because time has passed.
-    pub fn is_pending(&self, planned_at: Time, storage: &Storage) -> bool {
-        planned_at < self.settled_at + Duration::from_secs(1) && !storage.missing.is_empty()
+    /// Takes the roster from what was read of the store, if it is among that.
+    pub fn learn_from_store(&mut self, entries: &[Entry]) {
+        let entries = Vec::from_iter(entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
+        if entries.is_empty() {
+            return;
+        }
+        let workers = entries.iter().filter_map(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
+        let roster = Some(workers.filter(|worker| worker.site == self.site).map(|worker| worker.id).collect());
+        if std::mem::replace(&mut self.losses.roster, roster) != self.losses.roster {
+            self.curator.look_again_at_gaps();
+            self.plan_is_stale = true;
+        }
     }
 }

@@ -25,6 +25,8 @@ pub(super) struct Members {
     pub alive: BTreeMap<WorkerId, Member>,
     /// Those of them that are in [quarantine](super::quarantine).
     pub aside: BTreeMap<WorkerId, Ailment>,
+    /// Those whose disks have hung for so long that they may never be read again.
+    pub hung: BTreeSet<WorkerId>,
 }
 
 #[derive(Clone, PartialEq)]
@@ -111,9 +113,14 @@ impl Members {
         self.alive.get(&id).map(|member| member.profile.machine.as_str())
     }
 
-    /// The machines of those of these workers that are here to stay.
+    /// That of a worker whose copies count: it is here to stay, and nothing speaks against its disk.
+    pub fn keeper_profile(&self, id: WorkerId) -> Option<&Profile> {
+        self.usable_profile(id).filter(|profile| !profile.doubts_its_disk && !self.hung.contains(&id))
+    }
+
+    /// The machines of those of these workers whose copies count.
     pub fn machines(&self, workers: impl Iterator<Item = WorkerId>) -> BTreeSet<&str> {
-        workers.filter_map(|id| self.usable_profile(id)).map(|profile| profile.machine.as_str()).collect()
+        workers.filter_map(|id| self.keeper_profile(id)).map(|profile| profile.machine.as_str()).collect()
     }
 
     /// The upper quartile: on a large site, some worker always seems far faster than the rest.

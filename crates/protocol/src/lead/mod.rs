@@ -21,6 +21,7 @@ mod placing;
 mod plan;
 mod planning;
 mod quarantine;
+mod release;
 mod repair;
 mod room;
 mod summary;
@@ -49,6 +50,7 @@ use placement::Placement;
 use plan::Requests;
 pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
+use release::Handover;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
@@ -90,7 +92,6 @@ pub(crate) struct Lead {
     next_plan: Time,
     lateness: Lateness,
     quarantine: Quarantine,
-    hung_disks: BTreeSet<WorkerId>,
     abdication: Abdication,
     bulletin: Option<Arc<Bulletin>>,
     routes: Option<Arc<BTreeMap<TrackId, Routes>>>,
@@ -101,8 +102,10 @@ pub(crate) struct Lead {
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
     roll_called_at: Time,
     awaits_roll_call: bool,
-    /// The members that were draining at the last plan. A new one calls the roll too.
-    leaving: BTreeSet<WorkerId>,
+    /// The members that are draining, and since when it has known that.
+    leaving: BTreeMap<WorkerId, Time>,
+    /// Those of them that have blobs of the working set still to hand over.
+    handover: Handover,
     short_since: BTreeMap<BlobName, Time>,
     arrivals: BTreeMap<DatasetId, Arrivals>,
     requests: Requests,
@@ -136,7 +139,6 @@ impl Lead {
             next_plan: now,
             lateness: Lateness::default(),
             quarantine,
-            hung_disks: BTreeSet::new(),
             abdication: Abdication::new(former.is_none()),
             bulletin: None,
             routes: None,
@@ -146,7 +148,8 @@ impl Lead {
             curator: Curator::default(),
             roll_called_at: now,
             awaits_roll_call: false,
-            leaving: BTreeSet::new(),
+            leaving: BTreeMap::new(),
+            handover: Handover::default(),
             short_since: BTreeMap::new(),
             arrivals: BTreeMap::new(),
             requests: Requests::new(),
@@ -184,7 +187,7 @@ impl Lead {
         let needs_review = self.storage.short_of_copies > 0
             || !self.requests.is_empty()
             || self.curator.needs_attention()
-            || self.losses.is_pending(self.next_plan, &self.storage);
+            || !self.leaving.is_empty();
         let review = if self.arrivals.is_empty() { REVIEW } else { REVIEW / HASTE };
         self.plan_is_stale |= news || (needs_review && now >= self.next_plan + review);
         self.plan_is_stale |= self.awaits_roll_call && beat.is_some();

@@ -28,7 +28,9 @@ impl Lead {
         self.planned = Some(orders.clone());
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
-        self.storage.lost = self.losses.judge(now, &self.storage, &self.members, post);
+        self.storage.lost = self.losses.judge(&self.storage, &self.members, post);
+        self.note_leavers(now);
+        self.handover = self.hand_over_working_set(&orders, post, &mut plan);
         self.tend_archive(now, &orders, post, &mut plan);
         self.requests = std::mem::take(&mut plan.requests);
 
@@ -42,13 +44,8 @@ impl Lead {
             }
             orders.works().for_each(|&work| _ = plan.duties(worker, work));
             let own = plan.briefings.remove(&worker).unwrap_or_default();
-            let released = member.profile.draining
-                && own.tracks.values().all(|assignment| assignment.duties.is_empty())
-                && self.storage.short_of_copies == 0
-                && !self.awaits_roll_call
-                && self.curator.is_settled_with(worker)
-                && self.curator.archive.edition >= orders.archive_edition
-                && self.census.held_by(worker).all(|name| self.is_looked_after(name, &orders));
+            let released = own.tracks.values().all(|assignment| assignment.duties.is_empty())
+                && self.has_handed_over(worker, &orders, post);
             let (incarnation, live) = (member.incarnation, orders.live.clone());
             post.tell(worker, Notice::Routes(routes.clone()));
             let briefing = Briefing { incarnation, live, review: review.clone(), released, ..own };

@@ -2,7 +2,7 @@
 //!
 //! A worker that is set aside is the home or the mirror of nothing, is sent no upload, and is nobody's heir. It is tried
 //! again some time after it was last seen to be sick, and that time doubles with each relapse. Nothing rests on the
-//! diagnosis being right: its copies still count, and it is called back as soon as the site cannot do without it.
+//! diagnosis being right: that alone discounts none of its copies, and it is called back as soon as the site cannot do without it.
 
 use std::{
     cmp::Reverse,

@@ -33,6 +33,7 @@ pub(super) struct Takers {
 impl Lead {
     pub(super) fn repair(&mut self, now: Time, orders: &Orders, post: &Post, plan: &mut Plan) -> Storage {
         self.call_the_roll(now, orders);
+        self.curator.begin_working_set(orders);
         let mut storage = Storage { horizon: orders.live.horizon, ..Storage::default() };
         let (mut short_since, mut arrivals, takers) = (BTreeMap::new(), BTreeMap::new(), self.takers());
         // Then a copy that there once was is not coming back.
@@ -56,13 +57,10 @@ impl Lead {
                     continue;
                 };
                 if self.members.machines(self.census.holders(name)).len() >= self.copies {
-                    let is_confirmed = (!order.awaited && self.leaving.is_empty()) || self.is_confirmed(name, post);
+                    let is_confirmed = !order.awaited || self.is_confirmed(name, post);
                     self.awaits_roll_call |= !is_confirmed;
                     receipts.take_if(|_| !is_confirmed);
                     receipts.iter_mut().for_each(|receipts| receipts.push(name.hash));
-                    if self.rests_on_a_hung_disk(name) {
-                        plan.copy(name, &self.sources(name), &self.takers_of(name, place, &takers), ROUTINE_COPY);
-                    }
                     continue;
                 }
                 if self.members.are_all_on_sick_disks(self.census.holders(name)) {
@@ -73,6 +71,9 @@ impl Lead {
                 let since = *short_since.entry(name).or_insert(self.short_since.get(&name).copied().unwrap_or(now));
                 short.push((name, place, since));
             }
+            if order.pinned {
+                self.curator.note_working(dataset, all_have_one && short.is_empty());
+            }
             let mut late_after = None;
             if order.awaited && !short.is_empty() {
                 let arrivals = arrivals
@@ -82,8 +83,8 @@ impl Lead {
             }
             for (name, place, since) in short {
                 let is_late = late_after.is_some_and(|patience| now >= since + patience);
-                let is_draining = self.census.holders(name).any(|holder| self.members.usable_profile(holder).is_none());
-                let none_is_coming = is_draining || place.mirror.is_none() || order.pinned && is_everybody_here;
+                let is_discounted = self.census.holders(name).any(|it| self.members.keeper_profile(it).is_none());
+                let none_is_coming = is_discounted || place.mirror.is_none() || order.pinned && is_everybody_here;
                 if is_late || none_is_coming || now >= since + GRACE || order.pinned && order.awaited {
                     let mut takers = self.takers_of(name, place, &takers);
                     // The first is the worker that is late.
@@ -98,17 +99,9 @@ impl Lead {
         storage
     }
 
-    fn rests_on_a_hung_disk(&self, name: BlobName) -> bool {
-        let sound = || self.census.holders(name).filter(|holder| !self.hung_disks.contains(holder));
-        !self.hung_disks.is_empty() && self.members.machines(sound()).len() < self.copies
-    }
-
-    /// A new request for receipts, or a new worker that is leaving, needs new signs of life from the holders.
+    /// A new request for receipts needs new signs of life from the holders.
     fn call_the_roll(&mut self, now: Time, orders: &Orders) {
-        let leaving =
-            self.members.alive.iter().filter(|(_, member)| member.profile.draining).map(|(&id, _)| id).collect();
-        if std::mem::replace(&mut self.leaving, leaving) != self.leaving || orders.live.horizon != self.storage.horizon
-        {
+        if orders.live.horizon != self.storage.horizon {
             self.roll_called_at = now;
         }
         self.awaits_roll_call = false;
@@ -130,15 +123,7 @@ impl Lead {
         Some(BlobName { dataset, block, hash }).filter(|&name| self.census.holders(name).next().is_some())
     }
 
-    /// Whether repair by these orders keeps a blob, if it is needed. They may be older than an earlier lead's receipt
-    /// for it, and then do not mention it, or do not say which of a block's versions counts.
-    pub(super) fn is_looked_after(&self, name: BlobName, orders: &Orders) -> bool {
-        let has_no_rival = || self.census.versions(name.dataset, name.block).iter().all(|(other, _)| *other == name);
-        let order = orders.datasets.get(&name.dataset);
-        order.map_or(orders.live.omits(name.dataset.0), |order| order.pinned || has_no_rival())
-    }
-
-    /// A worker that died just before may not be suspected yet, so a receipt or a release needs a sign of life.
+    /// A worker that died just before may not be suspected yet, so a receipt needs a sign of life.
     fn is_confirmed(&self, name: BlobName, post: &Post) -> bool {
         let present = self.census.holders(name).filter(|&holder| post.has_answered_since(holder, self.roll_called_at));
         self.members.machines(present).len() >= self.copies
@@ -147,7 +132,7 @@ impl Lead {
     /// The holders of a blob, those that are well first.
     pub(super) fn sources(&self, name: BlobName) -> Vec<WorkerId> {
         let mut holders = Vec::from_iter(self.census.holders(name));
-        holders.sort_by_key(|holder| self.members.aside.contains_key(holder));
+        holders.sort_by_key(|holder| (self.members.hung.contains(holder), self.members.aside.contains_key(holder)));
         holders
     }
 
@@ -165,12 +150,18 @@ impl Lead {
     pub(super) fn takers_of(&self, name: BlobName, place: &Place, Takers { brisk, others }: &Takers) -> Vec<WorkerId> {
         let mut machines = self.members.machines(self.census.holders(name));
         let suits = |&id: &WorkerId| {
-            let profile = self.members.usable_profile(id);
+            let profile = self.members.keeper_profile(id);
             profile.is_some_and(|profile| profile.trouble.is_none() && machines.insert(&profile.machine))
         };
         let (before, after) = brisk.split_at(name.block.index().checked_rem(brisk.len()).unwrap_or(0));
         let bystanders = after.iter().chain(before).chain(others).copied();
-        place.home.into_iter().chain(place.mirror).chain(bystanders).filter(suits).take(TAKERS).collect()
+        let takers =
+            Vec::from_iter(place.home.into_iter().chain(place.mirror).chain(bystanders).filter(suits).take(TAKERS));
+        // A copy on a leaver's own machine does nothing to release it.
+        let leavers = self.census.holders(name).filter(|holder| self.leaving.contains_key(holder));
+        let is_elsewhere =
+            |&id: &WorkerId| leavers.clone().all(|it| self.members.machine_of(it) != self.members.machine_of(id));
+        if takers.iter().any(is_elsewhere) { takers.into_iter().filter(is_elsewhere).collect() } else { takers }
     }
 }
 

@@ -3,6 +3,9 @@
 use super::Lead;
 use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes, post::Post, worker::Directory};
 
+const UNREADABLE: &str =
+    "it cannot read some of its blobs, and keeps their files in case it can later; check that disk";
+
 impl Lead {
     pub fn workers(&self, now: Time, post: &Post) -> Vec<WorkerView> {
         let run = self.foremost().map(|cast| cast.work.run);
@@ -22,7 +25,9 @@ impl Lead {
                 units: run.iter().flat_map(|run| profile.units(run.track)).collect(),
                 sweeps: heard.pulse.as_ref().map_or(0, |pulse| pulse.steps),
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
-                trouble: self.trouble_of(now, id, profile).or_else(|| profile.room.killed_at_bytes.map(killed_at)),
+                trouble: (self.obstacle_to_leaving(id).or_else(|| self.trouble_of(now, id, profile)))
+                    .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
+                    .or_else(|| profile.room.killed_at_bytes.map(killed_at)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),
@@ -49,7 +54,7 @@ impl Lead {
         }
         let is_lost = |block| match working {
             Some(_) => self.storage.lost.contains(&(dataset, block)),
-            None => self.losses.is_lost(now, (dataset, block, None), &self.members, post),
+            None => self.losses.is_lost((dataset, block, None), &self.members, post),
         };
         let blocks = self.placements.get(&model)?.units.iter().filter_map(|(unit, it)| Some((unit.block()?, *it)));
         let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();

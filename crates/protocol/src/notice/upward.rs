@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -29,6 +30,9 @@ pub(crate) struct Profile {
     pub draining: bool,
     /// Why it could not write to its disk, lately.
     pub trouble: Option<String>,
+    /// Its disk has given an error, and it has yet to read all that it holds.
+    pub doubts_its_disk: bool,
+    pub has_unreadable_blobs: bool,
     /// Why one of its units cannot begin the run.
     pub failure: Option<String>,
     pub defects: Defects,
@@ -60,8 +64,33 @@ pub(crate) struct Holdings {
     pub blobs: Arc<BTreeSet<BlobName>>,
     /// Those that it has itself made from recipes since it started. Any other may be left from another history of the store.
     pub made: Arc<BTreeSet<BlobName>>,
-    /// Counts the archived blobs that it has lost, or been sent unasked. The lead does not see those come and go.
+    /// The blobs within it whose files it has, and cannot read at present.
+    pub unreadable: Arc<BTreeSet<BlobName>>,
+    /// It has no file of a later dataset, within the scope or outside it.
+    pub newest: Option<DatasetId>,
+    /// Counts the blobs that it has lost, and archived ones that it was sent unasked. The lead does not see those come and go.
     pub surprises: u64,
+}
+
+impl Holdings {
+    /// Its blobs of a dataset, whether or not it can read them.
+    pub fn files_of(&self, DatasetId(number): DatasetId) -> impl Iterator<Item = BlobName> {
+        [&self.blobs, &self.unreadable].into_iter().flat_map(move |it| numbered(it, number..number.saturating_add(1)))
+    }
+
+    /// Whether it has no file of this block, with this hash or with any.
+    pub fn lacks(&self, dataset: DatasetId, block: BlockId, hash: Option<Hash>) -> bool {
+        let [first, last] =
+            [[0; 32], [u8::MAX; 32]].map(|any| BlobName { dataset, block, hash: hash.unwrap_or(Hash(any)) });
+        let has_none = |blobs: &BTreeSet<_>| blobs.range(first..=last).next().is_none();
+        self.scope.covers(dataset) && has_none(&self.blobs) && has_none(&self.unreadable)
+    }
+}
+
+/// Those of the blobs whose datasets have these numbers.
+pub(crate) fn numbered(blobs: &BTreeSet<BlobName>, numbers: Range<u64>) -> impl Iterator<Item = BlobName> {
+    let first = BlobName { dataset: DatasetId(numbers.start), block: BlockId(0), hash: Hash::default() };
+    blobs.range(first..).copied().take_while(move |name| name.dataset.0 < numbers.end)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -149,6 +149,10 @@ impl Post {
         self.peers.iter().map(|(&id, peer)| (id, &peer.heard))
     }
 
+    pub fn holdings_of(&self, id: WorkerId) -> Option<&crate::notice::Holdings> {
+        self.heard(id)?.holdings.as_ref()
+    }
+
     pub fn take_news(&mut self) -> News {
         std::mem::take(&mut self.news)
     }

@@ -152,9 +152,12 @@ impl Running {
                 claim
             });
         }
-        if now >= self.next_seat_check {
+        let is_due = now >= self.next_seat_check;
+        let roster = self.lead.as_mut().and_then(|lead| lead.wants_the_roster(is_due).then_some(keys::WORKERS));
+        if is_due || roster.is_some() {
             self.next_seat_check = now + SEAT_CHECK;
-            let check = Transaction { reads: vec![keys::SEATS.into(), keys::LINEAGE.into()], ..Transaction::default() };
+            let reads = [keys::SEATS, keys::LINEAGE].into_iter().chain(roster).map(String::from).collect();
+            let check = Transaction { reads, ..Transaction::default() };
             self.seat_check = Some((self.out.transact(|_| check), self.host.lineage().clone()));
         }
     }
@@ -169,6 +172,9 @@ impl Running {
         outcome.iter().for_each(|outcome| self.directory.learn_from_store(&outcome.entries));
         if self.directory != before {
             self.note_new_directory();
+        }
+        if let Some((lead, outcome)) = self.lead.as_mut().zip(outcome.as_ref()) {
+            lead.learn_from_store(&outcome.entries);
         }
         let held = outcome.as_ref().filter(|outcome| outcome.held);
         if self.lead_seat.settle(now, id) {

@@ -49,7 +49,8 @@ impl Auditor {
         self.count("workers drained");
         let needed = self.needed().into_iter().flat_map(|dataset| self.names(dataset));
         for name in needed.filter(|name| world[drained].disk.synced.contains_key(name)) {
-            let machines = machines(name, world.all_nodes().filter(|&node| node != drained), asked_at, world);
+            let others = world.all_nodes().filter(|&node| world[node].machine != world[drained].machine);
+            let machines = machines(name, others, asked_at, world);
             require!(Durable, machines >= 2, "{drained} left when {name:?} was on {machines} other machines");
         }
         Ok(())

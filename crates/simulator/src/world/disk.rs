@@ -22,6 +22,8 @@ pub(crate) struct Disk {
     pub destroyed: BTreeMap<BlobName, (Duration, Bytes)>,
     pub lineage: Lineage,
     pub is_full: bool,
+    /// Every read and write gives an error, and nothing on it is harmed.
+    pub is_failing: bool,
     /// Nothing is synced before this time.
     pub stalled_until: Duration,
     /// No read ends, and this is when the first began.
@@ -46,9 +48,13 @@ impl Disk {
         self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
     }
 
-    /// Checks every blob, as a worker does when it starts.
-    pub(super) fn scrub(&mut self, now: Duration) -> Vec<BlobName> {
-        Vec::from_iter(self.synced.keys().copied()).into_iter().filter(|&name| self.read(now, name).is_some()).collect()
+    /// Checks every blob, as a worker does when it starts. Gives those that are sound, and those that cannot be read.
+    pub(super) fn scrub(&mut self, now: Duration) -> (Vec<BlobName>, Vec<BlobName>) {
+        let names = Vec::from_iter(self.synced.keys().copied());
+        match self.is_failing {
+            true => (Vec::new(), names),
+            false => (names.into_iter().filter(|&name| self.read(now, name).is_some()).collect(), Vec::new()),
+        }
     }
 
     /// How long it has been over its oldest read or write.
@@ -105,6 +111,10 @@ impl World {
     pub(super) fn finish_saving(&mut self, node: Node, name: BlobName) -> Input {
         let disk = &mut self[node].disk;
         let (_, bytes) = disk.unsynced.remove(&name).expect("it was being written");
+        if disk.is_failing {
+            self.schedule(Duration::ZERO, node, self.life(node), Happening::Input(Input::DiskFailed));
+            return Input::SaveFailed { reason: "the disk gives errors".into() };
+        }
         if disk.is_full && !disk.synced.contains_key(&name) {
             return Input::SaveFailed { reason: "the disk is full".into() };
         }
@@ -130,6 +140,9 @@ impl World {
 
     pub(super) fn finish_reading(&mut self, node: Node, name: BlobName) -> Input {
         let now = self.now;
+        if self[node].disk.is_failing && self[node].disk.synced.contains_key(&name) {
+            return Input::Unreadable(name);
+        }
         self[node].disk.read(now, name).map_or(Input::Lost(name), |bytes| Input::Loaded(name, bytes))
     }
 

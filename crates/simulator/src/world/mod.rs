@@ -124,6 +124,7 @@ enum Happening {
     Synced(BlobName),
     Read(BlobName),
     Check(BlobName),
+    Recheck(BlobName),
     Remembered(Arc<Lineage>),
 }
 

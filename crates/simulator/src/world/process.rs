@@ -67,7 +67,9 @@ impl World {
             one_job_at_a_time: false,
             nonce: life << 32,
         };
-        let worker = Worker::new(config, self[node].disk.scrub(now), self[node].disk.lineage.clone());
+        let (sound, unreadable) = self[node].disk.scrub(now);
+        let mut worker = Worker::new(config, sound, self[node].disk.lineage.clone());
+        unreadable.into_iter().for_each(|name| worker.handle(Duration::ZERO, Input::Unreadable(name)));
         let clock = Clock { started: now, rate, jumped: Duration::ZERO };
         let (wake_at, pauses, backlog, callers, draining_since, task_ends, longest_rest) = Default::default();
         self[node].process = Some(Process {
@@ -177,6 +179,10 @@ impl World {
                 lost => lost,
             },
             Happening::Remembered(lineage) => self.finish_remembering(node, lineage),
+            Happening::Recheck(name) => match self.finish_reading(node, name) {
+                Input::Loaded(..) => Input::Saved(name),
+                lost => lost,
+            },
         };
         let process = self[node].process.as_mut().expect("it is running");
         process.worker.handle(process.clock.read(now), input);
@@ -236,9 +242,11 @@ impl World {
                 self.schedule(took, node, Some(life), Happening::Input(Input::Computed(task.run())));
             }
             Output::Save { name, bytes, mirror } => self.save(node, name, bytes, mirror.map(Node::of)),
-            Output::Load(_) | Output::Check(_) | Output::Copy { .. } if !slot.disk.begin_reading(now) => {}
+            Output::Load(_) | Output::Check(_) | Output::Recheck(_) | Output::Copy { .. }
+                if !slot.disk.begin_reading(now) => {}
             Output::Load(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Read(name)),
             Output::Check(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Check(name)),
+            Output::Recheck(name) => self.schedule(self.fleet.sync / 4, node, Some(life), Happening::Recheck(name)),
             Output::Copy { name, to } => self.copy(node, name, Node::of(to)),
             Output::Delete(name) => self.delete(node, name),
             Output::Remember(lineage) if lineage.has_forked_from(&slot.disk.lineage) => {

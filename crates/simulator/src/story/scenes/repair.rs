@@ -1,0 +1,263 @@
+//! Repair does not wait for quiet. Every scene has an archive that is not empty, and a job that never stops.
+
+use std::{rc::Rc, time::Duration};
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_protocol::{BlobName, JobOptions, JobRecord, Reply, Request};
+
+use super::{order, play, problem, see_certified, submit};
+use crate::{
+    Breach, Client, Dice, Node, Order, Simulation,
+    world::{Death, Image, SCRUB_INTERVAL},
+};
+
+/// From when a loss could be known until every copy is back.
+const BOUND: Duration = Duration::from_secs(10);
+/// Until a disk that hangs is given up.
+const HANG: Duration = Duration::from_secs(20);
+
+struct Stage<'a> {
+    simulation: &'a Simulation,
+    client: &'a Client,
+    results: Vec<JobRecord>,
+    blobs: Vec<BlobName>,
+    endless: Order,
+    victim: Node,
+}
+
+impl<'a> Stage<'a> {
+    async fn set(simulation: &'a Simulation, client: &'a Client, dice: &mut Dice, jobs: usize) -> Result<Self, Breach> {
+        let (cube, mut results) = (problem(simulation, "cube:side=4,seed=1", 3), Vec::new());
+        for key in 0..jobs {
+            results.push(see_certified(client, submit(client, &order(&key.to_string(), &cube)).await?).await?);
+        }
+        let result = |job: &JobRecord| simulation.auditor().names(job.result.expect("it is certified").id);
+        let blobs = results.iter().flat_map(result).collect();
+        let usual = order("endless", &problem(simulation, "basin:side=40", 2));
+        let (method, tolerance) = (Some(Method::GaussSeidel), Tolerance::relative(1e-13));
+        let endless = Order { options: JobOptions { method, tolerance, ..usual.options }, ..usual };
+        submit(client, &endless).await?;
+        simulation.sleep(Duration::from_secs(3)).await;
+        // A new lead looks at everything anyway.
+        let world = simulation.world();
+        let victim = dice.pick(&Vec::from_iter(world.nodes().filter(|node| !world.seated("lead/").contains(node))));
+        Ok(Self { simulation, client, results, blobs, endless, victim })
+    }
+
+    fn destroy(&self, node: Node) {
+        let mut world = self.simulation.world();
+        let now = world.now;
+        world.crash(node, Death::Killed);
+        world[node].disk.restore(now, Image::default());
+    }
+
+    fn is_whole(&self) -> bool {
+        let world = self.simulation.world();
+        let sound = || world.nodes().map(|node| &world[node].disk).filter(|disk| !disk.is_failing && !disk.reads_hang);
+        self.blobs.iter().all(|name| sound().filter(|disk| disk.synced.contains_key(name)).count() >= 2)
+    }
+
+    /// Once the site has said that something is short, it may not take that back too soon.
+    async fn see_repaired(&self, within: Duration) -> Result<(), Breach> {
+        let (deadline, mut has_noticed) = (self.simulation.now() + within, false);
+        while !self.is_whole() {
+            assert!(self.simulation.now() < deadline, "a confirmed block still has one copy");
+            if let Ok(Reply::Cluster(view)) = self.client.ask_once(Request::Cluster).await? {
+                let is_short = view.sites[0].short_of_copies > 0;
+                assert!(is_short || !has_noticed || self.is_whole(), "it says that every copy is in place");
+                has_noticed |= is_short;
+            }
+        }
+        let auditor = self.simulation.auditor();
+        let is_running = |job: &JobRecord| job.key == self.endless.key && !job.state.has_ended();
+        assert!(auditor.counts.contains_key("jobs archived") && auditor.catalog.jobs.values().any(|it| is_running(it)));
+        Ok(())
+    }
+
+    async fn wait_until(&self, within: Duration, what: &str, condition: impl Fn() -> bool) {
+        let deadline = self.simulation.now() + within;
+        while !condition() {
+            assert!(self.simulation.now() < deadline, "waited in vain for {what}");
+            self.simulation.sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+#[test]
+fn a_machine_that_comes_back_empty_is_sent_the_archive() {
+    play(0..4, &[2], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        stage.destroy(stage.victim);
+        simulation.sleep(Duration::from_secs(5)).await;
+        simulation.world().start(stage.victim);
+        stage.see_repaired(BOUND).await
+    });
+}
+
+/// No other disk can take a copy at first, as if all were busy with other repairs.
+#[test]
+fn a_repair_of_the_archive_that_was_held_up_is_taken_up_again() {
+    play(0..4, &[3], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        let set_full = |is_full| (0..3).for_each(|node| simulation.world()[Node(node)].disk.is_full = is_full);
+        set_full(true);
+        stage.destroy(stage.victim);
+        simulation.sleep(Duration::from_secs(20)).await;
+        set_full(false);
+        stage.see_repaired(3 * BOUND).await
+    });
+}
+
+#[test]
+fn a_result_that_is_archived_just_as_a_machine_dies_is_repaired() {
+    play(0..24, &[3], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 4).await?;
+        let mut later = Vec::new();
+        for key in 0..4 {
+            let order = Rc::new(Order { key: format!("later {key}"), ..stage.endless.clone() });
+            later.push(submit(client, &order).await?.id);
+        }
+        for job in later {
+            client.cancel(job).await?;
+        }
+        simulation.sleep(dice.seconds(0.001, 1.0)).await;
+        stage.destroy(stage.victim);
+        simulation.sleep(Duration::from_secs(3)).await;
+        stage.see_repaired(BOUND).await
+    });
+}
+
+#[test]
+fn the_files_of_an_archived_job_go_soon_after_it_is_deleted() {
+    play(0..4, &[2], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        client.delete_job(stage.results[0].id).await?;
+        let is_gone = || (0..2).all(|node| !simulation.world()[Node(node)].disk.synced.contains_key(&stage.blobs[0]));
+        stage.wait_until(BOUND, "the files to go", is_gone).await;
+        Ok(())
+    });
+}
+
+#[test]
+fn the_archive_on_a_disk_that_hangs_is_copied_again() {
+    play(0..4, &[3], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        simulation.world()[stage.victim].disk.reads_hang = true;
+        simulation.world()[stage.victim].disk.stalled_until = Duration::from_secs(1000);
+        stage.wait_until(SCRUB_INTERVAL + HANG + BOUND, "the copies", || stage.is_whole()).await;
+        stage.see_repaired(BOUND).await
+    });
+}
+
+#[test]
+fn all_that_is_on_a_disk_that_fails_is_copied_again() {
+    play(0..4, &[3], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        simulation.world()[stage.victim].disk.is_failing = true;
+        stage.see_repaired(SCRUB_INTERVAL + BOUND).await
+    });
+}
+
+#[test]
+fn last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_until_they_can() {
+    play(0..6, &[2], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        let (keeper, loser) = (stage.victim, Node(1 - stage.victim.0));
+        simulation.world()[keeper].disk.is_failing = true;
+        stage.destroy(loser);
+        simulation.world().start(loser);
+        simulation.world().add_machine(0, 1, 1.0);
+        simulation.world().drain(keeper);
+        simulation.world().note_fault(3 * BOUND);
+        simulation.sleep(3 * BOUND).await;
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("nobody tells of losses") };
+        assert!(losses.len() >= 7 && losses.iter().all(|loss| !loss.is_for_good), "{losses:?}");
+        assert!(!simulation.world()[keeper].retired);
+
+        simulation.world()[keeper].disk.is_failing = false;
+        stage.wait_until(3 * BOUND, "it to leave", || simulation.world()[keeper].retired).await;
+        assert!(stage.is_whole());
+        Ok(())
+    });
+}
+
+/// The auditor counts the copies as it leaves.
+#[test]
+fn a_drain_ends_though_new_results_never_stop_coming() {
+    play(0..6, &[4], async |simulation, client, dice| {
+        let stage = Stage::set(simulation, client, dice, 7).await?;
+        let (cube, deadline) = (problem(simulation, "cube:side=4,seed=1", 3), simulation.now() + 2 * BOUND);
+        let (model, cube) = (client.load(&cube).await?, &cube);
+        let user = async |user| {
+            for job in (0..).take_while(|_| !simulation.world()[stage.victim].retired) {
+                assert!(simulation.now() < deadline, "the drain has not ended");
+                if job == 3 {
+                    simulation.world().drain(stage.victim);
+                }
+                see_certified(client, client.submit(model, &Rc::new(order(&format!("{user} {job}"), cube))).await?)
+                    .await?;
+            }
+            Ok(())
+        };
+        futures::future::try_join_all((0..6).map(user)).await.map(drop)
+    });
+}
+
+#[test]
+fn a_worker_that_holds_a_block_of_another_site_is_not_released() {
+    play(0..2, &[3, 3], async |simulation, client, _| {
+        let model = client.load(&problem(simulation, "cube:side=4,seed=1", 2)).await?;
+        let rows = simulation.auditor().catalog.models[&model].rows.id;
+        let holder = |name| (3..6).map(Node).find(|&node| simulation.world()[node].disk.synced.contains_key(&name));
+        let names = simulation.auditor().names(rows);
+        let (name, far) = names.into_iter().find_map(|name| Some((name, holder(name)?))).expect("both sites have some");
+        let bytes = simulation.world()[far].disk.synced[&name].clone();
+        simulation.world().upload(Node(0), name, bytes, None);
+        simulation.sleep(Duration::from_secs(1)).await;
+        simulation.world().drain(Node(0));
+        simulation.sleep(BOUND).await;
+        assert!(!simulation.world()[Node(0)].retired);
+
+        client.delete_model(model).await?;
+        simulation.sleep(BOUND).await;
+        assert!(simulation.world()[Node(0)].retired);
+        Ok(())
+    });
+}
+
+#[test]
+fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
+    play(0..2, &[4], async |simulation, client, _| {
+        let job =
+            see_certified(client, submit(client, &order("late", &problem(simulation, "cube:side=4,seed=1", 4))).await?)
+                .await?;
+        let name = simulation.auditor().names(job.result.expect("it is certified").id)[0];
+        let (late, early): (Vec<_>, Vec<_>) =
+            (0..4).map(Node).partition(|&node| simulation.world()[node].disk.synced.contains_key(&name));
+        // The former lead is known to the next in any case.
+        let lead = simulation.world().seated("lead/")[0];
+        (0..4).for_each(|node| simulation.world().crash(Node(node), Death::Killed));
+        early.iter().for_each(|&node| simulation.world().start(node));
+        simulation.sleep(BOUND).await;
+        if late.contains(&lead) {
+            early.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
+            early.iter().for_each(|&node| simulation.world().start(node));
+        }
+        let is_lost = async || match client.ask(Request::Losses).await? {
+            Ok(Reply::Losses(losses)) => Ok(losses.iter().find(|it| it.job == Some(job.id)).map(|it| it.is_for_good)),
+            other => panic!("{other:?}"),
+        };
+        simulation.sleep(4 * BOUND).await;
+        assert_eq!(is_lost().await?, Some(false));
+
+        for node in late {
+            let now = simulation.now();
+            simulation.world()[node].disk.restore(now, Image::default());
+            simulation.world().start(node);
+        }
+        simulation.sleep(BOUND).await;
+        assert_eq!(is_lost().await?, Some(true));
+        Ok(())
+    });
+}

@@ -1,0 +1,48 @@
+"""A copy that cannot be read is known neither to be safe nor to be lost: it does not count, and it is not deleted."""
+
+import signal
+
+import pytest
+
+from lab import wait_until
+from one_site import OneSite
+
+
+def complains(site, worker):
+    return any(it["id"] == worker.id and it["trouble"] for it in site.view().get("workers", []))
+
+
+@pytest.mark.parametrize("when", ["running", "starting", "away"])
+def test_last_copies_outlive_errors_of_reading(tmp_path, when):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        keeper, loser, last = site.closest_pair(job)
+        away = keeper.data.with_name("away")
+        loser.process.send_signal(signal.SIGSTOP)
+        keeper.data.rename(away) if when == "away" else keeper.sicken_disk("unreadable")
+        loser.wipe()
+        if when == "starting":
+            keeper.kill()
+        site.start(loser, *[keeper] * (when == "starting"))
+
+        def loss():
+            return site.run("status", job["id"], "--live").json().get("loss")
+
+        wait_until(lambda: loss() and complains(site, keeper), "the blocks to be missed", 20)
+        assert site.run("drain", keeper.machine, "--patience", 1).status == 1
+        assert not loss()["for_good"]
+        away.rename(keeper.data) if when == "away" else keeper.sicken_disk(None)
+        assert keeper.process.wait(60) == 0 and site.fewest_copies(last, without=[keeper]) == 2
+        assert site.verifies(job)
+
+
+@pytest.mark.parametrize("ailment", ["dead", "unreadable"])
+def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp_path, ailment):
+    with OneSite(tmp_path, "abc") as site:
+        site.solve()
+        jobs = [site.run("submit", "basin", "--night", night, "--wait").json() for night in range(1, 7)]
+        sick, *_ = site.closest_pair(jobs[0])
+        held = sick.blobs(*(job["snapshot"] for job in jobs))
+        sick.sicken_disk(ailment)
+        wait_until(lambda: site.fewest_copies(held, without=[sick]) == 2, "the copies to be made again")
+        assert held <= sick.blobs()
