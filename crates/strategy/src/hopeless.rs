@@ -55,3 +55,7 @@ pub(crate) fn has_met_the_floor(residual: &Residual) -> bool {
 pub(crate) fn has_left_the_floor(residual: &Residual) -> bool {
     !(residual.norm <= FAR_FROM_THE_FLOOR * residual.rounding_bound)
 }
+
+pub(crate) fn is_within_polishing(residual: &Residual) -> bool {
+    !has_left_the_floor(residual) && residual.relative_to_rhs() < 1e-6
+}

@@ -35,6 +35,12 @@ pub(crate) fn is_swamped(residual: &Residual) -> bool {
     is_oversized(residual) && residual.rounding_bound > residual.norm
 }
 
+/// By what factor they miss what is asked of them.
+fn miss_of_worst_rows(demands: &[Demand]) -> f64 {
+    let of_worst_rows = demands.iter().filter(|demand| demand.on != Quantity::Residual(Norm::Two));
+    of_worst_rows.map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max)
+}
+
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Verdict {
     CarryOn,
@@ -177,8 +183,12 @@ impl Supervisor {
         if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
             return Verdict::Rough;
         }
+        // A method's own floor may lie a little above that of rounding, and is polished all the same.
+        let is_polishable = self.can_be_polished && hopeless::is_within_polishing(residual);
+        let stalled =
+            if is_polishable && miss_of_worst_rows(demands) > 1.0 { Verdict::Rough } else { Verdict::Stalled(norm) };
         if self.stands_still(here, residual.worst_row) {
-            return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { Verdict::Stalled(norm) };
+            return if norm > RUINOUS_GROWTH * fallback_norm { Verdict::Diverged } else { stalled };
         }
         let anchor = *self.anchor.get_or_insert(here);
         let passed = rounds.saturating_sub(anchor.rounds);
@@ -191,15 +201,14 @@ impl Supervisor {
         } else if grown_for >= Some(ROUNDS_TO_DIVERGE) {
             return Verdict::Diverged;
         } else if passed >= self.patience.rounds && grown_for.is_none() {
-            return if norm > JITTER * anchor.norm { Verdict::Diverged } else { Verdict::Stalled(norm) };
+            return if norm > JITTER * anchor.norm { Verdict::Diverged } else { stalled };
         }
         Verdict::CarryOn
     }
 
     /// Multigrid spreads the rounding of large rows over small ones, which a few sweeps of Gauss-Seidel put right.
     fn stays_rough(&mut self, residual: &Residual, demands: &[Demand], rounds: u64) -> bool {
-        let of_worst_rows = demands.iter().filter(|demand| demand.on != Quantity::Residual(Norm::Two));
-        let miss = of_worst_rows.map(|demand| demand.size.computed / demand.limit).fold(0.0, f64::max);
+        let miss = miss_of_worst_rows(demands);
         let is_rough = miss > 1.0 && hopeless::has_met_the_floor(residual);
         self.roughness.take_if(|former| !is_rough || miss < former.norm / 2.0);
         is_rough && rounds >= self.roughness.get_or_insert(Anchor { norm: miss, rounds }).rounds + ROUNDS_TO_STAY_ROUGH

@@ -30,6 +30,14 @@ fn a_job_that_is_polished_keeps_its_method() {
     );
 }
 
+/// At about one timing in six, these tiers come to rest at over ten times the rounding.
+#[test]
+fn a_method_that_stalls_just_above_the_floor_is_polished_too() {
+    play(4..32, &[2, 2], async |simulation, client, _| {
+        see_certified(client, submit_at_the_floor(simulation, client, (Some(3), 0.004)).await?).await.map(drop)
+    });
+}
+
 /// Gauss-Seidel alone would take hours from there.
 #[test]
 fn a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method() {
