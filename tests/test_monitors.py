@@ -85,12 +85,9 @@ def ask_etcd(cluster, path, **body):
         return json.load(it)
 
 
-@pytest.mark.xfail(raises=Breach, reason="O13: the doctor only reads from etcd")
 def test_the_doctor_tells_of_an_alarm_that_makes_etcd_refuse_every_write(tmp_path):
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
-        wait_until(lambda: not problems(cluster), "all to be well")
         member = ask_etcd(cluster, "maintenance/status")["header"]["member_id"]
         ask_etcd(cluster, "maintenance/alarm", action="ACTIVATE", memberID=member, alarm="NOSPACE")
-        told = problems(cluster)
-        with promised():
-            assert told or not ask_etcd(cluster, "maintenance/alarm", action="GET").get("alarms")
+        is_told = any("NOSPACE" in problem for problem in problems(cluster))
+        assert is_told or not ask_etcd(cluster, "maintenance/alarm", action="GET").get("alarms")

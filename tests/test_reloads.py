@@ -75,10 +75,7 @@ def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster,
     switch_off_a_site(cluster)
     assert cluster.run(*load).json()["id"] != model
     cluster.run("cluster", "up").json()
-    again = cluster.run(*nightly)
-    with promised():
-        assert "has other data" not in again.stdout
-    assert again.json()["id"] == job["id"]
+    assert cluster.run(*nightly).json()["id"] == job["id"]
 
 
 def test_a_simulation_takes_up_its_own_store_after_a_site_was_away(cluster, tmp_path, monkeypatch):

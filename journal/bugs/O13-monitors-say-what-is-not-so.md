@@ -8,6 +8,6 @@ Tests: `tests/test_monitors.py::test_workers_does_not_say_that_every_copy_is_in_
 
 **Cause.** `short_of_copies` leaves out the blocks that are missing (`display/lists.rs`). A drained worker stays in the view of `json/cluster.rs`. The doctor only reads from etcd (`checkup.rs`).
 
-**Proposed fix.** Count missing blocks, drop a drained worker from the view, and ask each member for its alarms and size.
+**Fixed in part.** Since the fix of D1 (`24c45b3`) the doctor names the alarm. Its test fails on `9350df9`, and now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**What is left.** The first two statements, whose tests are expected to fail. Count missing blocks in what `workers` says, and drop a drained worker from the view.
