@@ -4,10 +4,8 @@ import signal
 import subprocess
 
 import numpy as np
-import pytest
 from scipy import sparse
 
-from open_bugs import Breach, promised
 from support import freewheel
 from test_languages import linked, output
 
@@ -30,7 +28,6 @@ int main(void) {
 """
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="C9: the numerics make NaNs in the host's environment")
 def test_a_host_may_trap_floating_point_exceptions(tmp_path):
     """As `gfortran -ffpe-trap=invalid,zero,overflow` and PETSc's `-fp_trap` make it."""
     output("cc", "-xc", "-", *linked(), "-lm", "-o", tmp_path / "host", input=TRAPPING)
@@ -38,6 +35,5 @@ def test_a_host_may_trap_floating_point_exceptions(tmp_path):
     a, b = sparse.load_npz(tmp_path / "A.npz"), np.load(tmp_path / "b.npy")
     given = np.r_[b.size, a.nnz, a.indptr, a.indices].astype(np.int32).tobytes() + a.data.tobytes() + b.tobytes()
     status = subprocess.run([tmp_path / "host"], input=given, timeout=60, cwd=tmp_path).returncode
-    with promised():
-        assert status != -signal.SIGFPE
+    assert status != -signal.SIGFPE
     assert status == 0

@@ -1,5 +1,6 @@
 """What a client and an operator see while things go wrong: failover, refusals, the doctor, draining and metrics."""
 
+import contextlib
 import json
 import os
 import re
@@ -9,6 +10,7 @@ import socket
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -160,10 +162,16 @@ def test_prometheus_scrapes_a_worker(cluster, tmp_path):
         prometheus.wait()
 
 
+def has_a_file_open_in(process, folder):
+    """A draft has no name to be seen by."""
+    with contextlib.suppress(FileNotFoundError):
+        return any(os.readlink(it).startswith(str(folder)) for it in Path(f"/proc/{process.pid}/fd").iterdir())
+
+
 def test_ctrl_c_ends_a_solve_and_leaves_no_file(tmp_path):
     command = [program("freewheel"), "solve", "basin:side=150", "--method", "gauss-seidel", "--workers", "1"]
     with subprocess.Popen([*command, "--time-limit", "100", "--out", tmp_path / "x.npy"]) as solve:
-        wait_until(lambda: list(tmp_path.iterdir()), "the file to be reserved")
+        wait_until(lambda: has_a_file_open_in(solver, tmp_path), "the file to be reserved")
         solve.send_signal(signal.SIGINT)
         assert solve.wait(60) == 130
     assert not list(tmp_path.iterdir())

@@ -215,3 +215,21 @@ def test_the_benchmark_certifies_and_checks_a_small_series_with_a_worker_killed(
     command = [sys.executable, ROOT / "bench/scenarios", "--side=96", "--workers=9", "--count=6", *mode]
     figures = json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True, timeout=600).stdout)
     assert figures["certified"] == 6 and figures["worst_checked_residual"] <= RTOL and figures["fault"]
+
+
+@pytest.mark.parametrize("shape", [(10, 20, 20), (10, 1, 200), (1, 200, 10)])
+def test_the_axes_that_were_guessed_for_a_matrix_are_not_taken_for_the_users(connected, shape):
+    slow, middle, fast = (sparse.diags([-1.0, 2.01, -1.0], [-1, 0, 1], (side, side)) for side in shape)
+    a, b, top = sparse.kronsum(sparse.kronsum(fast, middle), slow), np.ones(np.prod(shape)), {"layer": 0}
+    model = connected.load(f"guessed-{shape[1]}", a, b)
+    job = connected.watch(connected.submit(model, edits=[{"unknown": 3, "add_diagonal": 1}]))
+    for call in [
+        lambda: series.scenarios(a, {"edited": [top | {"add": 1}]}, b=b),
+        lambda: series.steps(model, [top | {"capacity": 1}], [1], cluster=connected),
+        lambda: series.batch(model, {"plain": {}}, observe=[top], cluster=connected),
+        lambda: connected.submit(model, edits=[top | {"add": 1}]),
+        lambda: connected.fetch_zones(job, [top]),
+    ]:
+        with pytest.raises(BadInput, match="give an `unknown`"):
+            call()
+    assert connected.fetch_zones(job, [{"unknown": 3}]) == connected.fetch(job)[3]

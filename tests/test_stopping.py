@@ -12,7 +12,6 @@ from scipy import sparse
 
 from lab import wait_until
 from lab.build import program
-from open_bugs import Breach, promised
 from support import save_system
 
 INTERRUPTED = 130
@@ -53,14 +52,11 @@ def test_ctrl_c_leaves_no_half_written_file(interrupt, model):
     assert not [path for path in interrupt(model, is_writing) if is_half_written(path)]
 
 
-@pytest.mark.xfail(raises=Breach, reason="C16: the process may exit between the naming of two files")
 def test_ctrl_c_leaves_no_matrix_without_its_right_hand_side(interrupt):
     left = {path.name for path in interrupt("basin:side=20", lambda _, out: (out / "A.npz").exists())}
-    with promised():
-        assert ("A.npz" in left) == ("b.npy" in left)
+    assert ("A.npz" in left) == ("b.npy" in left)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="C14: the census visits every cell from the origin on")
 def test_cells_far_from_the_origin_are_solved_as_soon_as_near_ones(tmp_path):
     line, core = sparse.diags([-1.0, 2.01, -1.0], [-1, 0, 1], (10, 10)), min(os.sched_getaffinity(0))
     system = save_system(tmp_path / "window", sparse.kronsum(line, line), np.ones(100))
@@ -74,6 +70,5 @@ def test_cells_far_from_the_origin_are_solved_as_soon_as_near_ones(tmp_path):
 
     assert solve_at(0, 0, 0) == 0
     far = solve_at(0, 500_000, 150_000)
-    with promised():
-        assert far not in (-signal.SIGKILL, -signal.SIGXCPU)
+    assert far not in (-signal.SIGKILL, -signal.SIGXCPU)
     assert far == 0

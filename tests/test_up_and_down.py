@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from lab import wait_until
-from open_bugs import Breach, promised
 from support import freewheel
 
 
@@ -42,28 +41,22 @@ def cluster(tmp_path):
         wait_until(lambda: not processes_in(tmp_path), "the processes to end")
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="O10: a process is known by the path in its command line")
 def test_down_in_a_renamed_folder_stops_the_cluster_or_says_that_it_could_not(cluster, tmp_path):
     (tmp_path / "first").rename(tmp_path / "moved")
     down = cluster("down", "moved")
-    with promised():
-        assert down.status != 0 or not processes_in(tmp_path)
+    assert down.status != 0 or not processes_in(tmp_path)
 
 
-@pytest.mark.xfail(raises=Breach, reason="O10: the loser's ids replace the winner's")
 def test_down_stops_all_that_two_ups_at_once_have_started(cluster, tmp_path):
     cluster("down", "first").json()
     for _ in range(3):
         with ThreadPoolExecutor() as threads:
             list(threads.map(cluster, ["up"] * 2, ["first"] * 2))
         cluster("down", "first").json()
-        with promised():
-            assert not processes_in(tmp_path)
+        assert not processes_in(tmp_path)
 
 
-@pytest.mark.xfail(raises=Breach, reason="O10: `up` counts whichever workers answer at its addresses")
 def test_a_copy_of_a_running_cluster_is_not_said_to_be_up(cluster, tmp_path):
     shutil.copytree(tmp_path / "first", tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
     statuses = [cluster("up", "copy").status for _ in range(5)]
-    with promised():
-        assert 0 not in statuses
+    assert 0 not in statuses

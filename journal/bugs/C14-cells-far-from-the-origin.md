@@ -1,6 +1,6 @@
 # C14 `--cells` far from the origin hangs
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_stopping.py::test_cells_far_from_the_origin_are_solved_as_soon_as_near_ones`
 
@@ -8,6 +8,8 @@ Tests: `tests/test_stopping.py::test_cells_far_from_the_origin_are_solved_as_soo
 
 **Cause.** `Embedding::new` takes the box from 0, and the census visits every cell of it.
 
-**Proposed fix.** Start at the least indices, and refuse a box far larger than the matrix.
+**Fix.** A box that is mostly empty starts at the least indices. If it is still far larger than the matrix, the cells are checked and the matrix is cut by its graph. Other inputs are cut as before. The review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

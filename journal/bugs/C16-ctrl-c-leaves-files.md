@@ -1,6 +1,6 @@
 # C16 Ctrl-C leaves half-written files
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_stopping.py::test_ctrl_c_leaves_no_half_written_file`, `tests/test_stopping.py::test_ctrl_c_leaves_no_matrix_without_its_right_hand_side`
 
@@ -13,4 +13,8 @@ Tests: `tests/test_stopping.py::test_ctrl_c_leaves_no_half_written_file`, `tests
 **What is left.** `System::save` names `A.npz`, syncs the folder, and then names `b.npy`. Ctrl-C in between still leaves the one without the other: the second test shows that, on a disk that is slow to sync, and is expected to fail.
 By reading, a hidden draft can also be left in the instant between its link and its rename, and on a file system that has no unnamed files.
 
-**Proposed fix.** Let the exit wait while drafts are being named, and remove named drafts before it.
+**Fix.** A `Draft` has no name until it is whole, or else is removed before the exit. A system's files are named together, and the exit waits for that. The review's reproduction now passes.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

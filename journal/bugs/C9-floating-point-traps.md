@@ -1,6 +1,6 @@
 # C9 The library kills a host that traps floating-point exceptions
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_library_hosts.py::test_a_host_may_trap_floating_point_exceptions`
 
@@ -8,6 +8,8 @@ Tests: `tests/test_library_hosts.py::test_a_host_may_trap_floating_point_excepti
 
 **Cause.** The numerics make NaN and infinity on purpose, and run in the caller's floating-point environment.
 
-**Proposed fix.** In `guarded` (`crates/c/src/status.rs`), save that environment, set the default one, and restore it on the way out and round the monitor.
+**Fix.** Every call runs in the default environment, and puts the host's back for the monitor and on the way out (`c/src/floating_point.rs`). That also keeps a host's rounding mode and flush-to-zero out of the certificate. The review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** Two changes of environment for each call, and for each step that has a monitor.
+
+**Attempt to break it.** Not yet made.

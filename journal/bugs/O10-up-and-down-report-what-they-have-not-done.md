@@ -1,6 +1,6 @@
 # O10 `cluster up` and `cluster down` report what they have not done
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_up_and_down.py::test_down_in_a_renamed_folder_stops_the_cluster_or_says_that_it_could_not`, `tests/test_up_and_down.py::test_down_stops_all_that_two_ups_at_once_have_started`, `tests/test_up_and_down.py::test_a_copy_of_a_running_cluster_is_not_said_to_be_up`
 
@@ -8,6 +8,8 @@ Tests: `tests/test_up_and_down.py::test_down_in_a_renamed_folder_stops_the_clust
 
 **Cause.** The loser's ids replace the winner's (`local_cluster/process.rs`). A process is known by the path in its command line. `up` counts whichever workers answer at its addresses (`local_cluster/mod.rs`).
 
-**Proposed fix.** Lock the folder during `up` and `down`. Know a process by a lock that it holds in its folder, and count only those.
+**Fix.** `up` and `down` lock the folder. A process is also known by the log that it has open, which a rename keeps and a copy does not. `up` refuses a folder that was moved while it ran, and one whose ports somebody else holds. The review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

@@ -1,6 +1,6 @@
 # R7 `verify --snapshot` says "as it was reported" with no report to compare
 
-Status: open
+Status: fixed
 
 Tests: `crates/simulator/src/story/scenes/audits.rs::every_audited_vector_keeps_its_report`
 
@@ -8,6 +8,8 @@ Tests: `crates/simulator/src/story/scenes/audits.rs::every_audited_vector_keeps_
 
 **Cause.** `is_none_or` in `api/src/client/verify.rs`, and the thinning in `JobRecord::add_report`.
 
-**Proposed fix.** Keep the residual beside each audited vector, and never say "verified" without it.
+**Fix.** A report is never thinned away while its vector is stored, and `verify` refuses a snapshot that has no report.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. Real processes need ten minutes for so many reports, so the test is in the simulator. It looks for the report where `verify` does.
+**Cost.** An audited job's record has up to 256 more lines of history.
+
+**Attempt to break it.** Not yet made.

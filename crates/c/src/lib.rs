@@ -8,6 +8,7 @@
 #![allow(clippy::missing_safety_doc)]
 
 mod certificate;
+mod floating_point;
 mod options;
 mod solver;
 mod status;

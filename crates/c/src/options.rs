@@ -8,6 +8,8 @@ use std::{
 
 use freewheel_solver::{Error, Norm, Progress, Route, Tolerance};
 
+use crate::floating_point::as_the_host;
+
 /// Values of `norm`.
 pub const FREEWHEEL_NORM_TWO: c_int = 0;
 pub const FREEWHEEL_NORM_MAX: c_int = 1;
@@ -62,8 +64,11 @@ impl freewheel_options {
     pub(crate) fn monitor(self) -> impl FnMut(Progress) -> ControlFlow<()> {
         let started = Instant::now();
         move |Progress { steps, residual }| {
-            // SAFETY: the caller has given this function for this context.
-            let answer = self.monitor.map_or(0, |monitor| unsafe { monitor(self.context, steps as c_int, residual) });
+            let ask = |monitor: unsafe extern "C" fn(_, _, _) -> c_int| {
+                // SAFETY: the caller has given this function for this context.
+                as_the_host(|| unsafe { monitor(self.context, steps as c_int, residual) })
+            };
+            let answer = self.monitor.map_or(0, ask);
             let is_late = given(self.time_limit_s).is_some_and(|limit| started.elapsed().as_secs_f64() > limit);
             if answer != 0 || is_late { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         }

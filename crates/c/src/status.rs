@@ -33,7 +33,7 @@ pub extern "C" fn freewheel_message() -> *const c_char {
 
 /// Runs a call. A panic must not unwind into C, nor end a process that is not ours.
 pub(crate) fn guarded(call: impl FnOnce() -> Result<(), Error>) -> freewheel_status {
-    let (status, message) = match catch_unwind(AssertUnwindSafe(call)) {
+    let (status, message) = match crate::floating_point::by_default(|| catch_unwind(AssertUnwindSafe(call))) {
         Ok(Ok(())) => return freewheel_status::FREEWHEEL_OK,
         Ok(Err(error @ Error::BadInput(_))) => (freewheel_status::FREEWHEEL_BAD_INPUT, error.to_string()),
         Ok(Err(error @ Error::NotCertified(_))) => (freewheel_status::FREEWHEEL_NOT_CERTIFIED, error.to_string()),

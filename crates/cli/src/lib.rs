@@ -63,6 +63,7 @@ pub fn main() -> ! {
         output.failure(&failure);
         failure.exit
     });
+    freewheel_model::Draft::abandon_all();
     // Without waiting for threads to finish work that nobody wants, or for gigabytes to be freed one by one.
     std::process::exit(exit as i32);
 }

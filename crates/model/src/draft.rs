@@ -8,6 +8,7 @@ use std::{
         unix::fs::{MetadataExt, PermissionsExt, fchown},
     },
     path::{Path, PathBuf},
+    sync::{Mutex, MutexGuard, PoisonError},
 };
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags};
@@ -17,6 +18,9 @@ use crate::{Error, Result, error::invalid};
 
 /// As many as the kernel follows.
 const MOST_LINKS: usize = 40;
+
+/// The drafts that have a temporary name. It is also held while drafts are given their places.
+static NAMED: Mutex<Vec<PathBuf>> = Mutex::new(Vec::new());
 
 /// Until it is [finished](Self::finish), whatever has the name stays as it was.
 ///
@@ -58,17 +62,30 @@ impl Draft {
     }
 
     pub fn finish(self) -> Result<()> {
-        let Self { file, name, place } = self;
-        let finish = || {
-            file.sync_all()?;
+        Self::finish_together(vec![self], || Ok(()))
+    }
+
+    /// For files that make sense only as a set. No [orderly exit](Self::abandon_all) comes between `first` and the last name.
+    pub fn finish_together(drafts: Vec<Self>, first: impl FnOnce() -> Result<()>) -> Result<()> {
+        drafts.iter().try_for_each(|draft| draft.file.sync_all().map_err(Error::io(&draft.place)))?;
+        let (folders, mut named) = (Vec::from_iter(drafts.iter().map(|it| folder_of(&it.place).to_owned())), named());
+        first()?;
+        for Self { file, name, place } in drafts {
+            named.retain(|other| Some(&**other) != name.as_deref());
             let link =
                 |name: &Path| Ok(rustix::fs::linkat(CWD, descriptor(&file), CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-            let name =
-                name.map_or_else(|| hidden().make_in(folder_of(&place), link).map(|it| it.into_temp_path()), Ok)?;
-            name.persist(&place)?;
-            File::open(folder_of(&place))?.sync_all()
-        };
-        finish().map_err(Error::io(&place))
+            let name = name.map_or_else(|| hidden().make_in(folder_of(&place), link).map(|it| it.into_temp_path()), Ok);
+            name.and_then(|name| Ok(name.persist(&place)?)).map_err(Error::io(&place))?;
+        }
+        drop(named);
+        folders.iter().try_for_each(|folder| File::open(folder).and_then(|it| it.sync_all()).map_err(Error::io(folder)))
+    }
+
+    /// For a process that is about to exit without waiting for its threads. No draft is begun or finished after this.
+    pub fn abandon_all() {
+        let named = named();
+        named.iter().for_each(|name| drop(fs::remove_file(name)));
+        std::mem::forget(named);
     }
 
     fn beside(place: PathBuf) -> io::Result<Self> {
@@ -79,8 +96,10 @@ impl Draft {
         let (file, name) = match unnamed.ok().filter(|file| descriptor(file).exists()) {
             Some(file) => (file, None),
             None => {
-                let named = hidden().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&place))?;
-                let (file, name) = named.into_parts();
+                let mut named = named();
+                let made = hidden().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(&place))?;
+                let (file, name) = made.into_parts();
+                named.push(name.to_path_buf());
                 (file, Some(name))
             }
         };
@@ -116,6 +135,10 @@ fn resolve(path: &Path) -> io::Result<Option<PathBuf>> {
         }
     }
     Err(rustix::io::Errno::LOOP.into())
+}
+
+fn named() -> MutexGuard<'static, Vec<PathBuf>> {
+    NAMED.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn hidden() -> Builder<'static, 'static> {

@@ -29,7 +29,8 @@ impl Label {
     /// Of a model that this submission needs. `inputs` are all that it is made from, besides its parent.
     pub fn derived(parent: &Model, submission: &Submission, difference: Difference, inputs: &Value) -> Self {
         let source = parent.derivation.as_ref().map_or(&parent.name, |derivation| &derivation.source).clone();
-        let derivation = Derivation { parent: ModelId(parent.id), source, owner: submission.owner(), difference };
+        let (owner, is_of_gallery) = (submission.owner(), parent.is_of_gallery());
+        let derivation = Derivation { parent: ModelId(parent.id), source, owner, difference, is_of_gallery };
         let hash = Hash::of(json!([derivation, inputs]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
         let name = format!("{}{step}+{hash:.16}", &parent.name[..parent.name.floor_char_boundary(150)]);

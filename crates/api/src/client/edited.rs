@@ -40,6 +40,8 @@ impl Client {
         let after =
             step.clone().map(|step| submission.from_job.map(|job| (step, job)).ok_or_else(pastless)).transpose()?;
         let layout = self.layout(model).await?;
+        let storage = step.iter().flat_map(|step| &step.storage).map(|capacity| capacity.zone);
+        original.check_axes(&layout, edits.iter().map(|edit| edit.zone).chain(storage))?;
         let edited_layout = Editor::new(&layout, &edits, step.as_ref())?.layout();
         let gallery = submission.take_gallery(original)?.map(|gallery| gallery.to_string());
 

@@ -35,6 +35,11 @@ impl Reader {
     }
 
     pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
+        // A layered model says what its axes are, and of any other only its record tells.
+        if self.layout.origin.is_none() && zones.iter().any(Zone::names_cells) {
+            let model = self.values.client.model(&self.job.model.to_string()).await?;
+            model.check_axes(&self.layout, zones.iter().copied())?;
+        }
         let mut unknowns = Vec::new();
         for zone in zones {
             unknowns.extend(zone.within(&self.layout)?.unknowns().take(MOST_VALUES + 1 - unknowns.len()));

@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{Client, Transport, trail::Trail};
 use crate::{
     Error, Result,
-    json::{Batch, BatchPlan, Extract, Job, Scenario, Submission},
+    json::{Batch, BatchPlan, Extract, Job, Model, Scenario, Submission},
 };
 
 /// Has scenarios or steps, not both.
@@ -66,15 +66,18 @@ impl Series {
     }
 
     /// A slip in the last member must not show only after hours of work.
-    fn check(&self, layout: &freewheel_model::Layout) -> Result<()> {
+    fn check(&self, model: &Model, layout: &freewheel_model::Layout) -> Result<()> {
         if self.scenarios.is_empty() == self.steps.is_empty() {
             return Err(Error::invalid("a series must have either `scenarios` or `steps`"));
         }
+        model.check_axes(layout, self.observe.iter().copied().chain(self.storage.iter().map(|it| it.zone)))?;
         self.observe.iter().try_for_each(|zone| zone.within(layout).map(drop))?;
         if self.keep_only_observed && (self.observe.is_empty() || self.scenarios.is_empty()) {
             return Err(Error::invalid("`keep_only_observed` needs `scenarios` and `observe`"));
         }
-        [&self.scenarios, &self.steps].into_iter().try_for_each(|members| Scenario::check_all(members, layout))?;
+        [&self.scenarios, &self.steps]
+            .into_iter()
+            .try_for_each(|members| Scenario::check_all(members, model, layout))?;
         for (name, member) in self.members() {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
             if member.duration.is_some() == self.steps.is_empty() {
@@ -189,8 +192,8 @@ impl Client {
     /// Returns that job, which may have failed, and what all members share.
     pub async fn prepare_series(&self, usual: Submission, series: &Series) -> Result<(Job, Submission)> {
         let checked = async {
-            let model = self.model(&usual.model).await?.id;
-            series.check(&*self.layout(model).await?).map(|()| model)
+            let model = self.model(&usual.model).await?;
+            series.check(&model, &*self.layout(model.id).await?).map(|()| model.id)
         };
         let given = async {
             let Some(job) = usual.from_job else { return Ok(None) };

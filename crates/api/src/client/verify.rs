@@ -28,15 +28,17 @@ impl Reader {
         let latest = job.report.map(|report| (report.snapshot, report.residual.relative_residual));
         let mut reports = job.history.iter().map(|it| (it.snapshot, it.relative_residual)).chain(latest);
         let reported = reports.find(|&(number, _)| number == snapshot).map(|(_, relative)| relative);
+        let unreported = || void(format_args!("job {} has kept no report of snapshot {snapshot} to compare", job.id));
+        let reported = reported.ok_or_else(unreported)?;
         // Each block's sums are the same to the bit, but they may be merged in another order.
-        let agrees = reported.is_none_or(|reported| (residual.relative() - reported).abs() <= 1e-9 * reported);
+        let agrees = (residual.relative() - reported).abs() <= 1e-9 * reported;
         let passes = !self.certified || job.criterion().certify(residual).is_some();
         Ok(Verification {
             job: job.id,
             snapshot,
             verified: agrees && passes && residual.vector_hash == self.hash(),
             residual: residual.into(),
-            reported_relative_residual: reported,
+            reported_relative_residual: Some(reported),
             limit: job.limit(&residual.into()),
             error_bound: job.criterion().error_bound(&residual),
         })

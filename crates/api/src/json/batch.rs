@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use utoipa::ToSchema;
 
-use super::{Conductivity, Job, JobState, SimulationState, Submission};
+use super::{Conductivity, Job, JobState, Model, SimulationState, Submission};
 use crate::{Error, Result, client::multipliers};
 
 /// What is asked for.
@@ -111,13 +111,14 @@ impl Scenario {
     }
 
     /// A slip in the last member must not show only after hours of work.
-    pub(crate) fn check_all(members: &[Self], layout: &Layout) -> Result<()> {
+    pub(crate) fn check_all(members: &[Self], model: &Model, layout: &Layout) -> Result<()> {
         let mut names = BTreeSet::new();
         for (name, member) in members.iter().enumerate().map(|(index, member)| (member.name(index), member)) {
             let flaw = |flaw: &dyn std::fmt::Display| Error::invalid(format!("member {name:?}: {flaw}"));
             if name.is_empty() || name.contains(['/', '\0']) || !names.insert(name.clone()) {
                 return Err(flaw(&"each needs a name of its own that could be a file's"));
             }
+            model.check_axes(layout, member.edits.iter().map(|edit| edit.zone)).map_err(|error| flaw(&error))?;
             Editor::new(layout, &member.edits, None).map_err(|error| flaw(&error))?;
             multipliers(layout, &member.conductivity).map_err(|error| flaw(&error))?;
         }
@@ -131,7 +132,8 @@ impl BatchPlan {
     /// So that the extracts of any one batch leave most of the store free.
     const MOST_VALUES_KEPT_IN_ALL: usize = 10_000_000;
 
-    pub(crate) fn check(&self, layout: &Layout) -> Result<()> {
+    pub(crate) fn check(&self, model: &Model, layout: &Layout) -> Result<()> {
+        model.check_axes(layout, self.keep_only.iter().copied())?;
         self.each.tolerance().map_err(Error::invalid)?;
         let zones = self.keep_only.iter().map(|zone| Ok(zone.within(layout)?.unknowns().take(1 << 16).count()));
         let kept = zones.sum::<Result<usize>>()?;
@@ -146,7 +148,7 @@ impl BatchPlan {
             let most = Self::MOST_VALUES_KEPT_IN_ALL;
             Err(Error::invalid(format!("at most {most} values of one batch can be kept; split it, or keep fewer")))
         } else {
-            Scenario::check_all(&self.members, layout)
+            Scenario::check_all(&self.members, model, layout)
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Stored models.
 
 use freewheel_certificate::{self as certificate, Proof};
-use freewheel_model::Hash;
+use freewheel_model::{Hash, Layout, Zone};
 use freewheel_protocol::{Derivation, ModelRecord};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -87,6 +87,24 @@ pub struct GalleryLoad {
     pub gallery: String,
     pub blocks: Option<u32>,
     pub overlap: Option<u32>,
+}
+
+impl Model {
+    pub(crate) fn is_of_gallery(&self) -> bool {
+        self.gallery.is_some() || self.derivation.as_ref().is_some_and(|derivation| derivation.is_of_gallery)
+    }
+
+    /// Refuses rows, columns and layers where they are only guessed. A matrix shows that it is of a grid, but not which
+    /// axis is which, and its layout has whichever suited the cutting.
+    pub(crate) fn check_axes(&self, layout: &Layout, zones: impl IntoIterator<Item = Zone>) -> crate::Result<()> {
+        let are_guessed = layout.grid.is_some() && layout.origin.is_none() && !self.is_of_gallery();
+        if are_guessed && zones.into_iter().any(|zone| zone.names_cells()) {
+            return Err(crate::Error::invalid(
+                "this model is a matrix, which does not say what its rows, columns and layers are; give an `unknown`",
+            ));
+        }
+        Ok(())
+    }
 }
 
 impl From<&ModelRecord> for Model {

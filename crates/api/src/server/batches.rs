@@ -47,7 +47,7 @@ async fn start_batch(
 ) -> Result<Json<Batch>> {
     let model = gateway.model(&plan.each.model).await?;
     plan.each.model = model.id.to_string();
-    plan.check(&*gateway.layout(model.id).await?)?;
+    plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let catalog = gateway.read(keys::SERIES).await?;
     let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());

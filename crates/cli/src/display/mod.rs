@@ -60,6 +60,7 @@ fn json_line(value: &impl Serialize) -> String {
 fn print(text: &str) {
     if let Some(error) = write(text).err().filter(|error| error.kind() != ErrorKind::BrokenPipe) {
         complain(format_args!("cannot write to standard output, so what is there is cut short: {error}"));
+        freewheel_model::Draft::abandon_all();
         std::process::exit(Exit::Failed as i32);
     }
 }

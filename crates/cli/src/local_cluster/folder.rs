@@ -1,9 +1,10 @@
 //! The folder of a local cluster. It holds the credentials, so nobody else may have a hand in it.
 
 use std::{
-    fs::{self, DirBuilder, File},
-    os::unix::fs::{DirBuilderExt, MetadataExt},
+    fs::{self, DirBuilder, File, TryLockError},
+    os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use freewheel_model::is_present;
@@ -21,6 +22,19 @@ pub fn claim(folder: &Path) -> Result<PathBuf> {
         File::open(above).and_then(|above| above.sync_all()).ok();
     }
     Ok(folder)
+}
+
+/// Waits until no other `up` or `down` is at work in the folder, and keeps them out for as long as the file is open.
+pub async fn lock(folder: &Path) -> Result<File> {
+    let locking = format!("lock {}", folder.display());
+    let file =
+        File::options().create(true).append(true).mode(0o600).open(folder.join("up.lock")).trying_to(&locking)?;
+    loop {
+        match file.try_lock() {
+            Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(50)).await,
+            locked => return locked.trying_to(&locking).map(|()| file),
+        }
+    }
 }
 
 /// Those that are there, or else new ones, which appear whole or not at all.

@@ -6,6 +6,7 @@ mod process;
 
 use std::{
     env,
+    net::TcpListener,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -69,7 +70,9 @@ pub struct Up {
 impl Up {
     async fn run(self, output: Output) -> Result {
         let folder = folder::claim(&self.dir.unwrap_or_else(|| home().join("cluster")))?;
+        let _alone = folder::lock(&folder).await?;
         let plan = Plan::load_or_make(&folder, self.sites, self.workers, self.port)?;
+        check_is_the_only_one(&folder, &plan).await?;
         let address = Address { api: plan.apis(), credentials: folder.join("credentials") };
         let credentials = folder::credentials(&address.credentials)?;
 
@@ -97,6 +100,26 @@ impl Up {
         });
         Ok(Exit::Done)
     }
+}
+
+/// Whatever answers at the cluster's ports must be a process of this very folder, and not of one that it is a copy of.
+async fn check_is_the_only_one(folder: &Path, plan: &Plan) -> Result<()> {
+    let members = plan.members.iter().map(|member| (&member.name, member.client));
+    for (name, address) in members.chain(plan.workers.iter().map(|worker| (&worker.machine, worker.api))) {
+        let process = Process::new(folder, name);
+        if process.was_moved() {
+            return Err(Failure::bad_input(format!(
+                "this folder was moved while its cluster ran; first run `freewheel cluster down --dir {}`",
+                folder.display()
+            )));
+        } else if !process.is_running() {
+            // One that has just been killed may still hold its ports.
+            process.ended().await?;
+            let advice = "if this folder is a copy, stop the original";
+            TcpListener::bind(address).trying_to(format_args!("start {name}, whose port is {address} ({advice})"))?;
+        }
+    }
+    Ok(())
 }
 
 async fn start_etcd(
@@ -177,6 +200,7 @@ impl Down {
         let folder = folder.canonicalize().unwrap_or(folder);
         let no_cluster = || Failure::bad_input(format!("there is no cluster in {}; give --dir", folder.display()));
         let plan = Plan::load(&folder)?.ok_or_else(no_cluster)?;
+        let _alone = folder::lock(&folder).await?;
 
         // Whatever was acknowledged is synced, so there is nothing to wait for, and nobody to hand over to.
         let names = plan.workers.iter().map(|worker| &worker.machine).chain(plan.members.iter().map(|it| &it.name));

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::process::CommandExt,
+    os::unix::{fs::MetadataExt, process::CommandExt},
     path::{Path, PathBuf},
     process::{Command, Stdio},
     time::{Duration, Instant},
@@ -41,7 +41,10 @@ impl Process {
             fs::write(self.folder.join("pid"), format!("{}\n", child.id()))?;
             // The kernel lets us go on a moment before the child has its command line. Until then it would pass for dead.
             let started = Instant::now();
-            while !self.is_running() && child.try_wait()?.is_none() && started.elapsed() < START_LIMIT {
+            while !self.names_our_folder(child.id() as i32)
+                && child.try_wait()?.is_none()
+                && started.elapsed() < START_LIMIT
+            {
                 std::thread::sleep(Duration::from_millis(1));
             }
             Ok(())
@@ -80,12 +83,28 @@ impl Process {
         format!("a process ended at once, and {} says: {}", path.display(), log.lines().last().unwrap_or("nothing"))
     }
 
-    /// Ids are used again, so it is ours only if its command line names our folder.
+    /// Whether it runs, but on a path that no longer leads here.
+    pub fn was_moved(&self) -> bool {
+        self.recorded_id().is_some_and(|id| self.writes_our_log(id) && !self.names_our_folder(id))
+    }
+
+    /// Ids are used again, and are copied with a folder. So it is ours only if it shows that by its command line or, once
+    /// the folder has been renamed, by the log that it has open.
     fn id(&self) -> Option<Pid> {
-        let id = self.recorded_id()?;
-        let command = fs::read(format!("/proc/{id}/cmdline")).ok()?;
-        let ours = String::from_utf8_lossy(&command).contains(&format!("={}\0", self.data().display()));
-        Pid::from_raw(id).filter(|_| ours)
+        self.recorded_id().filter(|&id| self.names_our_folder(id) || self.writes_our_log(id)).and_then(Pid::from_raw)
+    }
+
+    fn names_our_folder(&self, id: i32) -> bool {
+        let command = fs::read(format!("/proc/{id}/cmdline")).unwrap_or_default();
+        String::from_utf8_lossy(&command).contains(&format!("={}\0", self.data().display()))
+    }
+
+    fn writes_our_log(&self, id: i32) -> bool {
+        let file = |path: PathBuf| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+        // A dying process has lost its command line before its files.
+        let is_alive = fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|command| !command.is_empty());
+        is_alive
+            && file(self.folder.join("log")).is_some_and(|log| Some(log) == file(format!("/proc/{id}/fd/1").into()))
     }
 
     fn recorded_id(&self) -> Option<i32> {

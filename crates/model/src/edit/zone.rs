@@ -36,11 +36,17 @@ pub struct Bounds {
 }
 
 impl Zone {
+    pub fn names_cells(&self) -> bool {
+        self.row.or(self.column).or(self.layer).is_some()
+    }
+
     pub fn within(&self, layout: &Layout) -> Result<Bounds> {
         let unknowns = range("unknown", self.unknown, layout.unknowns)?;
         let Some(grid) = layout.grid else {
-            let is_of_cells = self.row.or(self.column).or(self.layer).is_some();
-            ensure!(!is_of_cells, "this model is not a grid, so it has no rows, columns or layers; give an `unknown`");
+            ensure!(
+                !self.names_cells(),
+                "this model is not a grid, so it has no rows, columns or layers; give an `unknown`"
+            );
             return Ok(Bounds { unknowns, cells: None });
         };
         let side = |name, span, length: u32| range(name, span, length.into()).map(|it| it.start as u32..it.end as u32);

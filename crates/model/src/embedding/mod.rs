@@ -19,6 +19,8 @@ use crate::{
 
 pub(crate) struct Embedding {
     pub grid: Grid,
+    /// The user's row, column and layer of the grid's first cell.
+    origin: [u32; 3],
     /// Each row's cell, by its number in the grid.
     cells: Vec<u64>,
     /// The rows in order of cell.
@@ -34,10 +36,27 @@ impl Embedding {
     /// It refuses two rows in one cell, and an entry that couples cells which share no face.
     pub fn new(matrix: &Matrix, threads: usize, cell_of: impl Fn(usize) -> [u32; 3] + Sync) -> Result<Self> {
         let pieces = || parallel::pieces(matrix.rows(), 8 * CHUNK);
-        let farther = |a: [u32; 3], b: [u32; 3]| std::array::from_fn(|axis| a[axis].max(b[axis]));
-        let farthest = parallel::map(threads, pieces(), |rows| rows.map(&cell_of).fold([0; 3], farther));
-        let [rows, columns, layers] = farthest.into_iter().fold([0; 3], farther).map(|last| last.saturating_add(1));
-        let grid = Grid { rows, columns, layers };
+        let wider = |[least, most]: [[u32; 3]; 2], [low, high]: [[u32; 3]; 2]| {
+            [
+                std::array::from_fn(|axis| least[axis].min(low[axis])),
+                std::array::from_fn(|axis| most[axis].max(high[axis])),
+            ]
+        };
+        const EMPTY: [[u32; 3]; 2] = [[u32::MAX; 3], [0; 3]];
+        let bounds = parallel::map(threads, pieces(), |rows| rows.map(|row| [cell_of(row); 2]).fold(EMPTY, wider));
+        let [least, most] = bounds.into_iter().fold(EMPTY, wider);
+        let grid_from = |origin: [u32; 3]| {
+            let [rows, columns, layers] = std::array::from_fn(|axis| (most[axis] - origin[axis]).saturating_add(1));
+            Grid { rows, columns, layers }
+        };
+        // A window of a large map is cut as if it were the whole map.
+        let is_window = is_mostly_empty(grid_from([0; 3]), matrix.rows()) && !most.contains(&u32::MAX);
+        let origin = if is_window { least } else { [0; 3] };
+        let grid @ Grid { rows, columns, layers } = grid_from(origin);
+        let cell_of = |row| {
+            let cell = cell_of(row);
+            std::array::from_fn(|axis| cell[axis] - origin[axis])
+        };
         ensure!(
             grid.cells() <= Layout::MAX_UNKNOWNS && rows.max(columns).max(layers) <= i32::MAX as u32,
             "a grid of {layers} layers, {rows} rows and {columns} columns is too large; cells count from 0"
@@ -47,7 +66,7 @@ impl Embedding {
         let mut by_cell = Vec::from_iter(0..matrix.rows() as u32);
         // The stable sort finds the runs that are in order already, of which there is usually one for each layer.
         by_cell.sort_by_key(|&row| cells[row as usize]);
-        let embedding = Self { grid, cells, by_cell };
+        let embedding = Self { grid, origin, cells, by_cell };
         parallel::try_map(threads, pieces(), |mut ranks| ranks.try_for_each(|rank| embedding.check(matrix, rank)))?;
         Ok(embedding)
     }
@@ -58,6 +77,11 @@ impl Embedding {
             let line = row as u32 / columns;
             [line % rows, row as u32 % columns, line / rows]
         })
+    }
+
+    /// Whether counting the grid's cells would take far longer than cutting the matrix by its graph.
+    pub fn is_mostly_empty(&self) -> bool {
+        is_mostly_empty(self.grid, self.cells.len())
     }
 
     pub fn cell(&self, row: u64) -> u64 {
@@ -125,6 +149,13 @@ impl Embedding {
 
     fn name(&self, row: u32) -> String {
         let (line, column, layer) = self.grid.cell(self.cell(row.into()));
+        let (line, column, layer) = (line + self.origin[0], column + self.origin[1], layer + self.origin[2]);
         format!("(layer {layer}, row {line}, column {column})")
     }
+}
+
+fn is_mostly_empty(grid: Grid, rows: usize) -> bool {
+    /// So many cells are counted in a fraction of a second.
+    const FEW_CELLS: u64 = 1 << 26;
+    grid.cells() > FEW_CELLS.max(1024 * rows as u64)
 }

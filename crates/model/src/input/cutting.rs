@@ -90,7 +90,7 @@ impl System {
     /// Each row's cell, if the user gave it or it can be found, and the rows are not simply numbered as a grid's cells are.
     fn embedding(&self, cut: Option<Option<GridCut>>, blocks: u32, threads: usize) -> Result<Option<Arc<Embedding>>> {
         let found = match cut {
-            _ if self.embedding.is_some() => return Ok(self.embedding.clone()),
+            _ if self.embedding.is_some() => return Ok(self.embedding.clone().filter(|it| !it.is_mostly_empty())),
             Some(Some(GridCut::ByLayers(grid))) => Some(Embedding::by_layers(&self.matrix, grid, threads)?),
             Some(_) => None,
             None => Embedding::recognise(&self.matrix, &self.survey, threads).filter(|embedding| {

@@ -99,14 +99,13 @@ impl System {
             rhs.write_at(piece.start as u64, &self.rhs.window(piece.start as u64..piece.end as u64))?;
         }
         // All are whole before any is named, so that a failure leaves the earlier system as it was.
-        let rhs = rhs.filled()?;
-        match terms {
-            Some(terms) => terms.finish()?,
-            // Those of an earlier system would be read as this one's.
-            None if is_present(&terms_path)? => fs::remove_file(&terms_path).map_err(Error::io(&terms_path))?,
-            None => {}
-        }
-        matrix.finish().and_then(|()| rhs.finish())
+        // The terms of an earlier system would be read as this one's.
+        let are_terms_stale = terms.is_none() && is_present(&terms_path)?;
+        let drafts = [matrix, rhs.filled()?].into_iter().chain(terms).collect();
+        Draft::finish_together(drafts, || match are_terms_stale {
+            true => fs::remove_file(&terms_path).map_err(Error::io(&terms_path)),
+            false => Ok(()),
+        })
     }
 
     /// The system of a folder that describes a problem, and not its matrix.

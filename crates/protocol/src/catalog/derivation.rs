@@ -14,6 +14,9 @@ pub struct Derivation {
     /// The series for which it was made, if any. Nothing else deletes it unasked.
     pub owner: Option<String>,
     pub difference: Difference,
+    /// Whether its source came from the gallery.
+    #[serde(default)]
+    pub is_of_gallery: bool,
 }
 
 /// How a derived model differs from its parent.

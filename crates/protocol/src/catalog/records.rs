@@ -245,8 +245,13 @@ impl JobRecord {
         if self.best.is_none_or(|best| report.residual.norm < best.residual.norm) {
             self.best = Some(report);
         }
-        if self.history.len() == MOST_MILESTONES {
-            self.history = self.history.iter().step_by(2).copied().collect();
+        // A vector that is stored can be checked against its report, so that is never thinned away.
+        let stored = self.audited.iter().copied().chain(self.checkpoint.map(|checkpoint| checkpoint.vector));
+        let stored = Vec::from_iter(stored.map(|dataset| dataset.id.0));
+        let is_stored = |milestone: &Milestone| stored.contains(&milestone.snapshot.0);
+        if self.history.iter().filter(|milestone| !is_stored(milestone)).count() >= MOST_MILESTONES {
+            let mut turns = [true, false].into_iter().cycle();
+            self.history.retain(|milestone| is_stored(milestone) || turns.next() == Some(true));
         }
         let Report { snapshot, called_s: elapsed_s, residual, .. } = report;
         let (relative_residual, absolute_residual, rounding_bound) =

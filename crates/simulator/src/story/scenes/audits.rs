@@ -10,8 +10,6 @@ use crate::Order;
 
 /// `verify --snapshot` looks the report up in the history.
 #[test]
-// R7: the history is thinned at 128 reports, while 256 vectors are kept.
-#[should_panic(expected = "has no report to be compared with")]
 fn every_audited_vector_keeps_its_report() {
     play(0..1, &[2], async |simulation, client, _| {
         let order = order("audited", &problem(simulation, "cube:side=20,seed=1", 1));
