@@ -171,7 +171,7 @@ def has_a_file_open_in(process, folder):
 def test_ctrl_c_ends_a_solve_and_leaves_no_file(tmp_path):
     command = [program("freewheel"), "solve", "basin:side=150", "--method", "gauss-seidel", "--workers", "1"]
     with subprocess.Popen([*command, "--time-limit", "100", "--out", tmp_path / "x.npy"]) as solve:
-        wait_until(lambda: has_a_file_open_in(solver, tmp_path), "the file to be reserved")
+        wait_until(lambda: has_a_file_open_in(solve, tmp_path), "the file to be reserved")
         solve.send_signal(signal.SIGINT)
         assert solve.wait(60) == 130
     assert not list(tmp_path.iterdir())
