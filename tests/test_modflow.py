@@ -84,17 +84,14 @@ def test_cells_that_dry_wet_again_and_evaporate_have_modflows_heads(tmp_path, na
 
 AWKWARD_REFUSALS = {
     "bare_exponent": "cannot read .*m.rch",
-    "d_exponent_array": "cannot read .*m.npf",
-    "dimensions_file": "cannot read .*m.npf",
+    "dimensions_file": "OPEN/CLOSE for the DIMENSIONS block in DIS",
     "factor_zero": "FACTOR 0",
-    "list_comments": "cannot read .*m.wel",
     "options_file_auxmult": "OPEN/CLOSE for the OPTIONS block in WEL",
     "options_file_averaging": "OPEN/CLOSE for the OPTIONS block in NPF",
     "options_file_k33overk": "OPEN/CLOSE for the OPTIONS block in NPF",
     "options_file_storagecoefficient": "OPEN/CLOSE for the OPTIONS block in STO",
     "repeat_counts": "cannot read .*m.npf",
     "river_bottom_above_stage": "wrong values for its rivers",
-    "sto_empty_period": "cannot read .*m.sto",
     "sto_period_file": "OPEN/CLOSE for the PERIOD block in STO",
     "well_in_inactive_cell": "which is inactive",
     "zero_k33": "positive conductivity",

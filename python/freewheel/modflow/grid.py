@@ -1,5 +1,6 @@
 """Reads the ground of a model: DIS, DISV or DISU, with NPF, STO and IC."""
 
+import math
 from typing import Any
 
 import numpy as np
@@ -10,29 +11,35 @@ from ..groundwater import Aquifer, Faces, Plan, Storage
 from ..groundwater.aquifer import ALONG_X, DOWN, Cells, Formulation
 from ..groundwater.plan import layer_first, layer_last
 from ..records import Vector
+from . import lists, support
+from .arrays import Layout
+from .simulation import Package, Simulation
 
 AXES = {"dis": ("layer", "row", "column"), "disv": ("layer", "cell"), "disu": ("node",)}
+SIZES = {"dis": ("nlay", "nrow", "ncol"), "disv": ("nlay", "ncpl"), "disu": ("nodes",)}
+CONNECTIONS = ("ja", "ihc", "cl12", "hwva", "angldegx")
+INTEGER_ARRAYS = ("idomain", "icelltype", "iconvert", "iac", "ja", "ihc")
 
 
 class Grid:
     """Goes between MODFLOW's arrays and cell ids, which have the layer first, and our cells, which have it last."""
 
-    def __init__(self, model: Any) -> None:
-        self._model, self._dis = model, model.get_package("dis")
-        self.kind: str = self._dis.package_type
-        sizes = {"dis": ("nlay", "nrow", "ncol"), "disv": ("nlay", "ncpl"), "disu": ("nodes",)}[self.kind]
-        self.shape = tuple(int(getattr(self._dis, size).get_data()) for size in sizes)
+    def __init__(self, simulation: Simulation) -> None:
+        self._simulation, self._dis = simulation, simulation.need(*support.GRIDS)
+        self.kind, self.shape = self._dis.kind, self._dis.shape(*SIZES[self._dis.kind])
+        self.layer = Layout(math.prod(self.shape[1:] or self.shape), (self.shape[-1],))
+        """How one layer's values are read. DISU is all one layer."""
+        self._arrays = self._read_arrays()
         self.aquifer = self._read_aquifer()
-        self.start = self._read(model.get_package("ic").strt)
+        self.start = self._read("strt")
         self.aquifer.require(np.isfinite(self.start), "must have a finite STRT")
 
     def name(self, cell: int) -> str:
         *place, layer = np.unravel_index(cell, (*self.shape[1:], self.shape[0]))
         return ", ".join(f"{axis} {index + 1}" for axis, index in zip(AXES[self.kind], (layer, *place), strict=True))
 
-    def cells(self, ids: Any, package: Any) -> Cells:
+    def cells(self, ids: NDArray[np.int64], package: Package) -> Cells:
         """MODFLOW refuses a list that names a cell outside the active grid, and so do we."""
-        ids = np.array(list(ids), dtype=np.int64).reshape(len(ids), -1)
         if (outside := ((ids < 0) | (ids >= self.shape)).any(axis=1)).any():
             raise BadInput(f"{package.filename} names the cell {(ids[outside][0] + 1).tolist()}, outside the grid")
         layer, *place = ids.T
@@ -44,63 +51,88 @@ class Grid:
     def shaped(self, values: Vector) -> Vector:
         return layer_first(values, self.shape)
 
-    def _read(self, data: Any, default: Vector | float | None = None) -> Vector:
-        if data.has_data():
-            return layer_last(np.asarray(data.array, dtype=np.float64).reshape(self.shape))
-        if default is None:
-            raise BadInput(f"the model has no {data.name.upper()}")
-        return np.broadcast_to(default, int(np.prod(self.shape)))
+    def _read_arrays(self) -> dict[str, NDArray[Any]]:
+        dis, simulation = self._dis, self._simulation
+        sizes = {"dis": {"delr": "ncol", "delc": "nrow"}, "disv": {}, "disu": dict.fromkeys(CONNECTIONS, "nja")}[
+            self.kind
+        ]
+        special = {name: Layout(size := dis.dimension(it), (size,)) for name, it in sizes.items()} | {"top": self.layer}
+        of_cells = self.layer._replace(layers=math.prod(self.shape) // self.layer.size)
+        found: dict[str, NDArray[Any]] = {}
+        for package in filter(None, (dis, simulation.need("npf"), simulation.need("ic"), simulation.find("sto"))):
+            for block in filter(support.GRAMMAR[package.kind].get, support.ARRAY_BLOCKS):
+                names = str(support.GRAMMAR[package.kind][block]).split()
+                layouts = {it: special.get(it, of_cells)._replace(is_integer=it in INTEGER_ARRAYS) for it in names}
+                found |= package.arrays(package.block(block), layouts)
+        return found
+
+    def _given(self, name: str) -> NDArray[Any]:
+        if name not in self._arrays:
+            raise BadInput(f"the model has no {name.upper()}")
+        return self._arrays[name]
+
+    def _read(self, name: str, default: Vector | float | None = None) -> Vector:
+        if name not in self._arrays and default is not None:
+            return np.broadcast_to(default, math.prod(self.shape))
+        return layer_last(self._given(name).astype(np.float64).reshape(self.shape))
 
     def _read_aquifer(self) -> Aquifer:
-        dis, npf = self._dis, self._model.get_package("npf")
-        idomain = self._read(dis.idomain, 1.0)
+        options, idomain = self._simulation.need("npf").options, self._read("idomain", 1.0)
         if self.kind == "disu" and (idomain < 0).any():
             raise BadInput(
                 f"DISU has no layers to pass through, but IDOMAIN is -1 at {self.name(int(idomain.argmin()))}"
             )
-        k = self._read(npf.k)
-        k22, k33 = (
-            k * self._read(data, 1.0) if is_ratio.get_data() else self._read(data, k)
-            for data, is_ratio in ((npf.k22, npf.k22overk), (npf.k33, npf.k33overk))
-        )
+        k = self._read("k")
+        k22, k33 = (k * self._read(it, 1.0) if f"{it}overk" in options else self._read(it, k) for it in ("k22", "k33"))
         if self.kind != "dis" and (k22 != k)[idomain > 0].any():
             raise BadInput(f"not supported: K22 other than K, on a {self.kind.upper()} grid")
 
         if self.kind == "disu":
-            top, bottom, area = self._read(dis.top), self._read(dis.bot), self._read(dis.area)
+            top, bottom, area = self._read("top"), self._read("bot"), self._read("area")
             faces = self._connections(top - bottom)
         else:
-            plan, bottom = self._plan(), self._read(dis.botm)
-            top = np.column_stack([dis.top.array.ravel(), bottom.reshape(-1, self.shape[0])[:, :-1]]).ravel()
+            plan, bottom = self._plan(), self._read("botm")
+            top = np.column_stack([self._given("top"), bottom.reshape(-1, self.shape[0])[:, :-1]]).ravel()
             area, faces = plan.area.repeat(self.shape[0]), plan.faces(top - bottom, idomain < 0)
-        convertible, storage = self._read(npf.icelltype) != 0, self._storage(top - bottom)
+        convertible, storage = self._read("icelltype") != 0, self._storage(top - bottom)
         ground = idomain > 0, top, bottom, area, (k, k22, k33), convertible
         return Aquifer(*ground, faces, self.name, storage, self._formulation())
 
     def _formulation(self) -> Formulation:
-        is_newton, is_perched = self._model.name_file.newtonoptions.has_data(), self._model.npf.perched.get_data()
+        is_newton = "newton" in self._simulation.name_file.options
+        is_perched = "perched" in self._simulation.need("npf").options
         if is_newton and is_perched:
             raise BadInput("PERCHED in NPF cannot be used with NEWTON")
         return "newton" if is_newton else "perched" if is_perched else "standard"
 
     def _plan(self) -> Plan:
-        dis = self._dis
         if self.kind == "dis":
-            return Plan.of_rectangles(dis.delc.array.astype(np.float64), dis.delr.array.astype(np.float64))
-        vertices, cells = (sorted(data.get_data().tolist()) for data in (dis.vertices, dis.cell2d))
-        polygons = [[int(vertex) for vertex in polygon[:count]] for _, _, _, count, *polygon in cells]
-        points, centres = (np.array([row[1:3] for row in rows], dtype=np.float64) for rows in (vertices, cells))
+            if not all(((0 < it) & (it < np.inf)).all() for it in map(self._given, ("delc", "delr"))):
+                raise BadInput(f"DELR and DELC in {self._dis.filename} must be positive")
+            return Plan.of_rectangles(self._given("delc"), self._given("delr"))
+        points, centres, polygons = self._points("vertices", "nvert"), self._points("cell2d", "ncpl"), []
+        for line in lists.lines(self._dis.block("cell2d"), self._dis.folder):
+            count = line.integer(line.word(3, "NCVERT"))
+            polygons.append(corners := [line.integer(word) - 1 for word in line.words[4 : 4 + count]])
+            if not (3 <= count == len(corners) and all(0 <= corner < len(points) for corner in corners)):
+                raise line.refusal(f"a cell needs NCVERT vertices, at least three, of the {len(points)} that there are")
         return Plan.of_polygons(points, centres, polygons)
+
+    def _points(self, name: str, size: str) -> NDArray[np.float64]:
+        """Some versions of MODFLOW go by the rows' numbers, and others by their order."""
+        ids, points = lists.read(block := self._dis.block(name), self._dis.folder, 1, 2)
+        if not np.array_equal(ids.ravel(), np.arange(self._dis.dimension(size))):
+            raise block.begin.refusal(f"the rows must be numbered from 1 to {size.upper()}, in order")
+        return points
 
     def _connections(self, thickness: Vector) -> Faces:
         """DISU lists each node and then its neighbours, so every face comes twice."""
-        dis = self._dis
-        iac, ja, ihc, cl12, hwva = (data.array.ravel() for data in (dis.iac, dis.ja, dis.ihc, dis.cl12, dis.hwva))
-        node = np.arange(iac.size).repeat(iac)
-        if node.size != ja.size:
-            raise BadInput(f"IAC in {dis.filename} adds up to {node.size}, but JA has {ja.size} entries")
-        neighbour = ja.astype(np.int64)
-        neighbour[iac.cumsum() - iac] = np.arange(iac.size)
+        dis, (iac, ja, ihc, cl12, hwva) = self._dis, map(self._given, ("iac", "ja", "ihc", "cl12", "hwva"))
+        if iac.sum() != ja.size:
+            raise BadInput(f"IAC in {dis.filename} adds up to {iac.sum()}, but JA has {ja.size} entries")
+        node, neighbour = np.arange(iac.size).repeat(iac.clip(0)), abs(ja) - 1
+        if iac.min() < 1 or not np.array_equal(np.flatnonzero(node == neighbour), iac.cumsum() - iac):
+            raise BadInput(f"JA in {dis.filename} must list each node once, before its neighbours")
         if (ihc[node != neighbour] == 2).any():
             raise BadInput(f"not supported: IHC 2 (vertically staggered cells) in DISU ({dis.filename})")
 
@@ -111,12 +143,16 @@ class Grid:
         there, back = in_order(node, neighbour), in_order(neighbour, node)
         if not np.array_equal([node[there], neighbour[there]], [neighbour[back], node[back]]):
             raise BadInput(f"JA in {dis.filename} is not symmetric")
+        if not (np.array_equal(ihc[there], ihc[back]) and np.isin(ihc[there], (0, 1)).all()):
+            raise BadInput(f"IHC in {dis.filename} must be 0 or 1, and the same from both sides")
+        if not np.allclose(hwva[there], hwva[back], rtol=1e-5, atol=0):
+            raise BadInput(f"HWVA in {dis.filename} must be the same from both sides")
         vertical = ihc[there] == 0
         near, far = (np.where(vertical, thickness[node[side]] / 2, cl12[side]) for side in (there, back))
         return Faces(node[there], node[back], np.where(vertical, DOWN, ALONG_X), hwva[there], near, far)
 
     def _storage(self, thickness: Vector) -> Storage | None:
-        if (sto := self._model.get_package("sto")) is None:
+        if not (sto := self._simulation.find("sto")):
             return None
-        coefficient = self._read(sto.ss) * (1.0 if sto.storagecoefficient.get_data() else thickness)
-        return Storage(coefficient, self._read(sto.iconvert, 0.0) != 0, self._read(sto.sy, 0.0))
+        coefficient = self._read("ss") * (1.0 if "storagecoefficient" in sto.options else thickness)
+        return Storage(coefficient, self._read("iconvert", 0.0) != 0, self._read("sy", 0.0))

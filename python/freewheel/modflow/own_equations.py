@@ -1,8 +1,9 @@
 """Steps through a simulation's periods in our own equations, and writes the heads as MODFLOW would."""
 
+import contextlib
+import functools
 import os
 import struct
-import traceback
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -14,8 +15,11 @@ from ..errors import BadInput
 from ..extras import needing
 from ..groundwater import Flow, Solver, State
 from ..records import Vector
-from . import drying, periods, support
+from . import drying, objects
 from .grid import Grid
+from .periods import Periods
+from .simulation import read
+from .text import Folder
 
 INACTIVE_HEAD, DRY_HEAD = 1e30, -1e30
 """How a head file marks such cells. Under the Newton formulation a dry cell keeps its head."""
@@ -37,8 +41,17 @@ class Solution:
     steps: list[Step]
     set_aside: list[str]
     """The packages and options that concern only MODFLOW's own solver and output files."""
-    model: Any = field(repr=False)
-    """FloPy's model, for plotting."""
+    _simulation: Any = field(repr=False)
+
+    @functools.cached_property
+    def model(self) -> Any:
+        """FloPy's model, for plotting. That of a folder is loaded when it is first asked for."""
+        if not isinstance(self._simulation, Path):
+            return self._simulation.get_model()
+        with needing("modflow"):
+            import flopy
+        # FloPy's faster reader of lists loses a period that has no blank line before it.
+        return flopy.mf6.MFSimulation.load(sim_ws=self._simulation, verbosity_level=0, use_pandas=False).get_model()
 
     @property
     def heads(self) -> Vector:
@@ -64,7 +77,7 @@ def solve(
     """Finds the heads and the water budget of every time step.
 
     Args:
-        simulation: A folder with `mfsim.nam`, or FloPy's simulation. Nothing is written there.
+        simulation: A folder with `mfsim.nam`, or FloPy's simulation, as FloPy would write it. Nothing is written there.
         hds: Where to write every step's heads, for `flopy.utils.HeadFile`, once all have been found.
         rtol: Each step ends when its `relative_residual` is at most this. The default is 1e-8, or as small as float64
             heads allow if that is more. With `max_error` there is no default.
@@ -80,13 +93,14 @@ def solve(
     solver = Solver(rtol, max_error, time_limit_s, cluster, progress)
     if hds is not None and not Path(hds).parent.is_dir():
         raise BadInput(f"cannot write {hds}: there is no such folder")
-    loaded: Any = _load(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
-    set_aside, model = support.check(loaded), loaded.get_model()
-    grid = Grid(model)
+    given = _folder(Path(simulation)) if isinstance(simulation, str | os.PathLike) else simulation
+    with contextlib.nullcontext(Folder(given)) if isinstance(given, Path) else objects.written(given) as folder:
+        grid = Grid(files := read(folder))
+        periods = Periods(files, grid)
     heads, time = grid.start, 0.0
     steps: list[Step] = []
-    for period, durations in enumerate(periods.time_steps(loaded)):
-        stresses, is_transient = periods.stresses(model, grid, period), periods.is_transient(model, period)
+    for period, durations in enumerate(periods.durations):
+        stresses, is_transient = periods.stresses(period), periods.is_transient(period)
         if is_transient and not all(duration > 0 for duration in durations):
             raise BadInput(f"period {period + 1} is transient, so its length must be positive")
         period_time = 0.0
@@ -98,23 +112,14 @@ def solve(
             steps.append(Step(**shaped, period=period, step=step, period_time=period_time, time=time))
     if hds is not None:
         _write_heads(Path(hds), steps, grid)
-    return Solution(steps, set_aside, model)
+    return Solution(steps, files.set_aside, given)
 
 
-def _load(path: Path) -> Any:
+def _folder(path: Path) -> Path:
     folder = path.parent if path.name == "mfsim.nam" else path
     if not (folder / "mfsim.nam").is_file():
         raise BadInput(f"{folder} has no mfsim.nam")
-    with needing("modflow"):
-        import flopy
-    try:
-        # FloPy's faster reader of lists loses a period that has no blank line before it.
-        return flopy.mf6.MFSimulation.load(sim_ws=folder, verbosity_level=0, use_pandas=False)
-    except Exception as error:
-        # Many of FloPy's errors name no file, so we ask which package was being read.
-        readers = (frame.f_locals.get("self") for frame, _ in traceback.walk_tb(error.__traceback__))
-        files = [reader.filename for reader in readers if isinstance(reader, flopy.mf6.mfpackage.MFPackage)]
-        raise BadInput(f"FloPy cannot read {folder.joinpath(*files[-1:])}: {error}") from error
+    return folder.absolute()
 
 
 def _write_heads(path: Path, steps: list[Step], grid: Grid) -> None:

@@ -1,15 +1,19 @@
 """Reads what changes with time. A package's PERIOD block holds until its next one, which may be empty."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Mapping
 from itertools import pairwise
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from ..errors import BadInput
 from ..groundwater import Barriers, Stresses
 from ..groundwater.stresses import Kind
+from . import lists, support
 from .grid import Grid
+from .simulation import Package, Simulation
+
+T = TypeVar("T")
 
 COLUMNS: dict[str, tuple[Kind, str]] = {
     "wel": ("wells", "q"),
@@ -21,100 +25,122 @@ COLUMNS: dict[str, tuple[Kind, str]] = {
     "evt": ("evapotranspiration", "surface rate depth"),
     "evta": ("evapotranspiration", "surface rate depth"),
 }
-"""For each package, its kind of stress and FloPy's names for the values."""
+"""For each package, its kind of stress and MODFLOW's names for the values."""
 LAYER_ARRAYS = {"rcha": "irch", "evta": "ievt"}
 """The packages that are given as arrays, and the array that says in which layer each acts."""
 
 
-def time_steps(simulation: Any) -> Iterator[list[float]]:
-    """The durations of each period's steps."""
-    for length, steps, multiplier in simulation.tdis.perioddata.get_data():
-        weights = float(multiplier) ** np.arange(steps)
+class Periods:
+    """All is read at once, so that a fault in the last period is found before the first is solved."""
+
+    def __init__(self, simulation: Simulation, grid: Grid) -> None:
+        self._grid, self._storage = grid, dict(_kinds_of_period(simulation.find("sto")))
+        self.durations = list(_time_steps(simulation.tdis))
+        """Those of each period's steps."""
+        self._arrays = {it: _read_arrays(it, grid) for it in simulation.packages if it.kind in LAYER_ARRAYS}
+        self._lists = {
+            it: _read_lists(it, grid) for it in simulation.packages if it.kind in (*support.BOUNDARIES, "hfb")
+        }
+
+    def is_transient(self, period: int) -> bool:
+        return bool(_latest(self._storage, period))
+
+    def stresses(self, period: int) -> Stresses:
+        found = Stresses(np.full(self._grid.start.size, np.nan))
+        for package, given in self._lists.items():
+            if (rows := _latest(given, period)) is not None and len(rows.ids):
+                _add_list(found, package, rows, self._grid)
+        for package, arrays in self._arrays.items():
+            _add_arrays(found, package, {name: _latest(it, period) for name, it in arrays.items()}, self._grid, period)
+        return found
+
+
+def _latest(given: Mapping[int, T], period: int) -> T | None:
+    return given.get(max((earlier for earlier in given if earlier <= period), default=-1))
+
+
+def _time_steps(tdis: Package) -> Iterator[list[float]]:
+    lines, periods = lists.lines(tdis.block("perioddata"), tdis.folder), tdis.dimension("nper")
+    if len(lines) != periods:
+        raise BadInput(f"{tdis.filename} has {len(lines)} periods, but NPER is {periods}")
+    for line in lines:
+        length, steps = line.real(line.word(0, "PERLEN")), line.integer(line.word(1, "NSTP"))
+        multiplier = line.real(line.word(2, "TSMULT"))
+        if not (0 <= length < np.inf and steps > 0 and 0 < multiplier < np.inf):
+            raise line.refusal("PERLEN must be at least 0, and NSTP and TSMULT more than 0")
+        weights = multiplier ** np.arange(steps)
         yield (length * weights / weights.sum()).tolist()
 
 
-def is_transient(model: Any, period: int) -> bool:
-    if (sto := model.get_package("sto")) is None:
-        return False
-    for earlier in range(period, -1, -1):
-        if sto.transient.get_data(earlier) or sto.steady_state.get_data(earlier):
-            return bool(sto.transient.get_data(earlier))
-    return True
+def _kinds_of_period(sto: Package | None) -> Iterator[tuple[int, bool]]:
+    """From which periods on the model is transient, or is not."""
+    if sto:
+        yield 0, True
+        for period, block in sto.periods().items():
+            if block.lines[1:]:
+                raise block.lines[1].refusal("a period has one line, STEADY-STATE or TRANSIENT")
+            yield from ((period, line.keyword == "transient") for line in block.lines)
 
 
-def stresses(model: Any, grid: Grid, period: int) -> Stresses:
-    found = Stresses(np.full(grid.start.size, np.nan))
-    for package in model.packagelist:
-        if package.package_type in LAYER_ARRAYS:
-            _add_arrays(found, package, grid, period)
-        elif "stress_period_data" in getattr(package.blocks.get("period"), "datasets", ()):
-            rows = _rows(package, period)
-            if rows is not None and len(rows):
-                _add_list(found, package, rows, grid)
-    return found
+def _read_lists(package: Package, grid: Grid) -> dict[int, lists.Rows]:
+    limit, cells = ("maxhfb", 2) if package.kind == "hfb" else ("maxbound", 1)
+    values = len(COLUMNS[package.kind][1].split()) if package.kind in COLUMNS else 1
+    widths = cells * len(grid.shape), values + 2 * (package.dimension("nseg", 1) - 1), len(package.auxiliary())
+    most, given = package.dimension(limit, 0), {}
+    package.block("dimensions")
+    for period, block in package.periods().items():
+        given[period] = rows = lists.read(block, package.folder, *widths)
+        if len(rows.ids) > most:
+            raise block.begin.refusal(f"this period has {len(rows.ids)} rows, but {limit.upper()} is {most}")
+    return given
 
 
-def _latest(periods: Iterable[int], period: int) -> int | None:
-    return max((earlier for earlier in periods if earlier <= period), default=None)
+def _read_arrays(package: Package, grid: Grid) -> dict[str, dict[int, Any]]:
+    """By name, and then by period. Each array holds until it is given again."""
+    if grid.kind == "disu":
+        raise BadInput(f"READASARRAYS in {package.filename} needs a DIS or DISV grid")
+    # The older versions read these arrays row by row, and the newer ones whole.
+    layout = grid.layer._replace(reads=(*grid.layer.reads, grid.layer.size))
+    layouts = dict.fromkeys(COLUMNS[package.kind][1].split(), layout)
+    layouts[LAYER_ARRAYS[package.kind]] = layout._replace(is_integer=True)
+    if clash := layouts.keys() & (auxiliary := dict.fromkeys(package.auxiliary(), layout)):
+        raise BadInput(f"{package.filename} has an auxiliary variable named {clash.pop().upper()}; rename it")
+    periods = {period: package.arrays(block, layouts | auxiliary) for period, block in package.periods().items()}
+    return {name: {period: it[name] for period, it in periods.items() if name in it} for name in layouts}
 
 
-def _rows(package: Any, period: int) -> Any:
-    data = package.stress_period_data
-    given = data.get_data() or {}
-    # FloPy's data leave out an empty block, which turns the package off.
-    headers = (header.get_transient_key() for header in package.blocks["period"].block_headers)
-    rows = given.get(_latest({*given, *data.empty_keys, *headers} - {None}, period))
-    # An empty file comes back as one row with no cell.
-    return None if rows is not None and len(rows) == 1 and rows[0][0] is None else rows
-
-
-def _add_list(found: Stresses, package: Any, rows: Any, grid: Grid) -> None:
-    def columns(*names: str) -> list[Any]:
-        try:
-            return [rows[name].astype(np.float64) for name in names]
-        except (TypeError, ValueError) as error:
-            raise BadInput(f"FloPy cannot read a number in {package.filename}: {error}") from error
-
-    if package.package_type == "hfb":
-        one, other = grid.cells(rows["cellid1"], package), grid.cells(rows["cellid2"], package)
-        found.barriers.append(Barriers(one, other, *columns("hydchr")))
+def _add_list(found: Stresses, package: Package, rows: lists.Rows, grid: Grid) -> None:
+    columns = list(rows.values.T.copy())
+    if package.kind == "hfb":
+        one, other = (grid.cells(ids, package) for ids in np.hsplit(rows.ids, 2))
+        found.barriers.append(Barriers(one, other, *columns))
         return
-    cells = grid.cells(rows["cellid"], package)
-    if package.package_type == "chd":
+    cells = grid.cells(rows.ids, package)
+    if package.kind == "chd":
         is_once = np.isnan(found.fixed_heads[cells]) & (np.bincount(cells)[cells] == 1)
-        grid.aquifer.require(is_once & np.isfinite(*columns("head")), "must have just one fixed head", cells)
-        found.fixed_heads[cells] = rows["head"]
+        grid.aquifer.require(is_once & np.isfinite(columns[0]), "must have just one fixed head", cells)
+        found.fixed_heads[cells] = columns[0]
         return
-    kind, names = COLUMNS[package.package_type]
-    if kind != "evapotranspiration":
-        return found.add(kind, cells, *columns(*names.split()))
+    if (kind := COLUMNS[package.kind][0]) != "evapotranspiration":
+        return found.add(kind, cells, *columns)
     # Its curve bends at each PXDP, a part of the extinction depth, where the rate is the part PETM of the whole. That is
     # the sum of one straight ramp for each segment.
-    surface, rate, depth = columns(*names.split())
-    pxdp, petm = (columns(*(name for name in rows.dtype.names if name.startswith(it))) for it in ("pxdp", "petm"))
+    surface, rate, depth, *bends = columns
+    pxdp, petm = bends[: len(bends) // 2], bends[len(bends) // 2 :]
     for (upper, lower), (more, less) in zip(pairwise([0.0, *pxdp, 1.0]), pairwise([1.0, *petm, 0.0]), strict=True):
         found.add(kind, cells, surface - upper * depth, (more - less) * rate, (lower - upper) * depth)
 
 
-def _add_arrays(found: Stresses, package: Any, grid: Grid, period: int) -> None:
-    def latest(name: str) -> Any:
-        data = getattr(package, name)
-        given = {key: array for key, array in (data.get_data() or {}).items() if array is not None}
-        key = _latest(given, period)
-        return None if key is None else np.ravel(data.get_data(key, apply_mult=True))
-
-    if grid.kind == "disu":
-        raise BadInput(f"READASARRAYS in {package.filename} needs a DIS or DISV grid")
-    (kind, names), layer_array = COLUMNS[package.package_type], LAYER_ARRAYS[package.package_type]
-    values = {name: latest(name) for name in names.split()}
+def _add_arrays(found: Stresses, package: Package, values: dict[str, Any], grid: Grid, period: int) -> None:
+    layers, layer_array = grid.shape[0], LAYER_ARRAYS[package.kind]
+    layer = values.pop(layer_array)
     if missing := [name.upper() for name, array in values.items() if array is None]:
         if len(missing) == len(values):
             return
         raise BadInput(f"{package.filename} has no {missing[0]} for period {period + 1}")
-    layers, layer = grid.shape[0], latest(layer_array)
-    if layer is not None and not ((layer >= 0) & (layer < layers)).all():
+    if layer is not None and not ((layer >= 1) & (layer <= layers)).all():
         raise BadInput(f"{layer_array.upper()} in {package.filename} names a layer that the grid does not have")
-    cells = np.arange(0, grid.start.size, layers) + (0 if layer is None else layer)
+    cells = np.arange(0, grid.start.size, layers) + (0 if layer is None else layer - 1)
     # As in MODFLOW, what falls on a cell that IDOMAIN removes is lost.
     is_active = grid.aquifer.active[cells]
-    found.add(kind, cells[is_active], *(array[is_active] for array in values.values()))
+    found.add(COLUMNS[package.kind][0], cells[is_active], *(array[is_active] for array in values.values()))

@@ -1,87 +1,76 @@
-"""Which packages and options are supported. Whatever is not listed here is refused by name."""
+"""Which packages, blocks and options are supported. Whatever is not listed here is refused by name."""
 
 from collections.abc import Iterator
-from pathlib import Path
-from typing import Any
 
-from ..errors import BadInput
-from . import text
+from . import arrays
+from .text import Block
 
-_GRID = "length_units xorigin yorigin angrot crs idomain top"
-_LIST = "maxbound stress_period_data boundnames auxiliary"
-UNDERSTOOD = {
-    "nam": "tdis6 models mxiter solutiongroup packages newtonoptions",
-    "tdis": "time_units start_date_time nper perioddata",
-    "dis": f"{_GRID} nlay nrow ncol delr delc botm",
-    "disv": f"{_GRID} nlay ncpl nvert botm vertices cell2d",
-    "disu": f"{_GRID} nodes nja nvert bot area iac ja ihc cl12 hwva angldegx vertices cell2d vertical_offset_tolerance",
-    "ic": "strt",
-    "npf": "icelltype k k22 k33 k22overk k33overk perched",
-    "sto": "iconvert ss sy storagecoefficient steady-state transient",
-    "hfb": "maxhfb stress_period_data",
-    "rch": f"{_LIST} fixed_cell",
-    "rcha": "readasarrays fixed_cell irch recharge auxiliary aux",
-    "evt": f"{_LIST} fixed_cell nseg",
-    "evta": "readasarrays fixed_cell ievt surface rate depth auxiliary aux",
-    **dict.fromkeys(["chd", "wel", "riv", "drn", "ghb"], _LIST),
+_GRID = "length_units xorigin yorigin angrot crs"
+_LIST = "boundnames auxiliary aux"
+_POLYGONS = {"vertices": None, "cell2d": None}
+GRAMMAR: dict[str, dict[str, str | None]] = {
+    "sim": {"options": "", "timing": "tdis6", "models": "gwf6", "exchanges": "", "solutiongroup": "mxiter ims6"},
+    "nam": {"options": "newton", "packages": None},
+    "tdis": {"options": "time_units start_date_time", "dimensions": "nper", "perioddata": None},
+    "dis": {"options": _GRID, "dimensions": "nlay nrow ncol", "griddata": "delr delc top botm idomain"},
+    "disv": {"options": _GRID, "dimensions": "nlay ncpl nvert", "griddata": "top botm idomain", **_POLYGONS},
+    "disu": {
+        "options": f"{_GRID} vertical_offset_tolerance",
+        "dimensions": "nodes nja nvert",
+        "griddata": "top bot area idomain",
+        "connectiondata": "iac ja ihc cl12 hwva angldegx",
+        **_POLYGONS,
+    },
+    "ic": {"options": "", "griddata": "strt"},
+    "npf": {"options": "k22overk k33overk perched", "griddata": "icelltype k k22 k33"},
+    "sto": {"options": "storagecoefficient", "griddata": "iconvert ss sy", "period": "steady-state transient"},
+    "hfb": {"options": "", "dimensions": "maxhfb", "period": None},
+    "rch": {"options": f"{_LIST} fixed_cell", "dimensions": "maxbound", "period": None},
+    "evt": {"options": f"{_LIST} fixed_cell", "dimensions": "maxbound nseg", "period": None},
+    **dict.fromkeys(["rcha", "evta"], {"options": f"{_LIST} readasarrays fixed_cell", "period": None}),
+    **dict.fromkeys(["chd", "wel", "riv", "drn", "ghb"], {"options": _LIST, "dimensions": "maxbound", "period": None}),
 }
-REPLACED = ("ims", "oc")
-"""MODFLOW's own solver and its choice of output. The arguments of `solve` take their place."""
+"""Each kind of file's blocks in their order, with the words that may begin their lines. The rest have readers of their own."""
+GRIDS = ("dis", "disv", "disu")
+BOUNDARIES = ("chd", "wel", "riv", "drn", "ghb", "rch", "evt")
+"""A model may have several of each of these, and only one of any other."""
+PACKAGES = (*GRIDS, "ic", "npf", "sto", "hfb", *BOUNDARIES)
 LISTING_ONLY = set(
     "list print_input print_flows save_flows save_specific_discharge save_saturation nogrb "
     "nocheck memory_print_option maxerrors".split()
 )
 """These change only MODFLOW's listing, budget and grid files, of which we write none."""
-_ARRAY_FORMS = {"constant", "internal", "open/close"}
+ARRAY_BLOCKS = ("griddata", "connectiondata")
+REPEATED_BLOCKS = ("period", "solutiongroup")
 
 
-def check(simulation: Any) -> list[str]:
-    """Refuses all that is not supported at once, and returns the names of what is set aside."""
-    kinds = [str(kind).upper() for kind, *_ in simulation.name_file.models.get_data()]
-    if kinds != ["GWF6"]:
-        raise BadInput(f"only a simulation of one GWF6 model is supported, and this has {', '.join(kinds) or 'none'}")
-    model = simulation.get_model()
-    listed = (str(kind).lower().removesuffix("6") for kind, *_ in model.name_file.packages.get_data())
-    refused = [f"the package {kind.upper()}" for kind in listed if kind not in (*UNDERSTOOD, *REPLACED)]
-    set_aside = []
-    for package in simulation.name_file, *simulation.sim_package_list, model.name_file, *model.packagelist:
-        kind = package.package_type
-        if kind in REPLACED:
-            set_aside.append(kind.upper())
-        elif kind not in UNDERSTOOD:
-            refused.append(f"the package {kind.upper()}")
-        else:
-            refused.extend(text.misread(package))
-            for option in _given(package):
-                if option in LISTING_ONLY:
-                    set_aside.append(option.upper())
-                elif option not in UNDERSTOOD[kind].split():
-                    refused.append(f"{_keyword(package, option)} in {kind.upper()} ({package.filename})")
-    if refused:
-        raise BadInput(f"not supported: {'; '.join(dict.fromkeys(refused))}")
-    if missing := [kind.upper() for kind in ("dis", "npf", "ic") if model.get_package(kind) is None]:
-        raise BadInput(f"the model has no {' and no '.join(missing)} package")
-    return sorted(set(set_aside))
+def check_order(kind: str, blocks: list[Block]) -> None:
+    """MODFLOW passes over some blocks that are out of place, and stops at others."""
+    order, passed = list(GRAMMAR[kind]), 0
+    for block in blocks:
+        if block.name not in order[passed:]:
+            allowed = ", ".join(order).upper()
+            raise block.begin.refusal(f"this file may have the blocks {allowed}, in that order, and not this one here")
+        passed = order.index(block.name) + (block.name not in REPEATED_BLOCKS)
 
 
-def _given(package: Any) -> Iterator[str]:
-    for block in package.blocks.values():
-        yield from (name for name, data in block.datasets.items() if data.has_data() and _is_on(data))
-    # FloPy drops what it does not know without a word, so we look at the file ourselves.
-    for _, block, (word, *_) in text.lines(Path(package.get_file_path())):
-        if block in ("options", "griddata") and block in package.blocks:
-            if word not in {words[0] for words in package.blocks[block].datasets_keyword} | _ARRAY_FORMS:
-                yield word
+def refusals(kind: str, filename: str, blocks: list[Block]) -> Iterator[str]:
+    """Names all that a file has and we do not support."""
+    place = f"in {kind.upper()} ({filename})"
+    for block in blocks:
+        if is_elsewhere(kind, block):
+            yield f"OPEN/CLOSE for the {block.name.upper()} block {place}"
+        elif (known := GRAMMAR[kind][block.name]) is not None:
+            allowed = {*known.split(), *(LISTING_ONLY if block.name == "options" else ())}
+            yield from (f"{word.upper()} {place}" for word in keywords(block) if word not in allowed)
 
 
-def _is_on(data: Any) -> bool:
-    return data.structure.type.name != "keyword" or data.structure.repeating or data.get_data() is not False
+def is_elsewhere(kind: str, block: Block) -> bool:
+    """Whether a block that is not a list is given by OPEN/CLOSE."""
+    has_arrays = block.name in ARRAY_BLOCKS or block.name == "period" and kind in ("rcha", "evta")
+    is_list = not has_arrays and block.name != "packages" and GRAMMAR[kind].get(block.name) is None
+    return not is_list and any(line.keyword == "open/close" for line in block.lines[: 1 if has_arrays else None])
 
 
-def _keyword(package: Any, option: str) -> str:
-    """The word in the file, such as XT3D, where FloPy has a name of its own for it."""
-    for block in package.blocks.values():
-        for words, structure in block.datasets_keyword.items():
-            if structure.name == option:
-                return str(words[0]).upper()
-    return option.upper()
+def keywords(block: Block) -> list[str]:
+    return [line.keyword for line in block.lines if block.name not in ARRAY_BLOCKS or arrays.names_an_array(line)]

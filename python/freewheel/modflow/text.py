@@ -1,53 +1,115 @@
-"""Looks at a package's own file, for input that is valid in MODFLOW but that FloPy misreads without a word."""
+"""MODFLOW's files as blocks of lines, and lines as words, by the rules of its own `urword` and `uget_block`."""
 
+import os
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-LIST_BLOCKS = ("perioddata", "vertices", "cell2d")
-"""FloPy reads these from another file, as it does the periods of a package of lists. It skips any other such block."""
+from ..errors import BadInput
+
+COMMENT = ("#", "!", "//")
+_WORD = re.compile(r"""'([^']*)'?|"([^"]*)"?|([^ \t,]+)""")
+# Fortran has more forms, such as `1.0-4` and `3*1.5`, whose meaning depends on where they stand.
+_REAL = re.compile(r"[-+]?((\d+\.?\d*|\.\d+)([ed][-+]?\d+)?|nan|inf|infinity)", re.ASCII | re.IGNORECASE)
+_INTEGER = re.compile(r"[-+]?0*\d{1,9}", re.ASCII)
 
 
 class Line(NamedTuple):
+    file: str
     number: int
-    block: str | None
-    words: list[str]
+    text: str
+
+    @property
+    def words(self) -> list[str]:
+        return ["".join(forms) for forms in _WORD.findall(self.text)]
+
+    @property
+    def keyword(self) -> str:
+        """The first word, in lower case."""
+        return "".join(first.groups("")).lower() if (first := _WORD.search(self.text)) else ""
+
+    @property
+    def is_comment(self) -> bool:
+        return self.text.lstrip(" \t,").startswith(COMMENT)
+
+    def refusal(self, why: str) -> BadInput:
+        return BadInput(f"cannot read {self.file}, line {self.number}: {why}")
+
+    def word(self, at: int, what: str) -> str:
+        if len(words := self.words) <= at:
+            raise self.refusal(f"it ends before {what}")
+        return words[at]
+
+    def integer(self, word: str) -> int:
+        if not _INTEGER.fullmatch(word):
+            raise self.refusal(f"{word!r} is not an integer of up to nine digits")
+        return int(word)
+
+    def real(self, word: str) -> float:
+        if not _REAL.fullmatch(word):
+            raise self.refusal(f"{word!r} is not a number of the form 1.5 or 1.5e-4")
+        return float(word.lower().replace("d", "e"))
 
 
-def lines(path: Path) -> Iterator[Line]:
-    """The lines inside blocks that begin with a word, and not with a number or a comment, in lower case."""
-    return (line for line in _lines_and_delimiters(path) if line.words[0] not in ("begin", "end"))
+class Block(NamedTuple):
+    name: str
+    begin: Line
+    body: list[Line]
+    """With its comments, which MODFLOW does not skip among an array's values."""
+
+    @property
+    def lines(self) -> list[Line]:
+        return [line for line in self.body if not line.is_comment]
 
 
-def misread(package: Any) -> Iterator[str]:
-    """Names each such piece of input, with its place."""
-    has_lists = "stress_period_data" in getattr(package.blocks.get("period"), "datasets", ())
-    before = Line(0, None, [""])
-    for line in _lines_and_delimiters(Path(package.get_file_path())):
-        word, place = line.words[0], f"in {package.package_type.upper()} ({package.filename}, line {line.number})"
-        is_of_a_list = line.block in LIST_BLOCKS or line.block == "period" and has_lists
-        is_whole_block = before.words[0] == "begin" or line.block in ("options", "dimensions")
-        if word == "open/close" and is_whole_block and not is_of_a_list:
-            yield f"OPEN/CLOSE for the {str(line.block).upper()} block {place}"
-        if word in ("internal", "open/close") and re.search(
-            r" factor [-+]?[0.]+([ed][-+]?\d+)?( |$)", " ".join(line.words)
-        ):
-            yield f"FACTOR 0, which MODFLOW takes for 1, {place}"
-        follows_a_period = before.words[:2] == ["end", "period"] and before.number == line.number - 1
-        if word == "begin" and follows_a_period and has_lists and package.simulation_data.use_pandas:
-            yield f"a PERIOD block with no blank line before it, which FloPy loses unless use_pandas=False, {place}"
-        before = line
+@dataclass(frozen=True)
+class Folder:
+    """Finds the files that a simulation names."""
 
+    path: Path
+    stand_ins: Mapping[str, Path] = field(default_factory=dict)
+    """Files to read in the place of others, by the absolute paths of those."""
 
-def _lines_and_delimiters(path: Path) -> Iterator[Line]:
-    if not path.is_file():
-        return
-    block, begins_with_a_word = None, re.compile(r"\s*[a-zA-Z]").match
-    with path.open(errors="replace") as file:
-        for number, text in enumerate(file, 1):
-            if begins_with_a_word(text):
-                words = re.split(r"#|!|//", text)[0].lower().replace(",", " ").split()
-                block = words[1] if words[0] == "begin" and words[1:] else block
-                yield Line(number, block, words)
-                block = None if words[0] == "end" else block
+    def find(self, name: str) -> Path:
+        # Models that were made on Windows have backslashes.
+        for path in self.path / name, self.path / name.replace("\\", "/"):
+            if os.path.isfile(found := self.stand_ins.get(os.path.abspath(path), path)):
+                return found
+        raise BadInput(f"cannot read {self.path / name}: there is no such file")
+
+    def read_bytes(self, name: str) -> bytes:
+        try:
+            return self.find(name).read_bytes()
+        except OSError as error:
+            raise BadInput(f"cannot read {self.path / name}: {error.strerror}") from error
+
+    def lines(self, name: str) -> Iterator[Line]:
+        """All but the blank ones."""
+        file = str(self.path / name)
+        for number, text in enumerate(self.read_bytes(name).splitlines(), 1):
+            if text.strip(b" \t"):
+                yield Line(file, number, os.fsdecode(text))
+
+    def blocks(self, name: str) -> list[Block]:
+        """Each must be closed, so a file that was cut short within one is refused. Text between them means nothing."""
+        blocks: list[Block] = []
+        block, has_loose_text = None, False
+        for line in self.lines(name):
+            if (keyword := line.keyword) not in ("begin", "end"):
+                if block:
+                    block.body.append(line)
+                has_loose_text |= not (block or line.is_comment)
+                continue
+            named = line.word(1, "the name of its block").lower()
+            if keyword == "begin" and not block:
+                blocks.append(block := Block(named, line, []))
+            elif keyword == "end" and block and block.name == named:
+                block, has_loose_text = None, False
+            # A spare END is harmless, but one after loose text may have lost its BEGIN.
+            elif block or has_loose_text:
+                raise line.refusal(f"END {block.name.upper()} should come first" if block else "no block has begun")
+        if block:
+            raise block.begin.refusal(f"this block has no END {block.name.upper()}; was the file cut short?")
+        return blocks

@@ -1,0 +1,18 @@
+# M5 `modflow.solve` misread valid files
+
+Status: fixed
+
+Tests: `tests/test_modflow_reader.py::test_valid_files_give_modflows_heads`, `tests/test_modflow_reader.py::test_what_we_are_not_sure_to_read_as_modflow_does_is_refused`
+
+**How it showed.** Certified heads were 1 to 3 m from MODFLOW's for surplus values in rows, rows after `OPEN/CLOSE`, an array given twice, a word before `FACTOR`, and `IRCH` with a `FACTOR`.
+
+**Cause.** FloPy read the files, and we refused only a list of its known misreadings.
+
+**Fix.** FloPy no longer reads them. A strict grammar needed a whole parser, so that parser now gives the values too (`python/freewheel/modflow/text.py`, `arrays.py`, `lists.py`).
+It follows MODFLOW's source, external and binary files included, and refuses what is not in its grammar. All but one case of the tests fail on 9350df9. The review's reproduction is gone, with 6.2.1 and with 6.7.
+Of 125 third-party simulations, the 63 that were read before still are: 62 give the same bits in every array and stress, and one has its packages in another order. Three more are now read, and match MODFLOW.
+FUZZ
+
+**Cost.** Some odd input that MODFLOW takes is refused, such as blocks out of order or DISV's vertices out of order. `Solution.model` is now loaded when it is first asked for, so the folder must still be there.
+
+**Attempt to break it.** Not yet made.
