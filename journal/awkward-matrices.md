@@ -44,7 +44,7 @@ inconsistent system now ends at its first snapshot (0.3 s, where it had not ende
 by advising a tolerance of 2e40: its vector had run away, and taken the rounding bound along. That now counts as divergence.
 
 A closed island in an otherwise sound system gets no pin. A consistent one certified in 20 sweeps; an inconsistent one ends after
-the whole ladder, in 5 s.
+the whole ladder, in 5 s. Its level could run away, so [now every closed part is pinned, at its guess](bugs/M2-closed-parts-got-any-level.md).
 
 ## A dense row
 

@@ -10,6 +10,7 @@ from scipy import ndimage
 
 import freewheel
 from freewheel import layered, series
+from open_bugs import Breach, promised
 from test_zarr import CELL, write
 
 
@@ -67,3 +68,13 @@ def test_every_way_of_loading_a_store_passes_its_warnings_on(connected, tmp_path
         with pytest.warns(RuntimeWarning, match=warning) as heard:
             call()
         assert [it.filename for it in heard if warning in str(it.message)] == [__file__]
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N4: a layered model's islands are not pinned")
+@pytest.mark.filterwarnings("ignore::RuntimeWarning")
+def test_an_island_at_rest_stays_at_its_initial_head():
+    active = np.ones((2, 24, 24), bool)
+    active[:, 15] = False
+    heads = layered.solve(still(active).assign(initial_head=20.0))["head"].values
+    with promised():
+        assert heads[:, 16:] == pytest.approx(20, abs=0.5)

@@ -5,7 +5,7 @@ import pytest
 import xarray as xr
 from flopy import mf6
 
-from freewheel import NotCertified, Unavailable, modflow
+from freewheel import NotCertified, Unavailable, layered, modflow
 
 TIGHT = dict(outer_dvclose=1e-8, inner_dvclose=1e-10, rcloserecord=1e-7, outer_maximum=300, inner_maximum=300)
 
@@ -71,6 +71,22 @@ def test_an_island_at_rest_is_imported_at_the_level_at_which_it_began(libmf6, tm
         modflow.to_zarr(folder, folder / "store.zarr")
         with xr.open_zarr(folder / "store.zarr", consolidated=False) as store:
             assert store.initial_head.values[:, -3:, -3:] == pytest.approx(20, abs=1e-6)
+
+
+@pytest.mark.parametrize("name", CLOSED)
+def test_a_closed_part_of_a_steady_model_is_imported_with_a_level(libmf6, tmp_path, name):
+    case = dict(CLOSED[name])
+    with pytest.warns(RuntimeWarning, match="nothing holds the level"):
+        modflow.to_zarr(aquifer(tmp_path, uneven(case.pop("side"), 0), **case), tmp_path / "store.zarr")
+    assert layered.solve(tmp_path / "store.zarr")["head"].values[:, -3:, -3:] == pytest.approx(20, abs=0.5)
+
+
+@pytest.mark.filterwarnings("error")
+def test_an_island_that_does_not_balance_is_given_no_fixed_head(libmf6, tmp_path):
+    folder = aquifer(tmp_path, uneven(8, 0), island=True, wells=[((1, 7, 7), -1.0)])
+    modflow.to_zarr(folder, tmp_path / "store.zarr")
+    with xr.open_zarr(tmp_path / "store.zarr", consolidated=False) as store:
+        assert store.fixed_head.notnull().sum() == 2
 
 
 def lake(folder, conductivity, **changes):

@@ -63,6 +63,20 @@ def test_a_starting_guess_picks_among_the_solutions_of_a_singular_system(tmp_pat
     assert np.load(tmp_path / "x.npy") == pytest.approx(7.0)
 
 
+@pytest.mark.parametrize("method", [None, "tiers", "lockstep", "krylov", "plain"])
+@pytest.mark.parametrize("is_beside_an_open_part", [False, True])
+def test_a_closed_part_whose_flows_balance_ends_near_its_guess(tmp_path, method, is_beside_an_open_part):
+    a, b = aquifer(4 if is_beside_an_open_part else 12)
+    a, b = a - sparse.diags(np.ravel(a.sum(axis=1))), np.r_[0.01, np.zeros(b.size - 2), -0.01]
+    rows = b.size
+    if is_beside_an_open_part:
+        a, b = sparse.block_diag([a, aquifer()[0]]), np.r_[b, aquifer()[1]]
+    np.save(tmp_path / "x0.npy", np.full(b.size, 20.0))
+    options = ["--x0", tmp_path / "x0.npy", "--blocks", 6, *(["--method", method] if method else [])]
+    solve(save_system(tmp_path, a, b), tmp_path / "x.npy", *options).json()
+    assert np.load(tmp_path / "x.npy")[:rows] == pytest.approx(20, abs=0.5)
+
+
 def test_a_system_without_a_solution_is_not_certified_and_writes_nothing(tmp_path):
     a, b = aquifer()
     closed = a - sparse.diags(np.ravel(a.sum(axis=1)))

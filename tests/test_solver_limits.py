@@ -34,7 +34,6 @@ def resident_mb(child):
     return int(Path(f"/proc/{child.pid}/statm").read_text().split()[1]) * os.sysconf("SC_PAGESIZE") / 1e6
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="C7: the fill of an LU is guessed far too low")
 def test_a_solver_does_not_turn_to_a_factorisation_that_is_far_too_large(python):
     """400 unknowns each appear in 150 rows. Multigrid takes some megabytes, and an LU over 5 GB."""
     child = python("""
@@ -48,9 +47,8 @@ for _ in range(40):
     print(solver.solve(random.normal(size=n)).job.method)
 """)
     assert child.stdout.readline() == "multigrid\n"
-    with promised():
-        wait_until(lambda: child.poll() is not None or resident_mb(child) > 600, "40 solves", pause=0.01)
-        assert child.returncode == 0, f"it has taken {resident_mb(child):.0f} MB"
+    wait_until(lambda: child.poll() is not None or resident_mb(child) > 600, "40 solves", pause=0.01)
+    assert child.returncode == 0, f"it has taken {resident_mb(child):.0f} MB"
 
 
 @pytest.mark.xfail(raises=Breach, strict=True, reason="C8: the search for a witness goes round for ever")

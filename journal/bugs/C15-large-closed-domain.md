@@ -8,7 +8,7 @@ Tests: `tests/test_solver_object.py::test_multigrid_alone_solves_a_large_closed_
 
 **Cause.** Multigrid was made from the singular matrix.
 
-**Fix.** It is made from one in which a row of each closed part is pinned, as part of the fix of M2. The test fails on 9350df9, and the review's reproduction is certified by multigrid.
+**Fix.** It is made from one in which a row of each closed part is pinned, as part of [the fix of M2](M2-closed-parts-got-any-level.md). The test fails on 9350df9, and the review's reproduction is certified by multigrid.
 
 **Cost.** A copy of the values during the set-up, if some part is closed.
 

@@ -1,6 +1,6 @@
 # C7 The solver object turns to an LU that takes all memory
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_solver_limits.py::test_a_solver_does_not_turn_to_a_factorisation_that_is_far_too_large`
 
@@ -8,6 +8,9 @@ Tests: `tests/test_solver_limits.py::test_a_solver_does_not_turn_to_a_factorisat
 
 **Cause.** `solver/src/prices.rs` guesses LU's fill from Cholesky's and the one longest column. The real fill is that of `AᵀA`, in which every long column makes a clique. Nothing checks the real size, and no monitor is called within a factorisation.
 
-**Proposed fix.** Price and limit LU by a count of the fill that it will really have, before any numbers are factorised.
+**Fix.** LU is priced and limited by a count of the fill of that product, in `faer`'s own order (`crates/direct/src/pivoted_fill.rs`). On a square, a cube and a smaller matrix of this kind,
+LU took 20 bytes for each entry counted, so the limit of 2 GB is 1e8 entries. The test was an expected failure before, and the review's reproduction now makes 40 solves by multigrid.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test ends its child at 600 MB.
+**Cost.** One more ordering, the first time that LU is considered. An LU of over 2 GB, which the old guess could let through, is no longer made. A factorisation within the limit still cannot be interrupted.
+
+**Attempt to break it.** Not yet made.

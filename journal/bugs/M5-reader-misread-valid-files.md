@@ -11,7 +11,8 @@ Tests: `tests/test_modflow_reader.py::test_valid_files_give_modflows_heads`, `te
 **Fix.** FloPy no longer reads them. A strict grammar needed a whole parser, so that parser now gives the values too (`python/freewheel/modflow/text.py`, `arrays.py`, `lists.py`).
 It follows MODFLOW's source, external and binary files included, and refuses what is not in its grammar. All but one case of the tests fail on 9350df9. The review's reproduction is gone, with 6.2.1 and with 6.7.
 Of 125 third-party simulations, the 63 that were read before still are: 62 give the same bits in every array and stress, and one has its packages in another order. Three more are now read, and match MODFLOW.
-FUZZ
+Of 2,500 random mutations of small models, none hung or raised anything but our own errors. 1,024 gave the heads of every version that ran them, and 1,407 that some version refuses, or on which they differ, were refused.
+21 that both versions take were refused, and 46 that neither takes, mostly for a spare `END` or a fault in naming IMS or OC, were solved. Two made cells convertible, and match only 6.7, whose storage is ours.
 
 **Cost.** Some odd input that MODFLOW takes is refused, such as blocks out of order or DISV's vertices out of order. `Solution.model` is now loaded when it is first asked for, so the folder must still be there.
 

@@ -6,6 +6,7 @@
 //! This crate depends on none of ours, because `faer`'s generic code is compiled here and takes long.
 
 mod pattern;
+mod pivoted_fill;
 mod substitution;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use faer::{
     },
 };
 use pattern::Pattern;
+pub use pivoted_fill::PivotedFill;
 
 /// A solution this much larger than the diagonal alone would make it has come from a pivot that is only rounding.
 const SINGULAR: f64 = 1e13;
@@ -63,8 +65,8 @@ pub struct Analysis {
     /// The entries of Cholesky's factor in that order, and the multiplications that make it.
     pub fill: f64,
     pub multiplications: f64,
-    /// The most entries that one column has.
-    pub longest_column: f64,
+    /// Counted when LU is first considered.
+    pivoted_fill: Option<PivotedFill>,
     cholesky: Option<Arc<SymbolicCholesky<u32>>>,
     lu: Option<Arc<SymbolicLu<u32>>>,
 }
@@ -97,18 +99,21 @@ impl Analysis {
         let stack = MemStack::new(&mut scratch);
         let count = amd::order(&mut forward, &mut inverse, pattern.columns(), Default::default(), stack).ok()?;
         let (fill, multiplications) = (count.n_div + a.size() as f64, count.n_mult_subs_ldl);
-        let mut lengths = vec![0_u32; a.size()];
-        a.columns.iter().for_each(|&j| lengths[j as usize] += 1);
-        let longest_column = lengths.into_iter().max()?.into();
         Some(Self {
             pattern,
             order: [forward, inverse],
             fill,
             multiplications,
-            longest_column,
+            pivoted_fill: None,
             cholesky: None,
             lu: None,
         })
+    }
+
+    /// `None` if there is not the memory to find it.
+    pub fn pivoted_fill(&mut self) -> Option<PivotedFill> {
+        self.pivoted_fill = self.pivoted_fill.or_else(|| PivotedFill::of(self.pattern.columns()));
+        self.pivoted_fill
     }
 
     /// For a symmetric matrix. `None` if it is indefinite, or memory is short.

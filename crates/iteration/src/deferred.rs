@@ -1,8 +1,9 @@
 //! A unit of any method, whose run may have to wait until its neighbours have told it the rest of its right-hand side.
 //!
-//! A block needs its right-hand side on its overlap too, and in two cases it cannot make that by itself:
+//! A block needs its right-hand side on its overlap too, and in three cases it cannot make that by itself:
 //!
 //! - A time step's follows from the heads before it, which a block has only on its own rows.
+//! - A pinned row's follows from the guess, of which the same is true.
 //! - A witness that is tailored to some vector, its centre, solves `A v = d + |r| / θ`, with each row's own sign. The
 //!   residual `r` needs the centre beyond the block's own rows.
 //!

@@ -135,9 +135,8 @@ impl Method {
             Some(patch) if self.linearises(&layout) => {
                 Box::new(Linearised::new(patch, move |slopes| self.bare_unit(Arc::clone(&layout), id, Some(slopes))))
             }
-            // Gauss-Seidel does the same in any units, and the last resort should rest on no advice.
-            Some(patch) if self != Method::GaussSeidel => {
-                Remedied::wrap(patch, self.is_tiered(), |patch| self.bare_unit(layout, id, Some(patch)))
+            Some(patch) if self.takes_remedy(&layout) => {
+                Remedied::wrap(patch, |patch| self.bare_unit(layout, id, Some(patch)))
             }
             patch => self.bare_unit(layout, id, patch),
         }
@@ -185,6 +184,12 @@ impl Method {
             _ => algebraic::set_up(layout, Arc::clone(&patch)),
         };
         TieredBlock::new(patch, set_up, parent, layout.symmetric)
+    }
+
+    /// Whether its blocks solve the scaled and pinned system, if there is a remedy. Gauss-Seidel does the same in any units
+    /// and lets no level drift, and the last resort should rest on no advice.
+    pub fn takes_remedy(self, layout: &Layout) -> bool {
+        self != Method::GaussSeidel && !self.linearises(layout)
     }
 
     fn is_tiered(self) -> bool {

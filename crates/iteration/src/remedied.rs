@@ -17,8 +17,8 @@ pub(crate) struct Remedied {
 }
 
 impl Remedied {
-    /// Wraps the block that `make` builds, if the patch has a remedy. Only a method with a coarse level wants pins.
-    pub fn wrap(patch: Arc<Patch>, pins: bool, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
+    /// Wraps the block that `make` builds, if the patch has a remedy.
+    pub fn wrap(patch: Arc<Patch>, make: impl FnOnce(Arc<Patch>) -> Box<dyn Unit>) -> Box<dyn Unit> {
         let Some(remedy) = patch.remedy.clone() else { return make(patch) };
         let (mut values, mut scaled_size, mut given_size) = (Vec::with_capacity(patch.sparse().values.len()), 0.0, 0.0);
         for (i, &row_scale) in remedy.row_scales.iter().enumerate() {
@@ -28,7 +28,7 @@ impl Remedied {
                 if j as usize == i {
                     scaled_size += value.abs();
                     given_size += value.abs() / (row_scale * row_scale);
-                    value *= if pins && remedy.pins.binary_search(&j).is_ok() { 2.0 } else { 1.0 };
+                    value *= if remedy.pins.binary_search(&j).is_ok() { 2.0 } else { 1.0 };
                 }
                 values.push(value);
             }

@@ -17,6 +17,8 @@ const MULTIPLICATION: f64 = 0.15;
 const LU_OVER_CHOLESKY: f64 = 4.0;
 /// The factors may take 2 GB.
 const MOST_FILL: f64 = 2.5e8;
+/// LU was measured to take 20 bytes for each entry of this bound, on meshes and with long columns alike.
+const MOST_PIVOTED_FILL: f64 = 1e8;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Price {
@@ -30,13 +32,13 @@ impl Price {
     }
 
     /// `None` if the factors would be too large.
-    pub fn of_factors(a: CsrView, analysis: &Analysis, is_cholesky: bool) -> Option<Self> {
+    pub fn of_factors(a: CsrView, analysis: &mut Analysis, is_cholesky: bool) -> Option<Self> {
         let (mut fill, mut multiplications) = (analysis.fill, analysis.multiplications);
         if !is_cholesky {
-            // Pivoting may make a dense block of all the rows that share a column.
-            let block = analysis.longest_column;
-            fill = LU_OVER_CHOLESKY * fill + block.powi(2);
-            multiplications = LU_OVER_CHOLESKY.powi(2) * multiplications + block.powi(3) / 3.0;
+            let pivoted = analysis.pivoted_fill().filter(|it| it.entries <= MOST_PIVOTED_FILL)?;
+            // The first figures are what LU takes on a mesh. Long columns can make it far more.
+            fill = (LU_OVER_CHOLESKY * fill).max(pivoted.entries);
+            multiplications = (LU_OVER_CHOLESKY.powi(2) * multiplications).max(pivoted.multiplications / 2.0);
         }
         let set_up = FILL.set_up * fill + MULTIPLICATION * multiplications;
         (fill <= MOST_FILL).then_some(Self { set_up, step: FILL.step * fill + 2.0 * a.nonzeros() as f64 })

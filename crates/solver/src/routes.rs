@@ -107,12 +107,12 @@ impl Routes {
             Route::Multigrid => (Inverse::Multigrid(Multigrid::new(a)), Price::of_multigrid(a)),
             Route::Direct => {
                 let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_mut()?;
-                let by_lu = Price::of_factors(a, analysis, false);
                 let by_cholesky = Price::of_factors(a, analysis, true).filter(|_| self.is_symmetric);
                 let by_cholesky =
                     by_cholesky.and_then(|price| Some((analysis.cholesky(plain(a), &self.diagonal)?, price)));
-                let (factors, price) =
-                    by_cholesky.or_else(|| by_lu.and_then(|price| Some((analysis.lu(plain(a))?, price))))?;
+                let by_lu =
+                    || Price::of_factors(a, analysis, false).and_then(|price| Some((analysis.lu(plain(a))?, price)));
+                let (factors, price) = by_cholesky.or_else(by_lu)?;
                 (Inverse::Factors(factors), price)
             }
         };
@@ -123,7 +123,7 @@ impl Routes {
         if !self.ledger.pays_for_analysis(a) {
             return false;
         }
-        let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_ref();
+        let analysis = self.analysis.get_or_insert_with(|| Analysis::of(plain(a))).as_mut();
         let price = analysis.and_then(|analysis| Price::of_factors(a, analysis, self.is_symmetric));
         price.is_some_and(|price| self.ledger.pays_for(a, price))
     }

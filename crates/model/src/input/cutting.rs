@@ -66,7 +66,7 @@ impl System {
         let layout = Layout {
             nonzeros: survey.nonzeros,
             symmetric: prescription.symmetric,
-            closed: survey.symmetric && prescription.is_singular(),
+            closed: survey.symmetric && prescription.is_all_closed(),
             advective: !prescription.symmetric && is_advective(&self.matrix),
             non_diffusive: !is_diffusive(&self.matrix),
             has_dense_rows: 4 * survey.longest_row >= self.unknowns(),

@@ -41,8 +41,7 @@ impl Remedy {
 /// The remedy for a whole matrix.
 pub(crate) struct Prescription {
     scales: Option<Scales>,
-    /// The rows to pin, in ascending order.
-    pins: Vec<u32>,
+    pins: pins::Pins,
     /// Whether the scaled matrix is symmetric.
     pub symmetric: bool,
 }
@@ -51,20 +50,20 @@ impl Prescription {
     /// Most matrices need nothing, and a sample of their rows shows it.
     pub fn of(matrix: &Matrix, survey: &Survey) -> Self {
         let scales = Scales::of(matrix, survey);
-        let pins = if survey.symmetric_pattern { pins::of(matrix) } else { Vec::new() };
+        let pins = if survey.symmetric_pattern { pins::of(matrix) } else { pins::Pins::default() };
         Self { symmetric: scales.as_ref().map_or(survey.symmetric, |scales| scales.symmetric), scales, pins }
     }
 
     pub fn none(survey: &Survey) -> Self {
-        Self { scales: None, pins: Vec::new(), symmetric: survey.symmetric }
+        Self { scales: None, pins: pins::Pins::default(), symmetric: survey.symmetric }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.scales.is_none() && !self.is_singular()
+        self.scales.is_none() && self.pins.rows.is_empty()
     }
 
-    pub fn is_singular(&self) -> bool {
-        !self.pins.is_empty()
+    pub fn is_all_closed(&self) -> bool {
+        self.pins.is_all_closed
     }
 
     pub fn remedy(&self, patch: &Patch) -> Option<Remedy> {
@@ -72,7 +71,7 @@ impl Prescription {
         let gather = |ids: &[u64], side: fn(&Scales) -> &[f64]| {
             ids.iter().map(|&id| self.scales.as_ref().map_or(1.0, |scales| side(scales)[id as usize])).collect()
         };
-        let is_pinned = |&point: &u32| self.pins.binary_search(&(stored[point as usize] as u32)).is_ok();
+        let is_pinned = |&point: &u32| self.pins.rows.binary_search(&(stored[point as usize] as u32)).is_ok();
         (!self.is_empty()).then(|| Remedy {
             row_scales: gather(stored, |scales| &scales.rows),
             column_scales: gather(points, |scales| &scales.columns),

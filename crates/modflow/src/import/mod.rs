@@ -7,6 +7,7 @@
 mod confinement;
 mod ground;
 mod history;
+mod islands;
 mod scope;
 mod scratch;
 mod store;
@@ -93,13 +94,20 @@ pub fn import(library: &Library, folder: &Path, store: &Path) -> Result<Imported
     refusals.check()?;
     let mut ground = Ground::read(model, &mut refusals)?;
     stand_in::begin(library, None)?;
-    let history = History::read(library, model, &mut ground, &packages, &mut refusals)?;
+    let mut history = History::read(library, model, &mut ground, &packages, &mut refusals)?;
     let storage = (!history.times.is_empty()).then(|| ground.storage(model, &mut refusals)).transpose()?;
     refusals.check()?;
     confinement::check()?;
+    let is_anchored = match &mut history.changes[..] {
+        [(_, stresses)] if history.times.is_empty() => islands::anchor(model, &ground, stresses)?,
+        _ => false,
+    };
 
     store::write(&store, &ground, storage, &history)?;
-    let (shape, active, cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history));
+    let (shape, active, mut cautions) = (ground.shape, ground.cells.len(), cautions(model, &ground, &history));
+    cautions.extend(is_anchored.then_some(
+        "nothing holds the level of some cells, so one of each group has been fixed at their initial heads",
+    ));
     Ok(Imported { shape, active, time_steps: history.times.len(), spin_up_until: history.spin_up_until, cautions })
 }
 

@@ -185,14 +185,20 @@ impl Beginning {
             guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
-        let Posed { patch, start, aside } = Posed::new(aim, &equations, guess, centre, late)?;
+        let mut posed = Posed::new(aim, &equations, guess, centre, late)?;
+        // All blocks have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
+        let may_have_pins = aim == Aim::Solution && method.takes_remedy(&layout) && posed.patch.remedy.is_some();
+        if may_have_pins {
+            posed.pin_at_guess();
+        }
+        let Posed { patch, start, aside } = posed;
 
         let tailoring = match (aim, aside.as_ref().and_then(Equations::centre)) {
             (Aim::TailoredWitness { unit: theta, .. }, Some(centre)) => Some((centre.clone(), theta)),
             _ => None,
         };
         let mut unit = unit.unwrap_or_else(|| Deferred::new(method.unit(layout, id, Some(patch.clone()))).into());
-        unit.begin_lacking(patch, start, Lacking { overlap: inputs.past.is_some(), tailoring });
+        unit.begin_lacking(patch, start, Lacking { overlap: inputs.past.is_some() || may_have_pins, tailoring });
         let rhs_squared = aside.as_ref().filter(|_| aim.is_witness()).unwrap_or(&equations).rhs_squared();
         Ok(Begun { run, unit, equations: Some(equations), inputs: Some(inputs), step, aside, rhs_squared })
     }
