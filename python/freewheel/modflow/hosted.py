@@ -4,7 +4,6 @@ import contextlib
 import functools
 import os
 import re
-import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -107,9 +106,7 @@ def to_zarr(simulation: Any, store: str | os.PathLike[str], *, library: str | os
         BadInput: The model is wrong, or has something that a layered model cannot say. The message names it.
     """
     with _in_modflows_words():
-        imported = command.run("import", _folder(simulation), os.fspath(store), library=library)
-    for caution in imported["cautions"]:
-        warnings.warn(caution, RuntimeWarning, stacklevel=2)
+        command.run("import", _folder(simulation), os.fspath(store), library=library)
 
 
 @contextlib.contextmanager
