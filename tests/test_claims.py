@@ -247,14 +247,14 @@ def test_a_store_that_lacks_a_chunk_is_not_finished(bucket, tmp_path):
 
 
 def test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer_dies(bucket, tmp_path, monkeypatch):
-    chunks, is_at_the_second = [], threading.Event()
+    chunks, is_at_the_second, is_restarted = [], threading.Event(), threading.Event()
 
     def be_slow(request):
         if request.verb == "PUT" and "/head/c/" in request.key:
             chunks.append(request.key)
-            if len(chunks) == 2:
+            if request.key != chunks[0]:
                 is_at_the_second.set()
-            time.sleep(6 * (len(chunks) <= 2))
+            time.sleep(0 if is_restarted.is_set() else 6)
 
     bucket.server.fault = be_slow
     for name, value in bucket.environment().items():
@@ -268,6 +268,8 @@ def test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer
         for pid in pids:
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not any(os.path.exists(f"/proc/{pid}/cwd") for pid in pids), "the workers to end")
+        before = len(chunks)
+        is_restarted.set()
         local.run("cluster", "up", "--dir", local.folder).json()
         export.result().json()
-    assert chunks.count(chunks[0]) == 1 and imbalance(plain(24), opened(bucket.folder)["head"]) <= 1.001e-8
+    assert chunks[0] not in chunks[before:] and imbalance(plain(24), opened(bucket.folder)["head"]) <= 1.001e-8

@@ -11,6 +11,7 @@ import pytest
 
 from lab import s3, wait_until
 from lab.build import ROOT
+from open_bugs import Breach, promised
 from support import freewheel
 from test_zarr import plain, write
 
@@ -72,3 +73,15 @@ def test_a_chunk_that_takes_over_two_minutes_to_come_is_read(slow_link, tmp_path
     slow_link.pause_s = 140 / 20 / 100
     checked = freewheel(*seal, "--check", **environment, LD_PRELOAD=str(tmp_path / "clock.so"))
     assert checked.status == 0, checked.stderr
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="X3: a call to a worker is limited as a whole, to five minutes")
+def test_a_model_whose_chunk_takes_over_five_minutes_to_come_is_solved(slow_link, tmp_path):
+    store = write(plain(40), tmp_path / "models/plain.zarr")
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "clock.so", ROOT / "tests/fast_clock.c"], check=True)
+    environment = s3.CREDENTIALS | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{slow_link.server_address[1]}"}
+    assert freewheel("seal", store).status == 0
+    slow_link.step, slow_link.pause_s = (store / "recharge/c/0/0").stat().st_size // 100, 340 / 20 / 100
+    solved = freewheel("solve", "s3://models/plain.zarr", **environment, LD_PRELOAD=str(tmp_path / "clock.so"))
+    with promised():
+        assert solved.status == 0, solved.stderr
