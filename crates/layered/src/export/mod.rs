@@ -1,7 +1,7 @@
 //! Writing heads as a Zarr store of version 3, which xarray opens, from many processes at once.
 //!
-//! 1. One process [begins](Export::begin) the store, by staking a [claim](claim) to its place.
-//! 2. For each [state](state) one process [says which vector](Export::open) it is written from.
+//! 1. One process [begins](Export::begin) the store, by staking a [claim] to its place.
+//! 2. For each [state] one process [says which vector](Export::open) it is written from.
 //! 3. Any process that finds that there may [write chunks](Writer::write_chunk). One that does not is looking at
 //!    another folder of the same name, or has slept too long, and refuses.
 //! 4. When all chunks of a state are written, one process [records](Export::record) their hashes.
