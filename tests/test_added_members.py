@@ -63,6 +63,7 @@ def grown(tmp_path):
 
 def test_a_member_that_is_added_is_refused_and_its_sites_workers_use_the_others(grown):
     assert grown.start("east").wait(30) == 2 and "take the `etcd` line of site east out" in grown.log("east")
+    assert "so none can be replaced" in grown.run("etcd", "--site", "east", "--replace").json(2)["error"]["message"]
     grown.start("east1")
     wait_until(lambda: "is ready" in grown.log("east1"), "the new worker to join")
     assert [model["name"] for model in grown.run("models", "--near", "east").json()] == ["basin"]

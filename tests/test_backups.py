@@ -54,13 +54,18 @@ def snapshot_of_a_new_coordinator(cluster, job, beyond):
     wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}").get("snapshot", 0) >= beyond, "another report")
 
 
+def the_next_report(cluster, job, beyond):
+    backed_up = cluster.ask("GET", f"/v1/jobs/{job}")["snapshot"]
+    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["snapshot"] > backed_up, "another report")
+
+
 def datasets_of_a_new_reservation(cluster, job, beyond):
     numbers = (cluster.ask("POST", "/v1/uploads", {"model": "basin", "key": f"k{key}"})["rhs"] for key in range(200))
     assert any(number >= beyond for number in numbers)
 
 
-@pytest.mark.parametrize("give_out", [snapshot_of_a_new_coordinator, datasets_of_a_new_reservation])
-def test_a_backup_that_would_give_out_numbers_again_is_refused(cluster, give_out):
+@pytest.mark.parametrize("give_out", [the_next_report, snapshot_of_a_new_coordinator, datasets_of_a_new_reservation])
+def test_a_backup_that_would_take_numbers_back_is_refused(cluster, give_out):
     cluster.run("load", "basin:side=60", "--blocks", 1).json()
     job = cluster.run("submit", "basin", *SLOW_JOB).json()["id"]
     wait_until(lambda: "snapshot" in cluster.ask("GET", f"/v1/jobs/{job}"), "a report")

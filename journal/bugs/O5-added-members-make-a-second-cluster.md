@@ -8,7 +8,7 @@ Tests: `tests/test_added_members.py::test_a_member_that_is_added_is_refused_and_
 
 **Cause.** Two empty members of three are a majority, and found an etcd. A new worker gave an identity to whichever etcd answered first, and nobody compared identities.
 
-**Fix.** An empty member asks the others first, and is refused if one is of an etcd without it. A worker with a new folder is refused if two members are of different etcds, and founds a cluster only once all have
+**Fix.** An empty member asks the others first, and is refused if one is of an etcd without it. So is `--replace`, if the file names other members that etcd lacks. A worker with a new folder is refused if two members are of different etcds, and founds a cluster only once all have
 answered, since a silent one may hold the true cluster. A worker that meets a member without its identity says so, where it used to advise emptying its folder. `doctor` compares the identity at each member, and of each
 machine in the file. The three tests fail on `9350df9`, and the review's reproduction finds the bug gone.
 

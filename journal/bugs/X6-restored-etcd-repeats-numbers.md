@@ -2,17 +2,19 @@
 
 Status: fixed
 
-Tests: `tests/test_backups.py::test_a_backup_that_would_give_out_numbers_again_is_refused`
+Tests: `tests/test_backups.py::test_a_backup_that_would_take_numbers_back_is_refused`
 
 **How it showed.** After a backup that lacked only reports was restored, a job reported snapshots 1502 to 1506 after 1512, each for another vector. The documents admitted it (W5).
 
 **Cause.** Numbers follow from etcd's revision, which a restore takes back. The lineage counted models, jobs and endings, but not numbers.
 
 **Fix.** Each reservation of numbers is a confirmation in the lineage, and a new coordinator has no numbers until it has made one. A backup from after a reservation goes on above it, and one from before is refused.
+That alone still let `status` go back to an earlier report of the same reservation, so every change to the catalog is now a confirmation too.
 By [X9](X9-confirmation-told-before-it-is-remembered.md), no client sees a number before the workers' disks have its reservation. The exception has left docs/guarantees.md.
-Both cases of the test fail on `9350df9`, and the review's reproduction finds the backup refused.
+All three cases of the test fail on `9350df9`, and the review's reproduction finds the backup refused.
 
-**Cost.** A new coordinator makes one more write to etcd before it begins. A backup is refused once there has been a new coordinator, so also one that was made while the cluster was stopped, once it has run again.
+**Cost.** A new coordinator makes one more write to etcd before it begins. Every worker syncs its lineage after each report.
+A backup is refused after any change or new coordinator, so also one that was made while the cluster was stopped, once that has run again.
 To accept those, a coordinator would have to hear from every worker, even those that are down.
 
 **Attempt to break it.** Not yet made.

@@ -102,6 +102,19 @@ pub async fn replace_member(credentials: &Credentials, members: &[Member], lost:
         let advice = "with fewer than three members, etcd cannot outlive the loss of one; restore it from a snapshot";
         return Err(Error::Invalid(advice.into()));
     }
+    // A member that is added but cannot start still counts, and may cost etcd its majority for good.
+    let is_as_described = |list: &MemberList| {
+        let is_listed = |member: &Member| list.members.iter().any(|it| it.peer_urls.contains(&url(member.peer)));
+        members.iter().all(|member| member == lost || is_listed(member))
+    };
+    if let Some((other, _)) =
+        roll_call::call(credentials, &others).await.iter().find(|(_, list)| !is_as_described(list))
+    {
+        return Err(Error::Invalid(format!(
+            "the etcd at {other} lacks other members that the cluster file names, so none can be replaced; \
+             take the `etcd` lines that were added out of the file"
+        )));
+    }
     let (gateway, started) = (Gateway::new(credentials, &others), Instant::now());
     loop {
         match remove_and_add(&gateway, url(lost.peer)).await {

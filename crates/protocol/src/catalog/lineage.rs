@@ -1,8 +1,8 @@
 //! Which history of the catalog is the true one.
 //!
 //! A store that was restored from a backup looks sound, and its revision soon passes any that a worker has seen. Its
-//! catalog would then call the newer data dead, and give out their numbers again. So the catalog counts what it has
-//! confirmed to clients, and its reservations of numbers, and by whose hand, as a timeline history does in PostgreSQL.
+//! catalog would then call the newer data dead, and give out their numbers again. So the catalog counts its
+//! *confirmations*, which are its changes and its reservations of numbers, and by whose hand, as a timeline history does in PostgreSQL.
 //! Each worker keeps on its disk the longest lineage that it has heard of, and serves no store whose own does not
 //! include it. A client is told nothing until its lineage has been [witnessed](crate::Request::Witness).
 

@@ -96,22 +96,12 @@ impl Catalog {
         of_models.chain(self.jobs.values().flat_map(|job| job.datasets().map(|dataset| (dataset.id, job.model))))
     }
 
-    /// Whether a model, a job or a series has come, ended or gone since `before`: what clients rely on for good.
-    pub(crate) fn confirms_more_than(&self, before: &Self) -> bool {
-        let standing = |job: &Arc<JobRecord>| (job.id, job.state.has_ended());
-        let of_series = |series: &Arc<SeriesRecord>| (series.id, series.spec.attempt, series.state);
-        self.models.keys().ne(before.models.keys())
-            || self.jobs.values().map(standing).ne(before.jobs.values().map(standing))
-            || self.series.values().map(of_series).ne(before.series.values().map(of_series))
-            || self.archive != before.archive
-    }
-
     /// Adds the [bulk](keys::BULK) to the [records](keys::CLAIMED) that came with a claim.
     pub(crate) fn with_bulk(self, entries: &[Entry]) -> Result<Self, UnreadableEntry> {
         Ok(Self { models: self.models, jobs: self.jobs, lineage: self.lineage, ..Self::decode(entries)? })
     }
 
-    /// The writes that turn `before` into this.
+    /// The writes that turn `before` into this, but for the lineage.
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
@@ -123,8 +113,13 @@ impl Catalog {
         writes.extend(before.archive.beyond(&self.archive).map(|id| (keys::archived_job(id), None)));
         writes.extend(changes(&before.layouts, &self.layouts, keys::layout, crate::post::encode));
         writes.extend(changes(&before.manifests, &self.manifests, keys::manifest, crate::post::encode));
-        writes.extend((self.lineage != before.lineage).then(|| (keys::LINEAGE.into(), Some(json(&self.lineage)))));
         writes
+    }
+
+    /// Counts one more confirmation by the reign with this token, and returns the write that records it.
+    pub(crate) fn confirm(&mut self, token: u64) -> (String, Option<Bytes>) {
+        Arc::make_mut(&mut self.lineage).add_confirmation(token);
+        (keys::LINEAGE.into(), Some(json(&self.lineage)))
     }
 }
 

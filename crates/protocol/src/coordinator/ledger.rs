@@ -234,10 +234,11 @@ impl Ledger {
         self.changes = 0;
 
         self.is_reserving = self.is_short_of_numbers();
-        if self.is_reserving || self.wanted.confirms_more_than(&self.agreed) {
-            Arc::make_mut(&mut self.wanted.lineage).add_confirmation(self.token);
-        }
         let mut writes = self.wanted.changes_since(&self.agreed);
+        // Even a report: a backup without it would show a client an earlier one again.
+        if self.is_reserving || !writes.is_empty() {
+            writes.push(self.wanted.confirm(self.token));
+        }
         self.wanted.note_paging(&self.agreed);
         writes.extend(std::mem::take(&mut self.attachments));
         writes.push((keys::RESERVATION.into(), Some(Bytes::new())));
