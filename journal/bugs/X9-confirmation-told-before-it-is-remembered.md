@@ -12,7 +12,7 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 accept the backup and delete the result. If that takes over a second, as when a site has just been cut off or there is no coordinator, its own disk is enough. A write that fails is tried again each second.
 The test of processes fails on `9350df9`, and the review's reproduction finds the bug gone.
 
-**Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, and for a second if a worker has just hung. Two messages more on the wire, in version 4.
+**Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, and for a second if a worker has just hung. With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine). Two messages more on the wire, in version 4.
 The limit in docs/guarantees.md stands: a worker that was cut off cannot miss what it never heard of, and nor can one whose disk could not be written then. If no disk at all can be written, clients are still answered, so that they can learn why and delete something.
 
 **Attempt to break it.** Not yet made.
