@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import re
 import subprocess
 import threading
@@ -13,6 +14,7 @@ import pytest
 from scipy import sparse
 
 from lab import Cluster, CommandFailed, Fleet, Lab, Link, wait_until
+from local_cluster import LocalCluster
 from open_bugs import Breach, promised
 from support import save_system
 
@@ -145,3 +147,29 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
     most = max(it.resident_bytes("VmHWM") - it.resident_bytes("RssFile") for it in cluster.workers) / 1e6
     with promised():
         assert most <= 1.1 * told or not any(jobs)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N5: a submission is judged by the workers that are up just then")
+def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path, monkeypatch):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+
+        def wait_for_memory(mb):
+            wait_until(lambda: cluster.run("workers").json()["sites"][0]["memory_bytes"] == 900_000 * mb, "the limits")
+
+        def limit_memory(mb):
+            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(mb))
+            cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
+            wait_for_memory(3 * mb)
+            return mb
+
+        cluster.run("load", "basin:side=192", "--blocks", 6, "--overlap", 2).json()
+        limit_memory(1)
+        refused = cluster.run("submit", "basin").json(1)["error"]["message"]
+        # Three workers have 1.4 times what it needs, and so two have too little.
+        mb = limit_memory(math.ceil(1.4 / 3 * float(re.search(r"needs about ([\d.]+) MB", refused)[1]) / 0.9))
+        cluster.run("cancel", cluster.run("submit", "basin").json()["id"]).json()
+        cluster.kill("worker2")
+        wait_for_memory(2 * mb)
+        answer = cluster.run("submit", "basin", "--patience", 5)
+        with promised():
+            assert "too-large" not in answer.stdout
