@@ -1,19 +1,28 @@
 """A failure ends the job, the member or the request that caused it, and no other."""
 
 import contextlib
+import gzip
 import http.client
 import json
 import os
+import re
 import resource
+import shutil
 import signal
 import socket
 import ssl
 import subprocess
+import threading
+import zlib
+from pathlib import Path
 
+import numcodecs
 import numpy as np
 import pytest
 import xarray as xr
+from zarr.codecs import BloscCodec, GzipCodec, ZstdCodec
 
+from freewheel import layered
 from lab import wait_until
 from lab.build import ROOT
 from operated_cluster import OperatedCluster
@@ -177,6 +186,172 @@ def test_a_store_that_loses_its_times_stops_its_simulation_and_no_worker(tmp_pat
         simulation = cluster.until("/v1/simulations/days", lambda it: cluster.deaths or it["state"] != "running")
         assert cluster.deaths == 0
         assert simulation["state"] == "failed" and simulation["error"]["kind"] == "invalid"
+
+
+def claim(store, name, shape, chunk):
+    """Makes a variable's description claim another size. All of it is then the fill value."""
+    description = json.loads((file := store / name / "zarr.json").read_text())
+    description["shape"], description["chunk_grid"]["configuration"]["chunk_shape"] = shape, chunk
+    file.write_text(json.dumps(description | {"fill_value": 1}))
+    shutil.rmtree(store / name / "c")
+    return store
+
+
+def night(path, **options):
+    model = plain(16)[["recharge", "well_x", "well_y", "well_layer", "well_rate"]]
+    model.to_zarr(path, consolidated=False, **options)
+    return path
+
+
+def endless_wells(path):
+    night(path)
+    for name in ("well_x", "well_y", "well_rate"):
+        claim(path, name, [1 << 30], [1 << 20])
+    layered.seal(path)
+
+
+def bomb(compressor, spoil, version=3):
+    def make(path):
+        night(path, encoding={"recharge": {"compressors": [compressor]}}, zarr_format=version)
+        (chunk := path / "recharge" / ("c/0/0" if version == 3 else "0.0")).write_bytes(spoil(chunk.read_bytes()))
+
+    return make
+
+
+def endless_deflation(header):
+    """2 GB of zeros, with no end."""
+    packer = zlib.compressobj(1, wbits=-15)
+    return lambda _: header + (packer.compress(bytes(16 << 20)) + packer.flush(zlib.Z_FULL_FLUSH)) * 128
+
+
+def sparse_chunk(path):
+    os.truncate(night(path) / "recharge/c/0/0", 4 << 30)
+
+
+GREEDY_NIGHTS = {
+    "wells": (endless_wells, "the list of wells would take"),
+    "zstd": (bomb(ZstdCodec(), lambda _: numcodecs.Zstd().encode(bytes(64 << 20)) * 32), "that it should have"),
+    "gzip": (bomb(GzipCodec(), endless_deflation(gzip.compress(b"")[:10])), "that it should have"),
+    "zlib": (bomb(numcodecs.Zlib(), endless_deflation(zlib.compress(b"")[:2]), version=2), "that it should have"),
+    "blosc": (bomb(BloscCodec(), lambda chunk: chunk[:7] + b"\x7e" + chunk[8:]), "that it should have"),
+    "file": (sparse_chunk, "would take 4295 MB"),
+}
+
+
+@pytest.fixture(scope="module")
+def small_workers(tmp_path_factory):
+    """They have 1.5 GB each, and a certified job on a layered model."""
+    with WatchedCluster(home := tmp_path_factory.mktemp("small"), "--data=1500000000") as cluster:
+        cluster.run("load", write(plain(16), home / "plain.zarr"), "--blocks", 4).json()
+        cluster.job = cluster.end_of(model="plain", key="first")
+        yield cluster
+
+
+@pytest.mark.parametrize("name", GREEDY_NIGHTS)
+def test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member(small_workers, tmp_path, name):
+    (make, reason), cluster, deaths = GREEDY_NIGHTS[name], small_workers, small_workers.deaths
+    make(store := tmp_path / "night.zarr")
+    status, answer = cluster.insist("POST", "/v1/jobs", {"model": "plain", "key": name, "stresses": str(store)})
+    assert status == 400 and reason in answer["error"]["message"]
+    batch = cluster.end_of_batch("plain", {"stresses": str(store)}, {"stresses": str(night(tmp_path / "sound.zarr"))})
+    assert [member["outcome"] for member in batch["members"]] == ["not-certified", "converged"]
+    assert reason in cluster.ask("GET", f"/v1/batches/{batch['id']}/extracts/0")["refusal"]["message"]
+    assert cluster.deaths == deaths
+
+
+@contextlib.contextmanager
+def killing_over(cluster, most_mb):
+    """As the kernel does in a control group, with no signal that could be handled."""
+
+    def watch():
+        while not is_over.wait(0.005):
+            for process in list(cluster.running.values()):
+                with contextlib.suppress(OSError, TypeError):
+                    if (
+                        int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
+                        > most_mb << 10
+                    ):
+                        process.kill()
+
+    is_over = threading.Event()
+    (watcher := threading.Thread(target=watch)).start()
+    try:
+        yield
+    finally:
+        is_over.set()
+        watcher.join()
+
+
+def test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths(tmp_path):
+    """Its chunk is sound, and within what a worker of 1.5 GB would unpack if it held nothing else."""
+    store = claim(night(tmp_path / "night.zarr"), "recharge", [16, 16], [8192, 8192])
+    (store / "recharge/c/0").mkdir(parents=True)
+    (store / "recharge/c/0/0").write_bytes(numcodecs.Zstd().encode(bytes(64 << 20)) * 8)
+    with WatchedCluster(tmp_path, "--data=1500000000") as cluster:
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", 1).json()
+        with killing_over(cluster, 150):
+            batch = cluster.end_of_batch("plain", {"stresses": str(store)})
+            refusal = cluster.insist("GET", f"/v1/batches/{batch['id']}/extracts/0")[1]["refusal"]
+            assert refusal["kind"] == "defect" and "does not fit in memory" in refusal["message"]
+            assert cluster.end_of(model="plain", key="beside")["certified"]
+        assert 2 <= cluster.deaths <= 4 * WORKERS
+
+
+def square(side):
+    return {"rows": {"start": 0, "end": side}, "columns": {"start": 0, "end": side}}
+
+
+def constant_model(path, side):
+    model = {"top": 30.0, "bottom": 0.0, "k": 5.0, "general_head": 20.0, "general_head_conductance": 1.0}
+    xr.Dataset(model, {"y": np.arange(side), "x": np.arange(side), "layer": [1, 2]}).to_zarr(path, consolidated=False)
+    return path
+
+
+def test_requests_that_ask_for_too_much_are_refused_and_kill_nobody(small_workers, tmp_path):
+    cluster, job, deaths = small_workers, small_workers.job, small_workers.deaths
+    layout, vector = (
+        cluster.ask("GET", it) for it in (f"/v1/models/{job['model']}/layout", f"/v1/jobs/{job['id']}/vector")
+    )
+
+    def refusal(path, body):
+        answer = json.loads(cluster.call("POST", path, body)[1])
+        return (answer.get("error") or answer["Err"])["message"]
+
+    export = {
+        "store": str(tmp_path / "x.zarr"),
+        "token": "00" * 32,
+        "grid": layout["grid"],
+        "chunk": 8,
+        "is_by_site": False,
+    }
+    order = {"export": export | {"times": []}, "model": job["model"], "nonce": 0, "part": "begin"}
+    assert "at least one time" in refusal("/v1/exports", order)
+    for group in ([square(16)], [square(8)] * 50_000):
+        part = {"chunks": {"job": job["id"], "snapshot": job["snapshot"], "state": 0, "groups": [group]}}
+        assert "must be a chunk" in refusal("/v1/exports", order | {"export": export | {"times": None}, "part": part})
+
+    blobs = {
+        it: {"dataset": vector[it]["dataset"], "block": 0, "hash": vector[it]["blocks"][0]} for it in ("rows", "values")
+    }
+    assert "must not overlap" in refusal(
+        "/v1/pieces", blobs | {"grid": layout["grid"], "windows": [square(16)] * 100_000}
+    )
+
+    deep = claim(constant_model(tmp_path / "deep.zarr", 256), "layer", [1 << 20], [1 << 20])
+    assert cluster.ask("POST", "/v1/stores", {"path": str(deep)})["grid"]["layers"] == 1 << 20
+
+    wide, cells = (
+        cluster.ask("POST", "/v1/stores", {"path": str(constant_model(tmp_path / "wide.zarr", 16_000))}),
+        2 * 16_000**2,
+    )
+    block = {"site": 0, "rows": cells, "cost": 1, "span": {"start": 0, "end": cells}, "tile": square(16_000)}
+    huge = layout | {"unknowns": cells, "grid": wide["grid"], "origin": wide["origin"], "blocks": [block]}
+    making = {"recipe": {"layered": huge}, "datasets": [7, 8], "blocks": [[0, None]]}
+    assert "one block would take" in refusal("/v1/makings", making)
+
+    assert "does not fit in memory" in refusal("/v1/models", {"name": "vast", "gallery": "ragged:side=50000"})
+    cluster.revive()
+    assert cluster.deaths == deaths
 
 
 def test_strangers_who_hold_connections_cannot_keep_a_client_out(tmp_path):

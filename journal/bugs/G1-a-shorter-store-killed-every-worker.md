@@ -9,7 +9,7 @@ Tests: `tests/test_containment.py::test_a_store_that_loses_its_times_stops_its_s
 **Cause.** The feeder sliced the store's present list of steps at a step that it no longer had. Any panic in the feeder aborted the process.
 
 **Fix.** It takes the steps that there are, and the first that is missing stops the simulation as bad input. The feeder and each of its chores run within the boundary of [H2](H2-a-panic-crashed-every-worker.md):
-a defect in making a member fails that member, and any other fails the series. The first test fails on `9350df9`.
+a defect in making a member fails that member, and any other fails the series. The first test fails on `9350df9`, and in the review's reproduction all six workers now live.
 
 **Cost.** None.
 

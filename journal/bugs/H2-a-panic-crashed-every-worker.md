@@ -11,7 +11,7 @@ Tests: `tests/test_containment.py::test_a_block_whose_only_free_cell_is_an_islan
 **Fix.** A follower's end may be absent. A task runs within a boundary that catches a panic (`node/src/containment`). The task owns its unit, which is dropped with it; the host does no more for that job, and reports the reason (`protocol/src/defect.rs`).
 The coordinator ends the job, and no later job takes over its set-up. A worker that aborts or touches bad memory notes its task's job from the signal's handler, and reports that at its next start. Two such deaths end the job.
 A signal from outside leaves no note, so faults count for nothing. A failed allocation that is within the worker's limit is left to [the lesson of growth](../room.md), since another job may have taken the memory.
-The test of the island fails on `9350df9`. The others plant their failures through `crates/cli/examples/defective.rs`.
+The test of the island fails on `9350df9`. The others plant their failures through `crates/cli/examples/defective.rs`. The review's reproduction finds no abort in 8 solves, and no crash on its cluster.
 
 **Cost.** Profiles and sites' states have one more field on the wire. A panic that only some rare order of events provokes now ends its job, where a successor might have got past it. A panic in the protocol's own thread still ends the process.
 

@@ -8,7 +8,7 @@ Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_ke
 
 **Cause.** One pool of 512 places was taken before `accept`, and kept whether or not the token was ever shown.
 
-**Fix.** A connection is a stranger until a request of its has shown the token, and only then takes one of the 512 seats. Of 1,024 strangers, the oldest makes way, as at the peers' port. The test fails on `9350df9`.
+**Fix.** A connection is a stranger until a request of its has shown the token, and only then takes one of the 512 seats. Of 1,024 strangers, the oldest makes way, as at the peers' port. The test fails on `9350df9`, and in the review's reproduction `status` is now answered at once.
 
 **Cost.** A request's head may have 128 kB, in place of 400. A flood of over 1,024 new connections within one client's handshake still displaces that client, which then tries again.
 

@@ -43,6 +43,7 @@ async fn termination() -> Option<()> {
 pub fn main() -> ! {
     freewheel_node::containment::abort_on_uncontained_panic();
     freewheel_node::tune_allocator();
+    freewheel_layered::limit_memory(freewheel_node::memory_limit(None));
     let Cli { command, json } = Cli::parse();
     let output = Output { json };
     if !command.is_service() {

@@ -28,7 +28,8 @@ impl Aquifer {
     pub(crate) fn window_of(&self, layout: &Layout, block: BlockId) -> Result<Tile> {
         let own = layout.tile(block).filter(|&(grid, _)| grid == self.grid());
         let (grid, own) = own.ok_or_else(|| invalid!("the model's grid has changed since it was loaded"))?;
-        Ok(grid.around(own, layout.overlap + 1))
+        let window = grid.around(own, layout.overlap + 1);
+        self.check_room_for(&window).map(|()| window)
     }
 
     pub(crate) fn mask(&self, window: &Tile) -> Result<Field<4>> {

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Axis, Reading,
     axis::{between, coordinate},
-    invalid,
-    store::{Chunk, Field, Store, wide},
+    invalid, memory,
+    store::{Chunk, Field, Store, Variable, wide},
     window::Cell,
 };
 
@@ -28,6 +28,8 @@ const OF_COLUMNS_IN_TIME: &[&str] = &["y", "x", "time"];
 const OF_CELLS_IN_TIME: &[&str] = &["y", "x", "layer", "time"];
 const OF_WELLS_IN_TIME: &[&str] = &["well", "time"];
 const WELLS: [&str; 4] = ["well_y", "well_x", "well_layer", "well_rate"];
+/// Its four numbers as they are read, and then its cell and rate in a list that grows by doubling.
+const BYTES_PER_WELL: u64 = 80;
 
 /// Variables that come all together or not at all, and the dimensions along which they may vary.
 const VARIABLES: [(&[&str], &[&str]); 18] = [
@@ -192,10 +194,23 @@ impl Aquifer {
 
     /// Those of a window's cells, in order of row number.
     fn conductivities(&self, window: &Tile) -> Result<Vec<f64>> {
+        memory::check_one("a sample of k", self.cells_in(window).saturating_mul(8))?;
         let k = self.field("k", window, 0)?.expect("a store with a bottom has a k");
         let places = (0..window.rows.len()).flat_map(|row| (0..window.columns.len()).map(move |column| (row, column)));
         let cells = places.flat_map(|(row, column)| (0..self.layers.len()).map(move |layer| [row, column, layer, 0]));
         Ok(cells.map(|cell| k.at(cell)).collect())
+    }
+
+    pub(crate) fn cells_in(&self, window: &Tile) -> u64 {
+        window.area().saturating_mul(self.layers.len() as u64)
+    }
+
+    /// Refuses a window that could not be assembled here. Even a model of constants takes memory for each cell.
+    pub(crate) fn check_room_for(&self, window: &Tile) -> Result<()> {
+        const LEAST_BYTES_PER_CELL: u64 = 48;
+        let has_cells = |variable: &&Variable| OF_CELLS.iter().all(|axis| variable.length(axis).is_some());
+        let bytes_per_cell = LEAST_BYTES_PER_CELL + 8 * self.store.variables().filter(has_cells).count() as u64;
+        memory::check_all("one block", self.cells_in(window).saturating_mul(bytes_per_cell))
     }
 
     /// Refuses a store that is not the sealed one from which a model's layout was made.
@@ -320,6 +335,7 @@ impl Aquifer {
     pub(crate) fn wells(&self, step: u32) -> Result<Vec<([u32; 3], f64)>> {
         let variables: Vec<_> = WELLS.iter().filter_map(|name| self.store.get(name)).collect();
         let Some(count) = variables.iter().map(|variable| variable.length("well")).max() else { return Ok(Vec::new()) };
+        memory::check_one("the list of wells", count.unwrap_or(1).saturating_mul(BYTES_PER_WELL))?;
         let axes = [("well", 0..count.unwrap_or(1)), ("time", u64::from(step)..u64::from(step) + 1)];
         if let Some(gap) = self.store.require("well_rate")?.gaps(&axes)?.next() {
             return Err(perhaps_lost("well_rate", &gap));

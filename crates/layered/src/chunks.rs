@@ -14,12 +14,13 @@ use std::{
 
 use zarrs::array::{Array, ArrayBytes, ArraySubset, CodecOptions};
 
-use crate::folder::Folder;
+use crate::{folder::Folder, memory};
 
 /// For each variable. That is four chunks of 256 x 256 x 8 doubles.
 const KEPT_BYTES: usize = 16 << 20;
 /// Smaller chunks waste little anyway.
 const MOST_KEPT: usize = 64;
+const BYTES_PER_LISTED_CHUNK: u64 = 96;
 
 type Outcome<T> = Result<T, Box<dyn Error>>;
 
@@ -34,6 +35,7 @@ impl RecentChunks {
         let options = CodecOptions::default().with_concurrent_target(1);
         let size = array.data_type().fixed_size().ok_or("its elements vary in size")?;
         let chunks = array.chunks_in_array_subset(window)?.ok_or("its chunks do not cover it")?;
+        memory::check_one("the list of its chunks", chunks.num_elements().saturating_mul(BYTES_PER_LISTED_CHUNK))?;
         let mut chunks = Vec::from_iter(chunks.indices().into_iter().map(|indices| indices.to_vec()));
         // Those that are at hand go first, before the others push them out.
         chunks.sort_by_cached_key(|indices| self.find(indices).is_none());

@@ -15,9 +15,12 @@ use zarrs::{
     group::Group,
 };
 
-use crate::{aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, invalid};
+use crate::{
+    aquifer::is_known, chunks::RecentChunks, description, folder::Folder, formula, invalid, memory,
+    unpacking::bound_compressors,
+};
 
-/// The limit for one read, and for one chunk. A few bytes of description could otherwise claim all memory.
+/// The limit for one chunk, even if it is a shard of which only a part is read.
 const MOST_VALUES: usize = 1 << 30;
 
 /// The limit for the chunks of one variable that are listed at once.
@@ -63,6 +66,7 @@ impl Store {
         if folder.variables.is_empty() {
             return Err(unreadable(&"it has no variables"));
         }
+        bound_compressors();
         let group = Group::open(folder.clone(), "/").map_err(|why| unreadable(&why))?;
         let (mut variables, mut labels) = (BTreeMap::new(), BTreeSet::from_iter(listed_labels(group.attributes())));
         let mut unopened = Vec::new();
@@ -148,8 +152,9 @@ impl Variable {
             (strides[axis], stride) = (stride, stride.saturating_mul((range.end - range.start) as usize));
             ranges.insert(0, range);
         }
-        if stride > MOST_VALUES || self.chunk_values() > MOST_VALUES {
-            return Err(invalid!("{} has too many values to read at once; use smaller chunks or blocks", self.name));
+        memory::check_one(format_args!("reading {}", self.name), (stride as u64).saturating_mul(8))?;
+        if self.chunk_values() > MOST_VALUES {
+            return Err(invalid!("{} has too many values to read at once; use smaller chunks", self.name));
         }
         let values = self.numbers(&ArraySubset::new_with_ranges(&ranges))?;
         Ok(Field { values, strides })

@@ -1,6 +1,7 @@
 //! The routes by which workers write heads as Zarr, and give each other the pieces of chunks.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     sync::Arc,
     time::{Duration, Instant},
@@ -49,9 +50,10 @@ async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Js
 async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -> Result<Written> {
     let ExportOrder { export, model, nonce, part } = order;
     let layout = gateway.layout(ModelId(model)).await?;
-    if layout.grid != Some(export.grid) || export.chunk == 0 {
+    if layout.grid != Some(export.grid) {
         return Err(Error::invalid("the export does not fit the model's grid"));
     }
+    export.check()?;
     let nothing = Written::default();
     match part {
         ExportPart::Begin => blocking(move || Ok(Written { nonce: export.begin(&layout)?, ..nothing })).await,
@@ -59,6 +61,11 @@ async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -
             blocking(move || Ok(Written { has_state: !export.open(nonce, state, vector)?, ..nothing })).await
         }
         ExportPart::Chunks { job, snapshot, state, groups } => {
+            let mut corners = BTreeSet::new();
+            let is_new_chunk = |it: &Tile| export.has_chunk(it) && corners.insert((it.rows.start, it.columns.start));
+            if !groups.iter().flatten().all(is_new_chunk) {
+                return Err(Error::invalid("each tile must be a chunk of the export, and be named once"));
+            }
             let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
             let vector = reader.hash();
             let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
@@ -82,20 +89,24 @@ async fn pieces(State(gateway): Worker, Json(get): Json<GetPieces>) -> Result<Ve
     let _turn = gateway.turns.acquire().await;
     let values = gateway.blob(get.values).map_ok(Slab::<f64>::from_bytes);
     let (ids, values) = tokio::try_join!(row_ids(&gateway, get.rows, Extent::Own), values)?;
-    let values = values.filter(|values| values.len() == ids.len());
-    let values = values.ok_or(Error::invalid("the vector does not fit the rows"))?;
+    let values = values.filter(|values| values.len() == ids.len() && ids.last() < Some(&get.grid.cells()));
+    let values = values.ok_or(Error::invalid("the vector does not fit the rows, or they the grid"))?;
     blocking(move || {
         // A block's own rows are in order, so each row of the grid is one stretch of them.
         let position = |row, column| ids.partition_point(|&id| id < get.grid.top(row, column));
+        let [first, last] = [ids.first(), ids.last()].map(|id| id.map_or(0, |&id| get.grid.cell(id).0));
+        let (own, mut left) = (Tile { rows: first..last + 1, ..get.grid.whole() }, ids.len());
         let piece = |window: &Tile| {
-            let Tile { rows, columns } = window.intersection(&get.grid.whole());
+            let Tile { rows, columns } = window.intersection(&own);
             let lines = rows
                 .filter(|_| !columns.is_empty())
                 .map(|row| position(row, columns.start)..position(row, columns.end));
             let (ids, values): (Vec<_>, Vec<_>) = lines.flatten().map(|at| (ids[at], values[at])).unzip();
-            Piece(Runs::of(&ids), Slab::from(values).bytes().clone())
+            // So no answer is larger than the block.
+            left = left.checked_sub(ids.len()).ok_or_else(|| Error::invalid("the windows must not overlap"))?;
+            Ok(Piece(Runs::of(&ids), Slab::from(values).bytes().clone()))
         };
-        postcard::to_stdvec(&Vec::from_iter(get.windows.iter().map(piece))).map_err(Error::invalid)
+        postcard::to_stdvec(&get.windows.iter().map(piece).collect::<Result<Vec<_>>>()?).map_err(Error::invalid)
     })
     .await
 }

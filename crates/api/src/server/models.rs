@@ -7,14 +7,17 @@ use axum::{
     extract::{Path, State},
 };
 use freewheel_model::Layout;
-use freewheel_protocol::{MAX_BLOCKS, ModelId, Reply, Request, keys};
+use freewheel_protocol::{MAX_BLOCKS, ModelId, Reply, Request, keys, name_bytes};
 use utoipa_axum::routes;
 
 use super::{Routes, Worker, gateway::ask};
 use crate::{
-    Client, Cut, Error, Progress, Result, Source,
+    Client, Cut, Error, ErrorKind, Progress, Result, Source,
     json::{BeginLoad, FinishLoad, GalleryLoad, Inspection, Loading, Model, Pinned},
 };
+
+/// No model of the gallery takes less, even with most of its cells inactive.
+const LEAST_BYTES_PER_CELL: u64 = 32;
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -38,6 +41,19 @@ async fn models(State(gateway): Worker) -> Result<Json<Vec<Model>>> {
 #[utoipa::path(post, path = "/v1/models", tag = "models", responses((status = 200, body = Model)))]
 async fn load_gallery(Extension(client): Extension<Client>, Json(load): Json<GalleryLoad>) -> Result<Json<Model>> {
     let (source, cut) = (Source::Gallery(load.gallery.parse()?), Cut { blocks: load.blocks, overlap: load.overlap });
+    if cut.blocks.is_some_and(|blocks| blocks as usize > MAX_BLOCKS) {
+        return Err(Error::invalid(format!("a model may have at most {MAX_BLOCKS} blocks; ask for fewer")));
+    }
+    // Cutting may look at every cell, so what could never be admitted is refused before that.
+    let memory = client.cluster().await?.sites.iter().try_fold(0_u64, |sum, site| sum.checked_add(site.memory_bytes?));
+    let needed = source.unknowns().saturating_mul(LEAST_BYTES_PER_CELL);
+    if let Some(memory) = memory.filter(|memory| (1..needed).contains(memory))
+        && client.model(&load.name).await.is_err()
+    {
+        let [needed, memory] = [needed, memory].map(name_bytes);
+        let why = format!("the model does not fit in memory: it needs over {needed}, and the workers have {memory}");
+        return Err(Error::new(ErrorKind::TooLarge, why));
+    }
     Ok(Json(client.load(&load.name, source, cut, &Progress::default()).await?))
 }
 

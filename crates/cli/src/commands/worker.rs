@@ -190,6 +190,7 @@ impl Worker {
             () = out_of_time.clone() => return Err(too_late()),
         };
 
+        freewheel_layered::limit_memory(freewheel_node::memory_limit(options.memory_bytes));
         for folder in private {
             freewheel_layered::keep_stores_apart_from(&folder)
                 .trying_to(format_args!("examine {}", folder.display()))?;

@@ -35,7 +35,7 @@ use zarrs::{
 };
 
 use crate::{
-    invalid,
+    invalid, memory,
     seal::{SEAL_FILE, Seal, files_of},
 };
 
@@ -172,6 +172,22 @@ impl Export {
         let span = move |index: u32| index * side..(index + 1).saturating_mul(side);
         let chunk = move |(row, column)| Tile { rows: span(row), columns: span(column) }.intersection(&whole);
         Tile { rows, columns }.places().map(chunk)
+    }
+
+    /// Refuses a description that no client of ours would send, or whose chunks do not fit in memory.
+    pub fn check(&self) -> Result<()> {
+        if self.chunk == 0 || self.states() == 0 {
+            return Err(invalid!(
+                "an export must have chunks of at least one cell, and at least one time if it has times"
+            ));
+        }
+        let cells = self.chunk_shape().iter().fold(1_u64, |cells, &side| cells.saturating_mul(side.into()));
+        memory::check_one("one chunk of heads", cells.saturating_mul(8))
+    }
+
+    /// Whether a tile is exactly one of its chunks.
+    pub fn has_chunk(&self, tile: &Tile) -> bool {
+        tile.area() > 0 && self.chunks_of(tile).next().as_ref() == Some(tile)
     }
 
     pub fn states(&self) -> usize {

@@ -131,7 +131,14 @@ fn plainly(error: object_store::Error) -> io::Error {
 impl Files for Bucket {
     fn read(&self, file: &str, part: Option<Range<u64>>) -> io::Result<Option<Bytes>> {
         let options = GetOptions { range: part.map(Into::into), ..GetOptions::default() };
-        if_present(self.ask(file, async |client, path| client.get_opts(&path, options).await?.bytes().await))
+        let read = self.ask(file, async |client, path| {
+            let answer = client.get_opts(&path, options).await?;
+            match crate::memory::check_one("it", answer.range.end - answer.range.start) {
+                Ok(()) => answer.bytes().await.map(Ok),
+                Err(refusal) => Ok(Err(io::Error::other(refusal))),
+            }
+        });
+        if_present(read)?.transpose()
     }
 
     fn size(&self, file: &str) -> io::Result<Option<u64>> {

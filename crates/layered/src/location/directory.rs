@@ -123,6 +123,7 @@ impl Files for Directory {
         let Some((mut file, length)) = self.file(file)? else { return Ok(None) };
         let (Range { start, end }, mut bytes) = (part.unwrap_or(0..length), Vec::new());
         let wanted = end.min(length).saturating_sub(start);
+        crate::memory::check_one("it", wanted).map_err(io::Error::other)?;
         bytes.try_reserve_exact(wanted as usize)?;
         file.seek(io::SeekFrom::Start(start))?;
         file.take(wanted).read_to_end(&mut bytes)?;

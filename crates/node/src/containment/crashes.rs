@@ -1,17 +1,20 @@
 //! Counting the times that a piece of work has crashed this worker.
 //!
-//! A process that aborts or touches bad memory gets a signal on the thread that did it, and the handler appends that
-//! thread's [`Suspect`] to a file in the data folder. One that is killed from outside writes nothing. So the count holds
-//! no faults, however many there are.
+//! A process that aborts or touches bad memory gets a signal on the thread that did it, and the handler writes that
+//! thread's [`Suspect`] to a file in the data folder. One that is killed from outside writes nothing, so faults do not count.
+//!
+//! But the kernel gives no signal to a process that it kills for its memory. So a request that allocates an array far larger
+//! than any block's *pledges* a crash beforehand, and withdraws that once its computation has returned.
 
 use std::{
+    cell::Cell,
     ffi::{c_int, c_void},
     fs::{self, File},
-    io::Write,
+    os::unix::fs::FileExt,
     path::Path,
     sync::{
         OnceLock,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed},
     },
     time::SystemTime,
 };
@@ -19,11 +22,14 @@ use std::{
 use freewheel_protocol::{Culprit, MOST_DEATHS, name_bytes};
 
 use super::{Defect, SUSPECT, Suspect};
+use crate::credentials::random;
 
 const FILE: &str = "crashes";
 const MOST_KEPT: usize = 64;
 /// Long enough for its job or series to have ended. The same request may work later, once its store has been mended.
 const REMEMBERED_S: u64 = 600;
+/// An array is worth a pledge if it takes one of so many parts of the memory.
+const PARTS_OF_MEMORY: u64 = 16;
 const SIGNALS: [(c_int, &str); 4] =
     [(libc::SIGABRT, "SIGABRT"), (libc::SIGSEGV, "SIGSEGV"), (libc::SIGILL, "SIGILL"), (libc::SIGFPE, "SIGFPE")];
 
@@ -31,24 +37,35 @@ const SIGNALS: [(c_int, &str); 4] =
 static WATCH: OnceLock<Watch> = OnceLock::new();
 static IS_DYING: AtomicBool = AtomicBool::new(false);
 static FAILED_ALLOCATION_BYTES: AtomicU64 = AtomicU64::new(0);
+/// A bit for each place in the file that holds a pledge.
+static PLEDGES: AtomicU32 = AtomicU32::new(0);
+
+thread_local! {
+    static PLEDGE: Cell<Option<u32>> = const { Cell::new(None) };
+}
 
 struct Watch {
+    /// It has the `earlier` crashes, and then the places of the pledges, and then that of the last words.
     file: File,
     earlier: Vec<Crash>,
+    life: u64,
+    huge_bytes: u64,
     former_handlers: [libc::sigaction; SIGNALS.len()],
 }
 
 #[derive(Clone, Copy)]
 struct Crash {
     suspect: Suspect,
+    /// Tells one start of the worker from another. A death counts once, however many threads had the same suspect.
+    life: u64,
     /// Since 1970.
     at_s: u64,
     signal: u64,
-    /// What it had asked for in vain, or 0.
+    /// What it had asked for in vain or had just been given, if memory was the cause. Or else 0.
     wanted_bytes: u64,
 }
 
-type Record = [[u8; 8]; 5];
+type Record = [[u8; 8]; 6];
 
 impl Crash {
     fn record(&self) -> Record {
@@ -57,17 +74,17 @@ impl Crash {
             Suspect::Task(Culprit(number)) => [1, number],
             Suspect::Request(number) => [2, number],
         };
-        [kind, number, self.at_s, self.signal, self.wanted_bytes].map(u64::to_le_bytes)
+        [kind, number, self.life, self.at_s, self.signal, self.wanted_bytes].map(u64::to_le_bytes)
     }
 
     fn of(record: &Record) -> Option<Self> {
-        let [kind, number, at_s, signal, wanted_bytes] = record.map(u64::from_le_bytes);
+        let [kind, number, life, at_s, signal, wanted_bytes] = record.map(u64::from_le_bytes);
         let suspect = match kind {
             1 => Suspect::Task(Culprit(number)),
             2 => Suspect::Request(number),
             _ => return None,
         };
-        Some(Self { suspect, at_s, signal, wanted_bytes })
+        Some(Self { suspect, life, at_s, signal, wanted_bytes })
     }
 
     fn is_recent(&self) -> bool {
@@ -78,9 +95,18 @@ impl Crash {
         let signal = SIGNALS.iter().find(|(signal, _)| *signal as u64 == self.signal).map_or("a signal", |it| it.1);
         let how = match self.wanted_bytes {
             0 => format!("by {signal}. That is a bug of Freewheel's; please report it, with the worker's log"),
-            bytes => format!("since it does not fit in memory: it asked in vain for {} more", name_bytes(bytes)),
+            bytes => format!("since it does not fit in memory: it died of asking for {} more", name_bytes(bytes)),
         };
         format!("this work crashed a worker again and again, {how}")
+    }
+}
+
+impl Watch {
+    /// It neither allocates nor takes a lock. [`Suspect::Nobody`] empties the place.
+    fn write(&self, place: u32, suspect: Suspect, signal: c_int, wanted_bytes: u64) {
+        let crash = Crash { suspect, life: self.life, at_s: now_s(), signal: signal as u64, wanted_bytes };
+        let offset = (self.earlier.len() + place as usize) * size_of::<Record>();
+        self.file.write_all_at(crash.record().as_flattened(), offset as u64).ok();
     }
 }
 
@@ -92,11 +118,32 @@ pub fn note_failed_allocation(bytes: usize) {
     FAILED_ALLOCATION_BYTES.store(bytes as u64, Relaxed);
 }
 
+/// To be called by the allocator, for anything large.
+pub fn note_large_allocation(bytes: usize) {
+    if let Some(watch) = WATCH.get().filter(|watch| bytes as u64 >= watch.huge_bytes && PLEDGE.get().is_none())
+        && let Some(suspect @ Suspect::Request(_)) = SUSPECT.get()
+        && let Ok(taken) = PLEDGES.fetch_update(Relaxed, Relaxed, |taken| Some(taken | taken.checked_add(1)?))
+    {
+        PLEDGE.set(Some(taken.trailing_ones()));
+        watch.write(taken.trailing_ones(), suspect, libc::SIGKILL, bytes as u64);
+    }
+}
+
+pub(super) fn withdraw_pledge() {
+    if let Some((place, watch)) = PLEDGE.take().zip(WATCH.get()) {
+        watch.write(place, Suspect::Nobody, 0, 0);
+        PLEDGES.fetch_and(!(1 << place), Relaxed);
+    }
+}
+
 /// Refuses work that has lately crashed this worker too often.
 pub(super) fn check(suspect: Suspect) -> Result<(), Defect> {
-    let earlier = WATCH.get().into_iter().flat_map(|watch| &watch.earlier);
-    let mut crashes = earlier.filter(|crash| crash.suspect == suspect && crash.is_recent());
-    crashes.nth(MOST_DEATHS as usize - 1).map_or(Ok(()), |crash| Err(Defect(crash.reason())))
+    let Some(watch) = WATCH.get() else { return Ok(()) };
+    let crashes = watch.earlier.iter().filter(|crash| crash.suspect == suspect && crash.is_recent());
+    // Whoever is refused a little memory may only have come after the work that took the rest.
+    let blame = |crash: &Crash| if (1..watch.huge_bytes).contains(&crash.wanted_bytes) { 0.5 } else { 1.0 };
+    let is_guilty = crashes.clone().map(blame).sum::<f64>() >= f64::from(MOST_DEATHS);
+    crashes.clone().next_back().filter(|_| is_guilty).map_or(Ok(()), |crash| Err(Defect(crash.reason())))
 }
 
 /// Begins to note crashes in this folder, and returns the recent ones of the protocol's tasks.
@@ -106,19 +153,31 @@ pub(super) fn check(suspect: Suspect) -> Result<(), Defect> {
 pub fn recall_crashes(folder: &Path, memory_bytes: u64) -> Vec<(Culprit, String)> {
     let (path, stored) = (folder.join(FILE), fs::read(folder.join(FILE)).unwrap_or_default());
     let records = stored.as_chunks::<8>().0.as_chunks().0;
-    let earlier = records.iter().rev().filter_map(Crash::of).filter(Crash::is_recent).take(MOST_KEPT);
-    let earlier = Vec::from_iter(earlier.collect::<Vec<_>>().into_iter().rev());
+    let mut earlier = Vec::<Crash>::new();
+    for crash in records.iter().filter_map(Crash::of).filter(Crash::is_recent) {
+        earlier.retain(|it| (it.suspect, it.life) != (crash.suspect, crash.life));
+        earlier.push(crash);
+    }
+    earlier.drain(..earlier.len().saturating_sub(MOST_KEPT));
     let of_task = |crash: &Crash| match crash.suspect {
         Suspect::Task(culprit) if !(1..memory_bytes).contains(&crash.wanted_bytes) => Some((culprit, crash.reason())),
         _ => None,
     };
     let of_tasks = earlier.iter().filter_map(of_task).collect();
     // Never synced: it has only to outlive the process.
-    let rewritten = File::create(&path).and_then(|mut file| {
-        earlier.iter().try_for_each(|crash| file.write_all(crash.record().as_flattened())).map(|()| file)
-    });
+    let kept = Vec::from_iter(earlier.iter().flat_map(Crash::record));
+    let rewritten = File::create(&path).and_then(|file| file.write_all_at(kept.as_flattened(), 0).map(|()| file));
+    let (life, huge_bytes) = (u64::from_le_bytes(random().0.as_chunks().0[0]), memory_bytes / PARTS_OF_MEMORY);
     match rewritten {
-        Ok(file) => _ = WATCH.get_or_init(|| Watch { file, earlier, former_handlers: SIGNALS.map(|it| handle(it.0)) }),
+        Ok(file) => {
+            _ = WATCH.get_or_init(|| Watch {
+                file,
+                earlier,
+                life,
+                huge_bytes,
+                former_handlers: SIGNALS.map(|it| handle(it.0)),
+            })
+        }
         Err(error) => {
             tracing::warn!("crashes will not be counted, since {} cannot be written: {error}", path.display())
         }
@@ -145,9 +204,7 @@ extern "C" fn last_words(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_vo
     let is_own_doing = sender.is_none_or(|sender| sender as u32 == std::process::id());
     if let Some(watch) = WATCH.get() {
         if let Some(suspect) = SUSPECT.get().filter(|_| is_own_doing && !IS_DYING.swap(true, Relaxed)) {
-            let wanted_bytes = FAILED_ALLOCATION_BYTES.load(Relaxed);
-            let crash = Crash { suspect, at_s: now_s(), signal: signal as u64, wanted_bytes };
-            (&watch.file).write_all(crash.record().as_flattened()).ok();
+            watch.write(u32::BITS, suspect, signal, FAILED_ALLOCATION_BYTES.load(Relaxed));
         }
         for (_, former) in SIGNALS.iter().zip(&watch.former_handlers).filter(|(it, _)| it.0 == signal) {
             // SAFETY: it is the action that this signal had before.

@@ -17,7 +17,7 @@ use std::{
     thread,
 };
 
-pub(crate) use crashes::{note_failed_allocation, recall_crashes};
+pub(crate) use crashes::{note_failed_allocation, note_large_allocation, recall_crashes};
 use freewheel_model::Hash;
 use freewheel_protocol::Culprit;
 
@@ -59,6 +59,7 @@ pub fn contain<T>(suspect: Suspect, work: impl FnOnce() -> T) -> Result<T, Defec
     let outer = SUSPECT.replace(Some(suspect));
     let outcome = panic::catch_unwind(AssertUnwindSafe(work));
     SUSPECT.set(outer);
+    crashes::withdraw_pledge();
     outcome.map_err(|panic| {
         let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let (place, text) = (PLACE.take(), text.unwrap_or("it gave no reason"));

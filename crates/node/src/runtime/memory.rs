@@ -23,10 +23,12 @@ fn is_small(size: usize) -> bool {
     size <= SMALL_BYTES
 }
 
-/// A failure is followed by an abort, whose cause the next start should know.
+/// If the process dies of this, its next start should know whose doing that was.
 fn noted(block: *mut u8, size: usize) -> *mut u8 {
     if block.is_null() {
         crate::containment::note_failed_allocation(size);
+    } else if !is_small(size) {
+        crate::containment::note_large_allocation(size);
     }
     block
 }

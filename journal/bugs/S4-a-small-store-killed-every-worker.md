@@ -1,0 +1,21 @@
+# S4 A store of a few kB killed every worker, and in a batch did so for ever
+
+Status: fixed
+
+Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`
+
+**How it showed.** A night's store that claimed 2^30 wells, or had a chunk that unpacked to 2 GiB, killed every worker. As a member of a batch it did so again after every restart.
+
+**Cause.** A read was limited to 8 GiB whatever the worker had, and a chunk was unpacked before its size was checked. And a death looked like a passing fault, so it was tried again without end.
+
+**Fix.** Each size that a store claims is held against the process's memory before it is allocated (`layered/src/memory.rs`). Blosc, gzip, zlib and zstd stop at the chunk's declared size (`unpacking.rs`).
+A worker counts on its disk the crashes of each request, and of each recipe for blocks (`node/src/containment/crashes.rs`). After two it refuses that work as a `defect`, which fails the member with the reason.
+A kill for memory gives no signal, so a request that allocates a sixteenth of the memory in one array notes a crash beforehand, and withdraws it afterwards.
+The count is kept by the worker and not in the series, since only the worker can tell its own crash from a fault, and since it then covers a plain `submit` too.
+OLDRUN In the review's reproduction no worker dies now. The last test kills by resident size, as a control group would; no real one was used.
+
+**Cost.** A compressed chunk, or a file, of over half a worker's memory is refused, though it might have fitted. Each worker counts for itself, so one bad member may cost each a few deaths.
+A refusal lasts ten minutes on that worker, even if the store has been mended. A worker that is killed twice by faults, both times while one request holds so large an array, refuses that request too.
+A kill for memory that was taken in many small arrays is not counted.
+
+**Attempt to break it.** Not yet made.
