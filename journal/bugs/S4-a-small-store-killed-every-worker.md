@@ -12,7 +12,7 @@ Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_
 A worker counts on its disk the crashes of each request, and of each recipe for blocks (`node/src/containment/crashes.rs`). After two it refuses that work as a `defect`, which fails the member with the reason.
 A kill for memory gives no signal, so a request that allocates a sixteenth of the memory in one array notes a crash beforehand, and withdraws it afterwards.
 The count is kept by the worker and not in the series, since only the worker can tell its own crash from a fault, and since it then covers a plain `submit` too.
-OLDRUN In the review's reproduction no worker dies now. The last test kills by resident size, as a control group would; no real one was used.
+Two cases of the first test were run on `9350df9`, and fail there. In the review's reproduction no worker dies now. The last test kills by resident size, as a control group would; no real one was used.
 
 **Cost.** A compressed chunk, or a file, of over half a worker's memory is refused, though it might have fitted. Each worker counts for itself, so one bad member may cost each a few deaths.
 A refusal lasts ten minutes on that worker, even if the store has been mended. A worker that is killed twice by faults, both times while one request holds so large an array, refuses that request too.

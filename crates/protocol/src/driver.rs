@@ -164,7 +164,8 @@ pub struct Outcome {
     /// The store's revision afterwards. Each transaction that changes anything raises it.
     pub revision: u64,
     pub entries: Vec<Entry>,
-    /// As the driver last measured it, if the store has a limit.
+    /// As the driver last measured it, if the store has a limit. While it is short, each of the coordinator's writes
+    /// measures it afresh.
     pub space: Option<StoreSpace>,
 }
 

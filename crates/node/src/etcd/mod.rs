@@ -117,6 +117,7 @@ impl Etcd {
             self.leadership.attract(&self.gateway);
             let sizes = transaction.writes.iter().map(|(_, value)| value.as_ref().map_or(0, |value| value.len()));
             self.upkeep.note_write(&self.gateway, revision, sizes);
+            self.upkeep.confirm_shortage(&self.gateway).await;
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect(), space: self.upkeep.space() }))
     }

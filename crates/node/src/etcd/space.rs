@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use super::{
     gateway::{Endpoint, Failure, Gateway, Repeat},
     leadership::status,
-    messages::Alarms,
+    messages::{Alarms, Status},
 };
 use crate::{Credentials, Error, Result, error::Context};
 
@@ -59,6 +59,15 @@ impl Upkeep {
         self.untended_revision.store(revision, Relaxed);
         if !self.is_running.swap(true, Relaxed) {
             tokio::spawn(self.clone().run(gateway.clone()));
+        }
+    }
+
+    /// So that no work is refused on an old figure.
+    pub async fn confirm_shortage(&self, gateway: &Gateway) {
+        if let Some(space) = self.space().filter(StoreSpace::is_short)
+            && let Ok(Status { used_bytes, .. }) = status(gateway.best()).await
+        {
+            *self.space.lock().unwrap() = Some(StoreSpace { used_bytes, ..space });
         }
     }
 

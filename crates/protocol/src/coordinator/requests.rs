@@ -39,8 +39,16 @@ impl Coordinator {
         let mut refused: Vec<(Request, Refusal)> = Vec::new();
         for (key, mut waiting) in std::mem::take(&mut self.waiting) {
             let request = waiting.errand.request.as_ref().expect("only requests wait");
+            let is_current = self.ledger.writes_confirmed > waiting.writes_before;
+            let is_new_work =
+                matches!(request, Request::BeginLoad { .. } | Request::Submit(_) | Request::BeginSeries(_));
             if let Some((_, refusal)) = refused.iter().find(|(refused, _)| refused == request) {
                 waiting.reply.get_or_insert(Err(refusal.clone()));
+            } else if is_new_work && !is_current && self.ledger.check_room_in_store().is_err() {
+                // Room may have been made since the store was last measured, and a write measures it again.
+                if self.ledger.writes_begun == waiting.writes_before {
+                    self.ledger.touch();
+                }
             } else if waiting.reply.is_none() && self.ledger.has_room() {
                 waiting.reply = self.evaluate(now, request, sites).transpose();
                 if let Some(Err(refusal @ (Refusal::Storage(_) | Refusal::Defect(_)))) = &waiting.reply {
@@ -57,7 +65,6 @@ impl Coordinator {
                     | Request::Losses
                     | Request::BeginUpload { .. }
             );
-            let is_current = self.ledger.writes_confirmed > waiting.writes_before;
             match waiting.reply.take() {
                 Some(reply) if is_current || (is_timeless && reply.is_ok()) => {
                     if !is_timeless && self.replies.len() < MOST_WAITING {
