@@ -15,7 +15,7 @@ from freewheel.groundwater import Aquifer, Barriers, Plan, Storage, Stresses
 
 WIDE = np.longdouble
 assert np.finfo(WIDE).eps < 1e-18, "these checks need a long double that is longer than a double"
-LEAST_WET, NEARLY_DRY, DOWN = 1e-6, 1e-3, 2
+LEAST_WET, NEARLY_DRY, DOWN = (1e-14, 1e-6), 1e-3, 2
 
 
 @dataclass
@@ -63,10 +63,13 @@ class Problem:
         ground, faces, wall = self.aquifer, self.aquifer.faces, self.stresses.walls(self.aquifer)[0]
         one, other, is_vertical, k = faces.first, faces.second, faces.axis == DOWN, np.array(ground.k, WIDE)
         thickness = WIDE(ground.top - ground.bottom)
-        wet = np.where(ground.convertible, self._wet(heads, LEAST_WET), thickness)
+        ties = {"newton": True, "standard": ground.convertible, "perched": ~ground.convertible}[ground.formulation]
+        seals = np.isin(np.arange(heads.size), one[is_vertical & (ground.active & ties)[other] & (faces.size > 0)])
+        seals &= ground.convertible & self.free
+        if_sealed, if_not = (np.where(ground.convertible, self._wet(heads, it), thickness) for it in LEAST_WET)
 
-        def conductance(height):
-            here, there = np.where(is_vertical, 1, height[one]), np.where(is_vertical, 1, height[other])
+        def conductance(here, there):
+            here, there = np.where(is_vertical, 1, here), np.where(is_vertical, 1, there)
             near, far = faces.first_distance / k[faces.axis, one], faces.second_distance / k[faces.axis, other]
             return (
                 ground.active[one]
@@ -77,16 +80,22 @@ class Problem:
 
         drop = heads[one] - heads[other]
         if ground.formulation == "newton":
+            wet = np.where(seals, if_sealed, if_not)
             wet_part = np.where(is_vertical, 1, (wet / thickness)[np.where(drop > 0, one, other)])
-            return conductance(thickness) * wet_part * drop
+            return conductance(thickness[one], thickness[other]) * wet_part * drop
         falls = is_vertical & (ground.formulation == "perched") & ground.convertible[other]
-        upper = np.where(ground.convertible, np.maximum(heads, ground.bottom), heads)[one]
-        lower = np.where((heads < ground.top)[other], ground.bottom[one], heads[other])
-        return conductance(wet) * np.where(falls, upper - lower, drop)
+        fall, dries = heads[one] - ground.bottom[one], ground.convertible[one]
+        free = fall * np.where(fall >= 0, 1, np.where(dries, 0, self._given_part(heads)[other]))
+        full = np.where(dries, np.maximum(heads[one], ground.top[other]) - heads[other], drop)
+        wet = (np.where(seals[one] & seals[other], if_sealed[cells], if_not[cells]) for cells in (one, other))
+        return conductance(*wet) * np.where(falls, np.where((heads < ground.top)[other], free, full), drop)
+
+    def _given_part(self, heads):
+        return np.minimum(self._wet(heads, 0) / (WIDE(NEARLY_DRY) * (self.aquifer.top - self.aquifer.bottom)), 1)
 
     def _stresses(self, heads):
         ground, gains = self.aquifer, np.zeros_like(heads)
-        given_part = np.minimum(self._wet(heads, 0) / (WIDE(NEARLY_DRY) * (ground.top - ground.bottom)), 1)
+        given_part = self._given_part(heads)
         for kind, table in self.stresses.tables.items():
             cells, (first, *rest) = table[:, 0].astype(int), table[:, 1:].T.astype(WIDE)
             if kind in ("recharge", "wells"):

@@ -69,28 +69,41 @@ def groundwater(system, h, only_outer=False):
     def cross(cell, entry, flow):
         np.add.at(out, cell, np.where(only_outer & (entry >= 0), 0, flow))
 
-    def wet(head, bottom, thickness, least=1e-6):
+    def wet(head, bottom, thickness, least):
         return np.clip(head - bottom, least * thickness, thickness)
 
-    cell, bottom, thickness, *_ = tagged(0)
-    own_wet, own_part, pumped_part = np.zeros((3, h.size), h.dtype)
-    pumped_part[cell] = np.minimum(wet(h[cell], bottom, thickness, 0) / (1e-3 * thickness), 1)
-    own_wet[cell] = wet(h[cell], bottom, thickness)
-    own_part[cell] = own_wet[cell] / thickness
+    def conducting(head, bottom, thickness, seals):
+        return wet(head, bottom, thickness, np.where(seals, 1e-14, 1e-6))
+
+    def given_part(head, bottom, thickness):
+        return np.minimum(wet(head, bottom, thickness, 0) / (1e-3 * thickness), 1)
+
+    cell, bottom, thickness, seals, *_ = tagged(0)
+    own_bottom, own_thickness, own_part, pumped_part = np.zeros((4, h.size), h.dtype)
+    own_bottom[cell], own_thickness[cell] = bottom, thickness
+    pumped_part[cell] = given_part(h[cell], bottom, thickness)
+    own_part[cell] = conducting(h[cell], bottom, thickness, seals == 1) / thickness
 
     cell, conductance, stage, floor, *_ = tagged(1)
     np.add.at(out, cell, conductance * (np.maximum(h[cell], floor) - stage))
 
     cell, entry, fixed_head, bottom, thickness, near, far, wall = tagged(2)
     other = beyond(cell, entry, fixed_head)
-    t, u = own_wet[cell], wet(other, bottom, thickness)
+    seals = (entry >= 0) & (fixed_head == 1)
+    t = conducting(h[cell], own_bottom[cell], own_thickness[cell], seals)
+    u = conducting(other, bottom, thickness, seals)
     cross(cell, entry, (h[cell] - other) / (near / t + far / u + 2 * wall / (t + u)))
 
-    cell, entry, fixed_head, conductance, is_upper, top, lip, dries = tagged(3)
+    cell, entry, fixed_head, conductance, is_upper, top, lip, sort = tagged(3)
     other = beyond(cell, entry, fixed_head)
     upper, lower = np.where(is_upper, h[cell], other), np.where(is_upper, other, h[cell])
-    upper = np.where(dries, np.maximum(upper, lip), upper)
-    cross(cell, entry, np.where(is_upper, 1, -1) * conductance * (upper - np.where(lower < top, lip, lower)))
+    dries, below = sort > 0, np.where(sort < 0, -sort, 1)
+    lifted_part = np.where(dries, 0, np.where(sort < 0, given_part(lower, top - below, below), 1))
+    free, full = (
+        (upper - lip) * np.where(upper < lip, lifted_part, 1),
+        np.where(dries, np.maximum(upper, top), upper) - lower,
+    )
+    cross(cell, entry, np.where(is_upper, 1, -1) * conductance * np.where(lower < top, free, full))
 
     cell, bottom, thickness, elastic, pores, past, *_ = tagged(4)
     t = wet(h[cell], bottom, thickness, 0)
@@ -101,7 +114,8 @@ def groundwater(system, h, only_outer=False):
 
     cell, entry, fixed_head, bottom, thickness, conductance, *_ = tagged(6)
     other = beyond(cell, entry, fixed_head)
-    wet_part = np.where(h[cell] > other, own_part[cell], wet(other, bottom, thickness) / thickness)
+    other_part = conducting(other, bottom, thickness, (entry >= 0) & (fixed_head == 1)) / thickness
+    wet_part = np.where(h[cell] > other, own_part[cell], other_part)
     cross(cell, entry, conductance * wet_part * (h[cell] - other))
 
     cell, rate, surface, depth, *_ = tagged(7)

@@ -1,6 +1,9 @@
 //! What a window's cells are made of, gathered once, since each is looked at again by all six of its neighbours.
 
-use freewheel_model::{Result, Tile, groundwater};
+use freewheel_model::{
+    Result, Tile,
+    groundwater::{self, Beneath},
+};
 
 use crate::{Aquifer, scaling::Scaling, store::Field, window::Cell};
 
@@ -23,6 +26,7 @@ struct Packed {
     is_active: bool,
     is_passed_through: bool,
     is_convertible: bool,
+    beneath: Beneath,
 }
 
 impl<'a> Ground<'a> {
@@ -57,10 +61,17 @@ impl<'a> Ground<'a> {
                     is_active: true,
                     is_passed_through: false,
                     is_convertible,
+                    beneath: Beneath::default(),
                 };
                 let cell = [row, column, layer as u32];
                 packed.unpack(ground.widths(cell)).check().map_err(|flaw| aquifer.refuse(cell, flaw))?;
                 ground.cells.push(packed);
+            }
+            let mut beneath = Beneath::default();
+            for cell in ground.cells.iter_mut().rev().take(layers).filter(|cell| !cell.is_passed_through) {
+                let own =
+                    Beneath { confined: cell.is_active && !cell.is_convertible, convertible: cell.is_convertible };
+                cell.beneath = std::mem::replace(&mut beneath, own);
             }
         }
         Ok(ground)
@@ -89,8 +100,16 @@ impl<'a> Ground<'a> {
 impl Packed {
     #[inline(always)]
     fn unpack(&self, [height, width]: [f64; 2]) -> groundwater::Cell {
-        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, .. } = *self;
+        let Self { top, bottom, k, k_vertical, fixed_head, is_convertible, beneath, .. } = *self;
         let fixed_head = Some(fixed_head).filter(|head| !head.is_nan());
-        groundwater::Cell { top, bottom, area: height * width, k: [k, k, k_vertical], is_convertible, fixed_head }
+        groundwater::Cell {
+            top,
+            bottom,
+            area: height * width,
+            k: [k, k, k_vertical],
+            is_convertible,
+            beneath,
+            fixed_head,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::array::from_fn;
 use freewheel_model::{
     kind::{
         Kind, LANES, Lanes, Terms,
-        groundwater::{Beyond, Extent, Groundwater, Term},
+        groundwater::{Beyond, Extent, Fall, Groundwater, Term, Upper},
     },
     mix,
 };
@@ -14,16 +14,17 @@ use freewheel_model::{
 fn terms(mut draw: impl FnMut(f64, f64) -> f64, is_confined: bool, wall: f64) -> Vec<Term> {
     let mut extent = |is_confined| {
         let bottom = if is_confined { f64::NEG_INFINITY } else { draw(-3.0, 1.0) };
-        Extent { bottom, thickness: draw(0.5, 5.0) }
+        Extent { bottom, thickness: draw(0.5, 5.0), seals: wall > 0.0 }
     };
     let [own, first, second, third] = [false, is_confined, false, is_confined].map(&mut extent);
     let (stage, wall) = (draw(-1.0, 1.0), wall * draw(0.1, 1.0));
+    let fall = Fall { conductance: 0.4, top: -0.2, lip: 0.1, upper: Upper::Convertible };
     vec![
         Term::Cell(own),
         Term::Face { beyond: Beyond::Entry(0), extent: first, near: draw(0.1, 1.0), far: draw(0.1, 9.0), wall },
         Term::Face { beyond: Beyond::Fixed(draw(-1.0, 1.0)), extent: second, near: 0.3, far: 0.7, wall },
         Term::Upstream { beyond: Beyond::Entry(2), extent: third, conductance: draw(0.1, 2.0) },
-        Term::Fall { beyond: Beyond::Entry(2), conductance: 0.4, is_upper: true, top: -0.2, lip: 0.1, dries: true },
+        Term::Fall { beyond: Beyond::Entry(2), is_upper: true, fall },
         Term::Boundary { conductance: draw(0.1, 9.0), stage, floor: stage - draw(0.1, 1.0), label: 3.0 },
         Term::Evapotranspiration { rate: draw(0.1, 1.0), surface: draw(0.0, 2.0), depth: draw(0.5, 2.0) },
         Term::Store { extent: own, elastic: draw(0.0, 0.1), pores: draw(0.1, 1.0), past: draw(0.0, 3.0) },

@@ -8,7 +8,7 @@ use crate::{
     Stencil,
     kind::{
         Row,
-        groundwater::{Beyond, Extent, Term},
+        groundwater::{Beyond, Extent, Fall, Term, Upper},
     },
 };
 
@@ -68,6 +68,22 @@ impl Balance {
         }
         self.diagonal += conductance;
         if other.fixed_head.is_some() { 0.0 } else { -conductance }
+    }
+
+    /// The same for all the faces that the cell shares with one neighbour, which share its entry too.
+    pub fn cross_all(&mut self, faces: impl Iterator<Item = Face>, other: &Cell, entry: usize) -> f64 {
+        let (terms_before, mut sum, mut plain) = (self.terms.len(), 0.0, 0.0);
+        for face in faces {
+            let (terms, coupling) = (self.terms.len(), self.cross(&face, other, entry));
+            sum += coupling;
+            plain -= if self.terms.len() == terms { coupling } else { 0.0 };
+        }
+        // An entry that a term names has no flow of its own. So the other faces need a term too: one that no head changes.
+        if self.terms.len() > terms_before && plain > 0.0 {
+            let (beyond, extent) = (Beyond::Entry(entry), Extent::new(f64::NEG_INFINITY, plain));
+            self.terms.push((None, Term::Face { beyond, extent, near: 0.0, far: 1.0, wall: 0.0 }));
+        }
+        sum
     }
 
     /// Crosses the faces of a cell in a layered grid, and returns its stencil but for its own entry.
@@ -159,7 +175,7 @@ impl Balance {
             return sources + inflow;
         }
         let needs_extent = self.terms.iter().any(|(_, term)| term.needs_extent());
-        let extent = needs_extent.then_some(Term::Cell(self.cell.extent()));
+        let extent = needs_extent.then_some(Term::Cell(self.cell.extent(self.formulation)));
         extent.into_iter().chain(self.terms.iter().map(|&(_, term)| term)).for_each(|term| term.write(numbers));
         sources
     }
@@ -191,8 +207,10 @@ impl Balance {
         for &(exchange, term) in &self.terms {
             match (exchange, term) {
                 (None | Some(Exchange::Storage), _) => {}
-                (Some(exchange), Term::Well { .. }) => withdrawals.push(point, exchange, self.cell.extent(), term),
-                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(), term),
+                (Some(exchange), Term::Well { .. }) => {
+                    withdrawals.push(point, exchange, self.cell.extent(self.formulation), term)
+                }
+                (Some(exchange), _) => boundaries.push(point, exchange, self.cell.extent(self.formulation), term),
             }
         }
     }
@@ -251,12 +269,17 @@ impl Balance {
         let thins = !face.is_vertical() && (own.is_convertible || other.is_convertible);
         let falls = face.is_vertical() && self.formulation == Formulation::Perched && lower.is_convertible;
         let term = if thins && self.formulation == Formulation::Newton {
-            Term::Upstream { beyond, extent: other.extent(), conductance }
+            Term::Upstream { beyond, extent: other.extent(self.formulation), conductance }
         } else if thins {
             let [near, far, wall] = face.resistances(&own, &other);
-            Term::Face { beyond, extent: other.extent(), near, far, wall }
+            // Here a dry cell also shuts water out, and a neighbour with no cell beneath may have no other way to be rid of it.
+            let [here, there] = [own, other].map(|cell| cell.extent(self.formulation));
+            let extent = Extent { seals: here.seals && there.seals && other.fixed_head.is_none(), ..there };
+            Term::Face { beyond, extent, near, far, wall }
         } else if falls {
-            Term::Fall { beyond, conductance, is_upper, top: lower.top, lip: upper.bottom, dries: upper.is_convertible }
+            let (top, lip, thickness_below) = (lower.top, upper.bottom, lower.thickness());
+            let upper = if upper.is_convertible { Upper::Convertible } else { Upper::Confined { thickness_below } };
+            Term::Fall { beyond, is_upper, fall: Fall { conductance, top, lip, upper } }
         } else if let Some(head) = other.fixed_head {
             boundary(Exchange::FixedHeads, conductance, head, NO_FLOOR)
         } else {
@@ -297,7 +320,7 @@ impl Balance {
         let Some(pores) = specific_yield.map(|specific_yield| specific_yield * area / duration) else {
             return self.bound(Exchange::Storage, elastic, past_head, NO_FLOOR);
         };
-        let extent = Extent { bottom, thickness };
+        let extent = Extent::new(bottom, thickness);
         let past = Reservoir { elastic, water_table: Some((extent, pores)) }.holds(past_head);
         self.terms.push((Some(Exchange::Storage), Term::Store { extent, elastic, pores, past }));
         self.diagonal += elastic + pores;
@@ -306,7 +329,7 @@ impl Balance {
     /// What the cell loses at this head by a term that leads to no other free cell.
     fn loss(&self, term: Term, head: f64) -> f64 {
         let mut terms = Vec::new();
-        Term::Cell(self.cell.extent()).write(&mut terms);
+        Term::Cell(self.cell.extent(self.formulation)).write(&mut terms);
         term.flow(Row { entries: &[1.0], own: 0, terms: &terms }, &[head]).out.value()
     }
 }

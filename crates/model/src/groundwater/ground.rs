@@ -11,7 +11,15 @@ pub struct Cell {
     pub k: [f64; 3],
     /// Whether it may hold a water table, and then passes water sideways only through its wet part.
     pub is_convertible: bool,
+    pub beneath: Beneath,
     pub fixed_head: Option<f64>,
+}
+
+/// Which sorts of active cell a cell has a face with at its bottom.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Beneath {
+    pub confined: bool,
+    pub convertible: bool,
 }
 
 /// Where the neighbour across a face lies.
@@ -72,10 +80,19 @@ impl Cell {
         }
     }
 
-    pub(super) fn extent(&self) -> Extent {
+    pub(super) fn extent(&self, formulation: Formulation) -> Extent {
+        let Beneath { confined, convertible } = self.beneath;
+        let seals = match formulation {
+            Formulation::Newton => confined || convertible,
+            // Water that falls freely ties no heads together.
+            Formulation::Perched => confined,
+            // A water table over confined layers is the province, whose stated equations keep the millionth.
+            Formulation::Standard => convertible,
+        };
         Extent {
             bottom: if self.is_convertible { self.bottom } else { f64::NEG_INFINITY },
             thickness: self.thickness(),
+            seals: seals && self.is_convertible,
         }
     }
 }

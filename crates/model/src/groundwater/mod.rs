@@ -19,7 +19,7 @@ mod unstructured;
 
 pub use balance::Balance;
 pub use budget::{Budget, Exchange, Flow};
-pub use ground::{Cell, Direction, Face, Formulation};
+pub use ground::{Beneath, Cell, Direction, Face, Formulation};
 pub use islands::{IslandSearch, LoosePiece};
 pub use outlets::Outlets;
 pub use reservoirs::Reservoirs;

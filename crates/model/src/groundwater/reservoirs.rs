@@ -31,7 +31,7 @@ impl Reservoirs {
 
     /// Adds the next row's.
     pub fn push(&mut self, reservoir: Reservoir) {
-        if let Some((Extent { bottom, thickness }, pores)) = reservoir.water_table {
+        if let Some((Extent { bottom, thickness, .. }, pores)) = reservoir.water_table {
             self.water_tables.push((self.elastic.len() as u32, [bottom, thickness, pores]));
         }
         self.elastic.push(reservoir.elastic);
@@ -48,7 +48,8 @@ impl Reservoirs {
         let (mut rhs, mut water_tables) = (forcing.to_vec(), self.water_tables.iter().peekable());
         for (point, ((b, &elastic), &head)) in (0..).zip(rhs.iter_mut().zip(&self.elastic).zip(past)) {
             let water_table = water_tables.next_if(|&&(at, _)| at == point);
-            let water_table = water_table.map(|&(_, [bottom, thickness, pores])| (Extent { bottom, thickness }, pores));
+            let water_table =
+                water_table.map(|&(_, [bottom, thickness, pores])| (Extent::new(bottom, thickness), pores));
             *b += Reservoir { elastic, water_table }.holds(head);
         }
         Some(rhs.into())

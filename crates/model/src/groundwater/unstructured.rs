@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::{Balance, Budget, Cell, Face, Flaw, Formulation, Stress};
+use super::{Balance, Budget, Cell, Direction, Face, Flaw, Formulation, Stress};
 use crate::{
     Error, Result, System,
     error::{ensure, invalid},
@@ -37,10 +37,10 @@ pub struct Account {
 }
 
 impl Unstructured {
-    /// `initial_heads` matter only where nothing else holds the level of the water.
+    /// The faces say what lies beneath each cell. `initial_heads` matter only where nothing else holds the level of the water.
     pub fn new(
         formulation: Formulation,
-        cells: Vec<Option<Cell>>,
+        mut cells: Vec<Option<Cell>>,
         initial_heads: &[f64],
         connections: &[Connection],
         mut stresses: Vec<(usize, Stress)>,
@@ -72,6 +72,12 @@ impl Unstructured {
             |&it: &Connection| [it, Connection { cells: [it.cells[1], it.cells[0]], face: it.face.reversed() }];
         let mut connections = Vec::from_iter(connections.iter().filter(is_open).flat_map(both_sides));
         connections.sort_by_key(|connection| connection.cells);
+        for Connection { cells: pair, .. } in connections.iter().filter(|it| it.face.direction == Direction::Below) {
+            if let Ok([Some(Cell { beneath, .. }), Some(lower)]) = cells.get_disjoint_mut(*pair) {
+                beneath.confined |= !lower.is_convertible;
+                beneath.convertible |= lower.is_convertible;
+            }
+        }
         let mut aquifer = Self { formulation, cells, connections, stresses };
         aquifer.hold_what_is_adrift(initial_heads)?;
         Ok(aquifer)
@@ -134,18 +140,18 @@ impl Unstructured {
     /// Gives each cell's index, its balance, and its row's entries in order of column.
     fn for_each_cell(&self, mut visit: impl FnMut(usize, &Balance, &[(usize, f64)])) -> Result<()> {
         let (mut balance, mut row) = (Balance::new(self.formulation), Vec::new());
-        let (mut connections, mut stresses) = (self.connections.iter().peekable(), self.stresses.iter().peekable());
+        let mut pairs = self.connections.chunk_by(|one, other| one.cells == other.cells).peekable();
+        let mut stresses = self.stresses.iter().peekable();
         for (index, &cell) in self.cells.iter().enumerate() {
             match cell {
                 Some(cell) => balance.begin(cell),
                 None => balance.begin_inactive(),
             }
             row.clear();
-            while let Some(&Connection { cells: [_, other], face }) = connections.next_if(|it| it.cells[0] == index) {
-                // Two cells may share several faces, which then share an entry.
-                let sum_so_far = row.pop_if(|&mut (last, _)| last == other).map_or(0.0, |(_, sum)| sum);
+            while let Some(shared) = pairs.next_if(|shared| shared[0].cells[0] == index) {
+                let (other, faces) = (shared[0].cells[1], shared.iter().map(|connection| connection.face));
                 let neighbour = self.cells[other].expect("connections are between active cells");
-                let sum = sum_so_far + balance.cross(&face, &neighbour, row.len() + usize::from(index < other));
+                let sum = balance.cross_all(faces, &neighbour, row.len() + usize::from(index < other));
                 row.extend((sum != 0.0).then_some((other, sum)));
             }
             while let Some(&(_, stress)) = stresses.next_if(|&&(cell, _)| cell == index) {

@@ -41,7 +41,9 @@ pub struct Row<'a> {
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
 ///
 /// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) or
-/// [`reach`](Kind::reach) too. The rest is advice to the methods: a mistake there may cost time, but never gives a wrong answer.
+/// [`reach`](Kind::reach) too. Which of several solutions is returned rests on [`start`](Kind::start) and
+/// [`trial_for_higher_root`](Kind::trial_for_higher_root). The rest is advice to the methods: a mistake there may cost time, but
+/// never gives a wrong answer.
 pub trait Kind: Sync {
     /// What stored models call it.
     fn name(&self) -> &'static str;
@@ -123,6 +125,13 @@ pub trait Kind: Sync {
     /// lower one would be, returns a value to try: if `fᵢ` falls short of `bᵢ` there, a higher root lies above it.
     fn trial_for_higher_root(&self, _row: Row, _x: &[f64]) -> Option<f64> {
         None
+    }
+
+    /// A value from which relaxing would take the row to a higher root, if [the trial](Kind::trial_for_higher_root) shows one.
+    /// It is left in `x` if it was tried.
+    fn under_higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> Option<f64> {
+        x[row.own] = self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own])?;
+        (self.value(row, x).value() < rhs).then_some(x[row.own])
     }
 
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.

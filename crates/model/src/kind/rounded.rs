@@ -5,7 +5,7 @@
 
 use std::{
     iter::Sum,
-    ops::{Add, Div, Mul, Sub},
+    ops::{Add, Div, Mul, Neg, Sub},
 };
 
 /// A computed number, and how far from it the exact one may be. An overflow leaves one of the two not finite.
@@ -141,6 +141,15 @@ pub(super) struct Summing {
     sum: Rounded,
     magnitude: f64,
     count: f64,
+}
+
+impl Neg for Rounded {
+    type Output = Self;
+
+    #[inline(always)]
+    fn neg(self) -> Self {
+        Self { value: -self.value, ..self }
+    }
 }
 
 impl Summing {

@@ -52,23 +52,29 @@ impl Equation<'_> {
     fn loss(&self, &[tag, a, b, c, d, e, f, g]: &[f64; 8]) -> RBig {
         let (head, bottom, thickness) = (self.x[self.own], self.terms[1], self.terms[2]);
         let beyond = || if a < 0.0 { exactly(b) } else { self.x[a as usize].clone() };
+        let [own_least, least] = [self.terms[3] == 1.0, a >= 0.0 && b == 1.0].map(|it| if it { 1e-14 } else { 1e-6 });
         match tag {
             0.0 => RBig::ZERO,
             1.0 if c.is_infinite() => exactly(a) * (head - exactly(b)),
             1.0 => exactly(a) * (exactly(c).max(head.clone()) - exactly(b)),
             2.0 => {
-                let (here, there) = (wet(head, bottom, thickness, 1e-6), wet(&beyond(), c, d, 1e-6));
+                let (here, there) = (wet(head, bottom, thickness, least), wet(&beyond(), c, d, least));
                 (head - beyond()) / (exactly(e) / &here + exactly(f) / &there + exactly(2.0 * g) / (here + there))
             }
             3.0 => {
-                let lower = |head: RBig| if head < exactly(e) { exactly(f) } else { head };
-                let upper = |head: RBig| if g == 0.0 { head } else { head.max(exactly(f)) };
-                exactly(c)
-                    * if d == 0.0 {
-                        lower(head.clone()) - upper(beyond())
-                    } else {
-                        upper(head.clone()) - lower(beyond())
+                let (upper, lower) = if d == 0.0 { (beyond(), head.clone()) } else { (head.clone(), beyond()) };
+                let fall = &upper - exactly(f);
+                let drop = match g {
+                    1.0 if lower >= exactly(e) => upper.max(exactly(e)) - lower,
+                    _ if lower >= exactly(e) => upper - lower,
+                    1.0 => fall.max(RBig::ZERO),
+                    _ if g == 0.0 || fall >= RBig::ZERO => fall,
+                    _ => {
+                        let height = lower - exactly(e) + exactly(-g);
+                        fall * (height / (exactly(-g) * exactly(1e-3))).clamp(RBig::ZERO, RBig::ONE)
                     }
+                };
+                exactly(if d == 0.0 { -c } else { c }) * drop
             }
             4.0 => {
                 let wet = wet(head, a, b, 0.0);
@@ -79,9 +85,9 @@ impl Equation<'_> {
                 exactly(a) * (wet(head, bottom, thickness, 0.0) / (exactly(thickness) * exactly(1e-3))).min(RBig::ONE)
             }
             6.0 if *head > beyond() => {
-                exactly(e) * wet(head, bottom, thickness, 1e-6) / exactly(thickness) * (head - beyond())
+                exactly(e) * wet(head, bottom, thickness, own_least) / exactly(thickness) * (head - beyond())
             }
-            6.0 => exactly(e) * wet(&beyond(), c, d, 1e-6) / exactly(d) * (head - beyond()),
+            6.0 => exactly(e) * wet(&beyond(), c, d, least) / exactly(d) * (head - beyond()),
             _ => exactly(a) * (RBig::ONE - (exactly(b) - head) / exactly(c)).clamp(RBig::ZERO, RBig::ONE),
         }
     }

@@ -6,7 +6,7 @@ use freewheel_model::{
     kind::{
         Terms,
         decision::{Decision, write_action},
-        groundwater::{Beyond, Extent, Groundwater, Term},
+        groundwater::{Beyond, Extent, Fall, Groundwater, Term, Upper},
     },
 };
 use freewheel_simulator::Dice;
@@ -73,7 +73,7 @@ impl Aquifer {
             } else {
                 level - depth * dice.scale(0.5, 2.0)
             };
-            Extent { bottom, thickness: depth * dice.scale(0.7, 3.0) }
+            Extent { bottom, thickness: depth * dice.scale(0.7, 3.0), seals: !is_tame && rows.is_multiple_of(2) }
         };
         let extents = Vec::from_iter((0..rows).map(extent));
         let spread = if is_tame { 3.0 } else { dice.pick(&[3.0, 3.0, 1e2, 1e5]) };
@@ -122,11 +122,13 @@ impl Aquifer {
         let (falls, top) =
             (formulation == Formulation::Perched && dice.chance(0.3), self.level + dice.between(-1.0, 1.0));
         let (lip, dries) = (top + dice.pick(&[0.0, 0.0, 0.1]), extents[0].bottom.is_finite());
+        let above = if dries { Upper::Convertible } else { Upper::Confined { thickness_below: extents[1].thickness } };
+        let fall = Fall { conductance, top, lip, upper: above };
         for (side, here, there) in [(0, upper, lower), (1, lower, upper)] {
             self.entries.extend([(here as u32, there as u32, -conductance), (here as u32, here as u32, conductance)]);
             let (beyond, extent, near, far) = (Beyond::Entry(there), extents[1 - side], halves[side], halves[1 - side]);
             if falls {
-                self.terms[here].push(Term::Fall { beyond, conductance, is_upper: side == 0, top, lip, dries });
+                self.terms[here].push(Term::Fall { beyond, is_upper: side == 0, fall });
             } else if extents.iter().any(|extent| extent.bottom.is_finite()) {
                 self.terms[here].push(match formulation {
                     Formulation::Newton => Term::Upstream { beyond, extent, conductance },

@@ -88,13 +88,13 @@ fn term_in([a, b, c, d, e, f, g]: &[Lanes; Term::WIDTH - 1], tag: u8, lane: usiz
     Term::of(tag, Beyond::Fixed(0.0), [a[lane], b[lane], c[lane], d[lane], e[lane], f[lane], g[lane]])
 }
 
-/// The cells' bottoms and thicknesses. If the first term is not that, no term needs them.
+/// The numbers of the cells' extents. If the first term is not that, no term needs them.
 #[inline(always)]
-fn own_extents(rows: Batch) -> [Lanes; 2] {
-    rows.chunks().next().map_or([[0.0; LANES]; 2], |[_, bottom, thickness]| [*bottom, *thickness])
+fn own_extents(rows: Batch) -> [Lanes; 3] {
+    rows.chunks().next().map_or([[0.0; LANES]; 3], |[_, bottom, thickness, seals]| [*bottom, *thickness, *seals])
 }
 
 #[inline(always)]
-fn extent_in([bottom, thickness]: &[Lanes; 2], lane: usize) -> Extent {
-    Extent { bottom: bottom[lane], thickness: thickness[lane] }
+fn extent_in([bottom, thickness, seals]: &[Lanes; 3], lane: usize) -> Extent {
+    Extent { bottom: bottom[lane], thickness: thickness[lane], seals: seals[lane] == 1.0 }
 }

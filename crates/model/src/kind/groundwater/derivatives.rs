@@ -1,6 +1,6 @@
 //! The true derivatives of a cell's flows. Unlike the slopes they are not symmetric, and are 0 for what is switched off.
 
-use super::{Beyond, Extent, LEAST_WET, Row, Term, own_extent};
+use super::{Beyond, Extent, Row, Term, own_extent};
 
 impl Term {
     /// By the own head and by the head beyond. `None` where they are the slopes.
@@ -11,15 +11,15 @@ impl Term {
             Beyond::Fixed(head) => head,
         });
         // A cell's wet thickness, and its derivative.
-        let wet =
-            |extent: Extent, head| (extent.wet(head, LEAST_WET).value(), f64::from(extent.holds(head, LEAST_WET..1.0)));
+        let wet = |extent: Extent, head| (extent.conducting(head).value(), f64::from(extent.is_thinning(head)));
         // Those of `conductance · (head − other)`, given the conductance's own by each of the heads.
         let of_face = |conductance: f64, [by_own, by_other]: [f64; 2]| {
             [conductance + (head - other) * by_own, -conductance + (head - other) * by_other]
         };
         Some(match self {
             Self::Face { extent, near, far, wall, .. } => {
-                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own_extent(row)?, head), wet(extent, other)];
+                let own = Extent { seals: extent.seals, ..own_extent(row)? };
+                let [(own, own_rise), (beyond, rise_beyond)] = [wet(own, head), wet(extent, other)];
                 let conductance = 1.0 / (near / own + far / beyond + 2.0 * wall / (own + beyond));
                 let by_thickness = |half: f64, wet: f64| {
                     conductance * (conductance * (half / wet.powi(2) + 2.0 * wall / (own + beyond).powi(2)))
@@ -32,9 +32,10 @@ impl Term {
                 let by_heads = if head > other { [rise * by_thickness, 0.0] } else { [0.0, rise * by_thickness] };
                 of_face(thickness * by_thickness, by_heads)
             }
-            Self::Fall { conductance, is_upper, top, lip, dries, .. } => {
-                let follows = |head: f64, is_upper: bool| if is_upper { !dries || head >= lip } else { head >= top };
-                [conductance * f64::from(follows(head, is_upper)), -conductance * f64::from(follows(other, !is_upper))]
+            Self::Fall { is_upper: true, fall, .. } => fall.flow(head, other).1,
+            Self::Fall { is_upper: false, fall, .. } => {
+                let [by_upper, by_lower] = fall.flow(other, head).1;
+                [-by_lower, -by_upper]
             }
             Self::Boundary { floor, .. } if head < floor => [0.0; 2],
             Self::Evapotranspiration { surface, depth, .. } if !(surface - depth..=surface).contains(&head) => [0.0; 2],

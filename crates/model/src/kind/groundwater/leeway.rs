@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{Extent, LEAST_WET, NEARLY_DRY, Term};
+use super::{Extent, NEARLY_DRY, Term};
 
 /// Conductances are in proportion to a wet thickness, which may change by this part of itself.
 const DRIFT: f64 = 0.1;
@@ -16,15 +16,14 @@ impl Term {
         };
         match (self, own) {
             (Self::Cell(extent), _) => {
-                let ([dry, full], height) = (levels(extent, [LEAST_WET, 1.0]), head - extent.bottom);
+                let ([dry, full], height) = (levels(extent, [extent.least_wet(), 1.0]), head - extent.bottom);
                 let lowest = extent.bottom + (1.0 - DRIFT) * height.min(extent.thickness);
                 let highest = if head < full { extent.bottom + (1.0 + DRIFT) * height } else { f64::INFINITY };
                 if head < dry { f64::NEG_INFINITY..dry } else { lowest..highest }
             }
             (Self::Boundary { floor, .. }, _) => between(&[floor], head),
             (Self::Evapotranspiration { surface, depth, .. }, _) => between(&[surface - depth, surface], head),
-            (Self::Fall { lip, is_upper: true, dries: true, .. }, _) => between(&[lip], head),
-            (Self::Fall { top, is_upper: false, .. }, _) => between(&[top], head),
+            (Self::Fall { is_upper, fall, .. }, _) => between(&fall.switches(is_upper), head),
             (Self::Store { extent, .. }, _) => between(&levels(extent, [0.0, 1.0]), head),
             (Self::Well { .. }, Some(extent)) => between(&levels(extent, [0.0, NEARLY_DRY]), head),
             _ => between(&[], head),

@@ -7,12 +7,14 @@
 
 mod batch;
 mod derivatives;
+mod fall;
 mod leeway;
 mod term;
 mod wetting;
 
 use std::ops::Range;
 
+pub use fall::{Fall, Upper};
 pub use term::{Beyond, Extent, Term};
 
 use super::{Batch, Kind, Lanes, Rounded, Row, rounded::Summing};
@@ -20,7 +22,10 @@ use super::{Batch, Kind, Lanes, Rounded, Row, rounded::Summing};
 pub struct Groundwater;
 
 /// A cell whose head is below its bottom keeps this part of its thickness, so that its head stays defined.
-pub const LEAST_WET: f64 = 1e-6;
+const LEAST_WET: f64 = 1e-6;
+/// A millionth of dry gravel may carry more than all the tight rock beneath. Where the cell beneath defines the head, it keeps
+/// only enough not to divide by.
+const LEAST_WET_IF_SEALED: f64 = 1e-14;
 /// A well's rate falls from all to nothing over this lowest part of its cell.
 pub const NEARLY_DRY: f64 = 1e-3;
 /// Slopes say little of a cell that is much wetter or drier, so a step changes a wet thickness by this factor at most.
@@ -35,7 +40,7 @@ const SEEPAGE: f64 = 1e-6;
 impl Term {
     /// The head at which a store holds what it did in the past, if there is just one.
     fn past_head(self) -> Option<f64> {
-        let Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } = self else { return None };
+        let Self::Store { extent: Extent { bottom, thickness, .. }, elastic, pores, past } = self else { return None };
         let above_top = past - (elastic / 2.0 + pores) * thickness;
         let height = match above_top > 0.0 {
             true => thickness + above_top / elastic,
@@ -60,11 +65,12 @@ impl Term {
             // drop is less than that thickness. Moving both heads changes the one by twice as much as the other.
             Self::Face { beyond: Beyond::Entry(entry), extent, .. } if extent.bottom > f64::NEG_INFINITY => {
                 let height = exact(x[entry]) - extent.bottom;
-                let while_gentle = (extent.wet(x[entry], LEAST_WET) - (exact(head) - x[entry])) / 3.0;
-                let (while_full, while_dry) = (height - extent.thickness, exact(extent.thickness) * LEAST_WET - height);
+                let while_gentle = (extent.conducting(x[entry]) - (exact(head) - x[entry])) / 3.0;
+                let (while_full, while_dry) =
+                    (height - extent.thickness, exact(extent.thickness) * extent.least_wet() - height);
                 while_gentle.least().max(while_full.least()).max(while_dry.least())
             }
-            Self::Fall { beyond, is_upper, top, lip, .. } if lip != top => {
+            Self::Fall { beyond, is_upper, fall: Fall { top, lip, .. } } if lip != top => {
                 let lower = match (is_upper, beyond) {
                     (false, _) => head,
                     (true, Beyond::Entry(entry)) => x[entry],
@@ -98,20 +104,20 @@ impl Term {
             }
             Self::Boundary { conductance, stage, .. } => ((exact(head) - stage) * conductance, conductance, 0.0),
             Self::Face { extent, near, far, wall, .. } => {
-                let own = own.expect("a cell with a face has an extent");
-                let (wet, wet_beyond) = (own.wet(head, LEAST_WET), extent.wet(other, LEAST_WET));
+                let own = Extent { seals: extent.seals, ..own.expect("a cell with a face has an extent") };
+                let (wet, wet_beyond) = (own.conducting(head), extent.conducting(other));
                 let of_cells = exact(near) / wet + exact(far) / wet_beyond;
                 let resistance = if wall == 0.0 { of_cells } else { of_cells + exact(wall) * 2.0 / (wet + wet_beyond) };
                 let conductance = 1.0 / resistance.value();
-                let thinning = if own.holds(head, LEAST_WET..1.0) { near / wet.value().powi(2) } else { 0.0 };
+                let thinning = if own.is_thinning(head) { near / wet.value().powi(2) } else { 0.0 };
                 let steepness = (head - other) * thinning * conductance;
                 ((exact(head) - other) / resistance, conductance * (1.0 + (steepness - STEEP).max(0.0)), -conductance)
             }
             Self::Upstream { extent, conductance, .. } => {
                 let own = own.expect("a cell with a face has an extent");
                 let (upstream, level) = if head > other { (own, head) } else { (extent, other) };
-                let wet = upstream.wet(level, LEAST_WET) / upstream.thickness * conductance;
-                let thinning = if own.holds(head, LEAST_WET..1.0) { 1.0 / (head - own.bottom) } else { 0.0 };
+                let wet = upstream.conducting(level) / upstream.thickness * conductance;
+                let thinning = if own.is_thinning(head) { 1.0 / (head - own.bottom) } else { 0.0 };
                 let steepness = (head - other) * thinning;
                 ((exact(head) - other) * wet, wet.value() * (1.0 + (steepness - STEEP).max(0.0)), -wet.value())
             }
@@ -126,15 +132,12 @@ impl Term {
                 let fails = own.holds(head, 0.0..NEARLY_DRY);
                 (part * rate, if fails { rate / (own.thickness * NEARLY_DRY) } else { 0.0 }, 0.0)
             }
-            Self::Fall { conductance, is_upper, top, lip, dries, .. } => {
-                // The level that drives the flow on each side, and how it follows the head there.
-                let level = |head: f64, is_upper: bool| {
-                    let is_low = if is_upper { dries && head < lip } else { head < top };
-                    if is_low { (lip, 0.0) } else { (head, conductance) }
-                };
-                let ((here, own_slope), (there, other_slope)) = (level(head, is_upper), level(other, !is_upper));
-                let drop = if own_slope + other_slope == 0.0 { exact(0.0) } else { exact(here) - there };
-                (drop * conductance, own_slope.max(SEEPAGE * conductance), -other_slope)
+            Self::Fall { is_upper, fall, .. } => {
+                let (down, [by_upper, by_lower]) =
+                    if is_upper { fall.flow(head, other) } else { fall.flow(other, head) };
+                let (out, own_slope, other_slope) =
+                    if is_upper { (down, by_upper, by_lower) } else { (-down, -by_lower, -by_upper) };
+                (out, own_slope.max(SEEPAGE * fall.conductance), other_slope)
             }
             Self::Store { extent, elastic, pores, past } => {
                 let wet = extent.wet(head, 0.0);
@@ -157,6 +160,23 @@ pub struct Flow {
 }
 
 impl Extent {
+    #[inline(always)]
+    fn least_wet(self) -> f64 {
+        if self.seals { LEAST_WET_IF_SEALED } else { LEAST_WET }
+    }
+
+    /// The thickness through which water passes sideways.
+    #[inline(always)]
+    fn conducting(self, head: f64) -> Rounded {
+        self.wet(head, self.least_wet())
+    }
+
+    /// Whether that follows the head.
+    #[inline(always)]
+    fn is_thinning(self, head: f64) -> bool {
+        self.holds(head, self.least_wet()..1.0)
+    }
+
     /// Whether the head is between these parts of the cell's height.
     #[inline(always)]
     fn holds(self, head: f64, parts: Range<f64>) -> bool {
@@ -176,7 +196,8 @@ impl Extent {
 
 #[inline(always)]
 fn own_extent(row: Row) -> Option<Extent> {
-    if let [0.0, bottom, thickness, ..] = *row.terms { Some(Extent { bottom, thickness }) } else { None }
+    let [0.0, bottom, thickness, seals, ..] = *row.terms else { return None };
+    Some(Extent { bottom, thickness, seals: seals == 1.0 })
 }
 
 /// The entries of other cells that no term names.
@@ -309,7 +330,7 @@ impl Kind for Groundwater {
         let level = |term| match term {
             Term::Cell(extent) | Term::Store { extent, .. } => extent.bottom + extent.thickness,
             Term::Boundary { stage, .. } => stage,
-            Term::Fall { top, .. } => top,
+            Term::Fall { fall, .. } => fall.top,
             Term::Evapotranspiration { surface, .. } => surface,
             Term::Face { .. } | Term::Upstream { .. } | Term::Well { .. } => f64::NEG_INFINITY,
         };
@@ -321,7 +342,7 @@ impl Kind for Groundwater {
     }
 
     fn restrain(&self, row: Row, from: f64, to: f64) -> f64 {
-        let Some(Extent { bottom, thickness }) = own_extent(row) else { return to };
+        let Some(Extent { bottom, thickness, .. }) = own_extent(row) else { return to };
         let (wet, nearly_dry) = ((from - bottom).min(thickness), NEARLY_DRY * thickness);
         let (least, most) = (wet / STRIDE, (wet * STRIDE).max(nearly_dry / 2.0));
         match to - bottom {

@@ -1,5 +1,6 @@
 //! The terms of a cell's water balance, and how they are stored as numbers.
 
+use super::{Fall, Upper};
 use crate::kind::{Row, index_below};
 
 /// Where a cell lies. A confined cell, which is always wet through, has its bottom at −∞.
@@ -7,6 +8,16 @@ use crate::kind::{Row, index_below};
 pub struct Extent {
     pub bottom: f64,
     pub thickness: f64,
+    /// When dry it passes nothing sideways, since a cell beneath defines its head.
+    pub seals: bool,
+}
+
+impl Extent {
+    /// Of a cell that does not seal.
+    #[inline(always)]
+    pub fn new(bottom: f64, thickness: f64) -> Self {
+        Self { bottom, thickness, seals: false }
+    }
 }
 
 /// The cell on the other side of a face.
@@ -26,11 +37,10 @@ pub enum Term {
     /// head if the floor is −∞. The label is the author's own, to tell them apart.
     Boundary { conductance: f64, stage: f64, floor: f64, label: f64 },
     /// A face between cells side by side, with wet thicknesses `t` and `t'`. Its resistance is
-    /// `near / t + far / t' + 2 wall / (t + t')`.
+    /// `near / t + far / t' + 2 wall / (t + t')`. Whether its `extent` seals goes for both cells.
     Face { beyond: Beyond, extent: Extent, near: f64, far: f64, wall: f64 },
-    /// A face between cells above each other. Once the lower head is below `top`, the flow is as if it were at `lip`.
-    /// If the upper cell `dries`, the same goes for an upper head below `lip`, or it would draw water up out of nowhere.
-    Fall { beyond: Beyond, conductance: f64, is_upper: bool, top: f64, lip: f64, dries: bool },
+    /// A face between cells above each other, through which water may fall freely.
+    Fall { beyond: Beyond, is_upper: bool, fall: Fall },
     /// One implicit time step. The cell stores `elastic · t / thickness · (h − bottom − t / 2) + pores · t` less what
     /// that came to in the `past`, where `t` is `h − bottom` clipped to the cell. All three are per unit of time.
     Store { extent: Extent, elastic: f64, pores: f64, past: f64 },
@@ -43,41 +53,36 @@ pub enum Term {
 }
 
 impl Term {
-    /// How many numbers a term takes: a tag, its fields in order, and zeros. [`Beyond`] is an entry or −1, and a head.
+    /// How many numbers a term takes: a tag, its fields in order, and zeros. [`Beyond`] is −1 and a head, or an
+    /// entry and whether its cell seals.
     pub const WIDTH: usize = 8;
 
     pub fn write(self, terms: &mut Vec<f64>) {
-        let pair = |beyond| match beyond {
-            Beyond::Entry(entry) => (entry as f64, 0.0),
+        let pair = |beyond, seals: bool| match beyond {
+            Beyond::Entry(entry) => (entry as f64, f64::from(seals)),
             Beyond::Fixed(head) => (-1.0, head),
         };
         let end = terms.len() + Self::WIDTH;
         match self {
-            Self::Cell(Extent { bottom, thickness }) => terms.extend([0.0, bottom, thickness]),
+            Self::Cell(Extent { bottom, thickness, seals }) => terms.extend([0.0, bottom, thickness, f64::from(seals)]),
             Self::Boundary { conductance, stage, floor, label } => {
                 terms.extend([1.0, conductance, stage, floor, label]);
             }
-            Self::Face { beyond, extent: Extent { bottom, thickness }, near, far, wall } => {
-                terms.extend([2.0, pair(beyond).0, pair(beyond).1, bottom, thickness, near, far, wall]);
+            Self::Face { beyond, extent: Extent { bottom, thickness, seals }, near, far, wall } => {
+                let (entry, head) = pair(beyond, seals);
+                terms.extend([2.0, entry, head, bottom, thickness, near, far, wall]);
             }
-            Self::Fall { beyond, conductance, is_upper, top, lip, dries } => {
-                terms.extend([
-                    3.0,
-                    pair(beyond).0,
-                    pair(beyond).1,
-                    conductance,
-                    f64::from(is_upper),
-                    top,
-                    lip,
-                    f64::from(dries),
-                ]);
+            Self::Fall { beyond, is_upper, fall: Fall { conductance, top, lip, upper } } => {
+                let (entry, head) = pair(beyond, false);
+                terms.extend([3.0, entry, head, conductance, f64::from(is_upper), top, lip, upper.to_number()]);
             }
-            Self::Store { extent: Extent { bottom, thickness }, elastic, pores, past } => {
+            Self::Store { extent: Extent { bottom, thickness, .. }, elastic, pores, past } => {
                 terms.extend([4.0, bottom, thickness, elastic, pores, past]);
             }
             Self::Well { rate } => terms.extend([5.0, rate]),
-            Self::Upstream { beyond, extent: Extent { bottom, thickness }, conductance } => {
-                terms.extend([6.0, pair(beyond).0, pair(beyond).1, bottom, thickness, conductance]);
+            Self::Upstream { beyond, extent: Extent { bottom, thickness, seals }, conductance } => {
+                let (entry, head) = pair(beyond, seals);
+                terms.extend([6.0, entry, head, bottom, thickness, conductance]);
             }
             Self::Evapotranspiration { rate, surface, depth } => terms.extend([7.0, rate, surface, depth]),
         }
@@ -108,15 +113,19 @@ impl Term {
     /// From the numbers that follow a known tag.
     #[inline(always)]
     pub(super) fn of(tag: u8, beyond: Beyond, [a, b, c, d, e, f, g]: [f64; Self::WIDTH - 1]) -> Self {
-        let extent = |bottom, thickness| Extent { bottom, thickness };
+        let extent = Extent { bottom: c, thickness: d, seals: (a >= 0.0) & (b == 1.0) };
         match tag {
-            0 => Self::Cell(extent(a, b)),
+            0 => Self::Cell(Extent { bottom: a, thickness: b, seals: c == 1.0 }),
             1 => Self::Boundary { conductance: a, stage: b, floor: c, label: d },
-            2 => Self::Face { beyond, extent: extent(c, d), near: e, far: f, wall: g },
-            3 => Self::Fall { beyond, conductance: c, is_upper: d != 0.0, top: e, lip: f, dries: g != 0.0 },
-            4 => Self::Store { extent: extent(a, b), elastic: c, pores: d, past: e },
+            2 => Self::Face { beyond, extent, near: e, far: f, wall: g },
+            3 => Self::Fall {
+                beyond,
+                is_upper: d != 0.0,
+                fall: Fall { conductance: c, top: e, lip: f, upper: Upper::of_number(g) },
+            },
+            4 => Self::Store { extent: Extent::new(a, b), elastic: c, pores: d, past: e },
             5 => Self::Well { rate: a },
-            6 => Self::Upstream { beyond, extent: extent(c, d), conductance: e },
+            6 => Self::Upstream { beyond, extent, conductance: e },
             _ => Self::Evapotranspiration { rate: a, surface: b, depth: c },
         }
     }
@@ -145,8 +154,8 @@ impl Term {
             Self::Evapotranspiration { rate, surface, depth } => {
                 amount(rate) && surface.is_finite() && amount(depth) && depth > 0.0
             }
-            Self::Fall { beyond, conductance, top, lip, .. } => {
-                is_known(beyond) && amount(conductance) && (top + lip).is_finite()
+            Self::Fall { beyond, fall: Fall { conductance, top, lip, upper }, .. } => {
+                is_known(beyond) && amount(conductance) && (top + lip + upper.to_number()).is_finite()
             }
             Self::Store { extent, elastic, pores, past } => {
                 is_solid(extent) && amount(elastic) && amount(pores) && (extent.bottom + past).is_finite()

@@ -1,0 +1,102 @@
+"""No cell is ever taken out, so a dry one must neither carry water sideways nor give any that it has not got."""
+
+import numpy as np
+import pytest
+import xarray as xr
+from flopy import mf6
+
+import freewheel
+from freewheel import layered, modflow
+
+pytestmark = pytest.mark.filterwarnings("ignore::RuntimeWarning")
+
+
+def section(folder, dis, npf, fixed, start, recharge=None, rtol=None, **model):
+    """The heads of one row of cells, by layer and column. `fixed` maps a layer and a column to a head."""
+    simulation = mf6.MFSimulation(sim_ws=folder, verbosity_level=0)
+    mf6.ModflowTdis(simulation), mf6.ModflowIms(simulation)
+    flow = mf6.ModflowGwf(simulation, modelname="flow", **model)
+    mf6.ModflowGwfdis(flow, nrow=1, **dis), mf6.ModflowGwfnpf(flow, **npf), mf6.ModflowGwfic(flow, strt=start)
+    mf6.ModflowGwfchd(flow, stress_period_data=[((layer, 0, column), h) for (layer, column), h in fixed.items()])
+    if recharge is not None:
+        mf6.ModflowGwfrcha(flow, recharge=recharge)
+    simulation.write_simulation(silent=True)
+    return modflow.solve(folder, rtol=rtol).steps[0].heads.reshape(dis["nlay"], -1)
+
+
+OPEN = pytest.mark.xfail(
+    reason="M3: a dry cell that does not seal still keeps a millionth of its thickness", strict=True
+)
+
+
+@pytest.mark.parametrize(
+    ("newton", "lowest"), [("NEWTON", 1), ("NEWTON", 0), (None, 1), pytest.param(None, 0, marks=OPEN)]
+)
+@pytest.mark.parametrize(("gravel", "rock"), [(100, 1e-3), (1000, 1e-4), (1000, 1e-5)])
+def test_dry_gravel_does_not_drain_the_tight_rock_beneath_it(tmp_path, gravel, rock, newton, lowest):
+    def water_table(k):
+        dis = dict(nlay=3, ncol=21, delr=50.0, delc=50.0, top=150.0, botm=[120.0, 100.0, 0.0])
+        npf, fixed = dict(k=[k, k, rock], icelltype=[1, 1, lowest]), {(2, 0): 40.0, (2, 20): 40.0}
+        return section(tmp_path / str(k), dis, npf, fixed, 60.0, 0.02 * rock, rtol=1e-5, newtonoptions=newton)[2]
+
+    found = water_table(gravel)
+    dupuits, confined = np.sqrt(40**2 + 0.02 * 500**2), 40 + 0.02 * 500**2 / 200
+    assert found.max() == pytest.approx(dupuits if lowest else confined, abs=1.5)
+    assert found == pytest.approx(water_table(rock), abs=2e-3)
+
+
+def test_nor_does_it_in_a_layered_model_with_a_layer_that_is_passed_through():
+    model = xr.Dataset(coords={"layer": [1, 2, 3], "y": [0.0, 50.0], "x": 50.0 * np.arange(21)})
+    model = model.assign(top=150.0, bottom=("layer", [120.0, 100, 0]), k=("layer", [1000, 1, 1e-4]), recharge=2e-6)
+    model["fixed_head"] = xr.where((model.x % 1000 == 0) & (model.layer == 3), 40.0, np.nan)
+    model = model.assign(active=("layer", [1, -1, 1]), convertible=True, upstream_weighting=True)
+    heads = layered.solve(model, progress=False)["head"].sel(layer=3)
+    assert float(heads.max()) == pytest.approx(79.8, abs=0.1)
+
+
+@OPEN
+def test_a_dry_ridge_of_gravel_holds_back_a_basin_of_tight_rock(tmp_path):
+    def basin(gravel):
+        dis = dict(nlay=1, ncol=10, delr=50.0, delc=50.0, top=150.0, botm=[[0.0] * 5 + [100.0] * 3 + [0.0] * 2])
+        npf, fixed = dict(k=[[1e-4] * 5 + [gravel] * 5], icelltype=1), {(0, 0): 80.0, (0, 9): 40.0}
+        return section(tmp_path / str(gravel), dis, npf, fixed, 80.0, newtonoptions="NEWTON")[0, :5]
+
+    assert basin(1000.0) == pytest.approx(80, abs=2e-3)
+
+
+def perched(folder, is_perched, ground, icelltype, heads):
+    layers = len(ground["botm"])
+    dis = dict(nlay=layers, ncol=12, delr=100.0, delc=100.0, top=30.0, **ground)
+    npf = dict(icelltype=icelltype, k=10.0, k33=0.01, perched=is_perched or None)
+    return section(folder, dis, npf, {(0, 0): heads[0], (layers - 1, 11): heads[1]}, 28.0)
+
+
+def test_a_dry_cell_pours_nothing_down_a_gap_onto_a_full_aquifer(tmp_path):
+    gap = dict(botm=[20.0, 10.0, 0.0], idomain=[1, -1, 1]), 1, (28.0, 12.0)
+    modflows = [24.31, 23.94, 23.31, 22.47, 21.46, 20.29, 18.91, 17.53, 16.14, 14.76, 13.38, 12.0]
+    heads = perched(tmp_path, True, *gap)
+    assert heads[-1] == pytest.approx(modflows, abs=0.01)
+    assert np.nanmin(heads) >= 12
+
+
+def test_a_confined_layer_lifts_water_only_while_the_cell_beneath_has_some(tmp_path):
+    heads = perched(tmp_path, True, dict(botm=[20.0, 0.0]), [0, 1], (15.0, 8.0))
+    assert -1 < heads.min() < 0.02, "the cells beneath should just dry, at their bottom of 0"
+
+
+def test_a_confined_layer_lifts_from_a_wet_cell_as_in_modflow(tmp_path):
+    """The upper head is 1 m below its bottom, and the conductance is 3. So 3 is lifted, which must come in from the side."""
+    dis = dict(nlay=2, ncol=2, delr=10.0, delc=3.0, top=20.0, botm=[10.0, 0.0], idomain=[[[1, 0]], [[1, 1]]])
+    npf = dict(k=100.0, k33=1.0, icelltype=[0, 1], perched=True)
+    head = section(tmp_path, dis, npf, {(0, 0): 9.0, (1, 1): 5.0}, 8.0)[1, 0]
+    assert (5 - head) * 30 * 2 / (1 / head + 1 / 5) == pytest.approx(3)
+
+
+@pytest.mark.parametrize("formulation", ["standard", "perched", "newton"])
+@pytest.mark.parametrize("convertible", [(1, 0), (0, 1), (1, 1)])
+def test_cells_that_touch_at_a_side_and_at_a_top_pass_water_through_both(tmp_path, formulation, convertible):
+    cells = [[1, top, top - 10, 100, 1, 1, 1, it, np.nan, 20] for top, it in zip((10, 5), convertible)]
+    side, top = [0, 1, 0, 1, 5, 5, 0], [0, 1, 2, 100, 5, 5, 0]  # Conductances of 1 and 10, since both cells are full.
+    stresses = dict(wells=[[0, 11.0]], general_heads=[[1, 20.0, 11.0]])
+    np.savez(tmp_path / "aquifer.npz", cells=cells, faces=[side, top], formulation=formulation, **stresses)
+    assert freewheel.solve(tmp_path, max_error=1e-6).x == pytest.approx([22, 21], abs=1e-6)
