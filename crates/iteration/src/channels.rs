@@ -16,6 +16,10 @@ pub(crate) const LAST_CHANGE: Channel = Channel::Start(4);
 pub(crate) const ACCORD: Channel = Channel::Start(5);
 /// A unit's part of the coarser matrix, for the present slopes of a nonlinear system.
 pub(crate) const REVISION: Channel = Channel::Start(6);
+/// Which of a block's rows on a neighbour's overlap are in doubt; a request for its values there; and those values.
+pub(crate) const DOUBTS: Channel = Channel::Start(7);
+pub(crate) const OVERLAP_WANTED: Channel = Channel::Start(8);
+pub(crate) const OVERLAP: Channel = Channel::Start(9);
 
 /// A time step's right-hand side, on a neighbour's overlap.
 pub(crate) const RHS: Channel = Channel::Start(14);

@@ -132,6 +132,25 @@ pub trait Hierarchy: Send {
         None
     }
 
+    /// The points of a nonlinear system, in order, that it [solves](Self::solves) and that may be at the
+    /// [lower of several roots](freewheel_model::kind::Kind::trial_for_higher_root).
+    fn doubts(&self) -> Vec<u32> {
+        Vec::new()
+    }
+
+    /// Whether it finds the value of this nonlinear row for itself, and is not given it.
+    fn solves(&self, _point: u32) -> bool {
+        false
+    }
+
+    /// A nonlinear system's `x` on the stored rows, as it stands. It also looks at every row, in case [`doubts`](Self::doubts) has missed one.
+    fn present_values(&mut self) -> Vec<f64> {
+        Vec::new()
+    }
+
+    /// Goes on from other such values, in the same run.
+    fn move_to(&mut self, _x: &[f64]) {}
+
     /// `d + P u` on the own rows.
     fn values(&mut self, u: &[f64]) -> Vec<f64>;
 }

@@ -3,11 +3,13 @@
 //! A guess `x` must be split into `d + P u` before it can be used. So each block sends its guess to its neighbours, and
 //! its guess at its coarse points to its parent, which answers with `u` at all the points that the block uses.
 
+mod disputes;
 mod exchanges;
 mod interim;
 
 use std::sync::Arc;
 
+use disputes::Disputes;
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
 use interim::Interim;
@@ -19,7 +21,7 @@ use super::{
 };
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, UnitId, Update,
-    channels::GUESS,
+    channels::{DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED},
     guess::{guess_for, is_guess, take_guess},
     hierarchy::{CoarsePart, Hierarchy, Progress, Revised, SetUp},
     patches::neighbour_index,
@@ -57,6 +59,9 @@ struct Run {
     sweeps_on_this_u: u32,
     /// The latest on which an accord was sought.
     occasion: Option<u64>,
+    disputes: Disputes,
+    /// It has taken the owners' values on its overlap since its last sweep, and is no longer at rest.
+    has_moved: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -66,6 +71,7 @@ enum Task {
     SetUp,
     Start,
     Flush,
+    Dispute,
     Sweep,
     Wait,
 }
@@ -112,6 +118,7 @@ impl TieredBlock {
             Stage::SettingUp(exchanges) if exchanges.can_advance() => Task::SetUp,
             Stage::Ready(_) if !run.has_started && may_start() => Task::Start,
             _ if self.circle.has_news() => Task::Flush,
+            Stage::Ready(_) if self.circle.is_under_way() && run.disputes.is_pressing() => Task::Dispute,
             Stage::Ready(_) if run.has_started && may_sweep() => Task::Sweep,
             _ => Task::Wait,
         }
@@ -181,8 +188,15 @@ impl TieredBlock {
         run.has_started = true;
     }
 
-    fn sweep(&mut self) -> Step {
-        let Self { stage: Stage::Ready(hierarchy), circle, run, .. } = self else { unreachable!("it has started") };
+    fn dispute(&mut self, publish: &mut Vec<Update>) {
+        let Stage::Ready(hierarchy) = &mut self.stage else { unreachable!("it has started") };
+        self.run.has_moved |= self.run.disputes.attend(&self.patch, hierarchy.as_mut(), publish);
+    }
+
+    fn sweep(&mut self, publish: &mut Vec<Update>) -> Step {
+        let Self { patch, stage: Stage::Ready(hierarchy), circle, run, .. } = self else {
+            unreachable!("it has started")
+        };
         let is_news = circle.contacts.last().is_some_and(|parent| parent.run.is_fresh);
         let (parent, neighbours) = circle.contacts.split_last_mut().expect("a block has a parent");
         for (i, neighbour) in neighbours.iter_mut().enumerate().filter(|(_, neighbour)| neighbour.run.is_fresh) {
@@ -191,10 +205,14 @@ impl TieredBlock {
         let residual_squared = hierarchy.relax(run.swept_on.insert(parent.take().expect("the parent has spoken")));
         neighbours.iter_mut().enumerate().for_each(|(i, neighbour)| neighbour.say(hierarchy.export(i)));
         report(hierarchy.as_mut(), circle);
-        run.interim = None;
+        (run.interim, run.has_moved) = (None, false);
         run.sweeps_on_this_u = if is_news { 1 } else { run.sweeps_on_this_u.saturating_add(1) };
         circle.note_sweep(residual_squared, true);
-        if circle.is_under_way() { Step::Swept { residual_squared } } else { Step::Preparing }
+        if !circle.is_under_way() {
+            return Step::Preparing;
+        }
+        run.disputes.compare(patch, hierarchy.as_ref(), publish);
+        Step::Swept { residual_squared }
     }
 
     fn sweep_readiness(&self) -> Readiness {
@@ -223,7 +241,9 @@ fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
 impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
         self.circle.begin(start.late, !start.late && start.guess.is_none());
-        self.run = Run { interim: Some(Interim::new(Arc::clone(&self.patch), &start)), start, ..Run::default() };
+        let (interim, disputes) =
+            (Interim::new(Arc::clone(&self.patch), &start), Disputes::new(&self.patch, start.late));
+        self.run = Run { interim: Some(interim), disputes, start, ..Run::default() };
     }
 
     fn announce(&self, guess: Option<&[f64]>, publish: &mut Vec<Update>) {
@@ -245,6 +265,9 @@ impl Unit for TieredBlock {
                     exchanges.receive(k, neighbour, message);
                 }
             }
+            (_, update @ Update { channel: DOUBTS | OVERLAP_WANTED | OVERLAP, .. }) => {
+                self.run.disputes.receive(&self.patch, update);
+            }
             (_, update) => self.circle.receive(update),
         }
     }
@@ -254,7 +277,10 @@ impl Unit for TieredBlock {
             _ if self.run.start.rhs.is_none() => Readiness::Blocked,
             // The tier above can set itself up once it has every block's part, so what follows that part comes second.
             Task::SetUp if self.coarse_rows.is_some() && !self.run.start.late => Readiness::Fresh,
-            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush => Readiness::Urgent,
+            Task::Open | Task::TellParent | Task::SetUp | Task::Start | Task::Flush | Task::Dispute => {
+                Readiness::Urgent
+            }
+            Task::Sweep if self.run.has_moved => Readiness::Urgent,
             Task::Sweep => self.sweep_readiness(),
             Task::Wait => Readiness::Stale,
         }
@@ -279,7 +305,8 @@ impl Unit for TieredBlock {
             Task::SetUp => self.set_up(publish),
             Task::Start => self.start(),
             Task::Flush => {}
-            Task::Sweep => step = self.sweep(),
+            Task::Dispute => self.dispute(publish),
+            Task::Sweep => step = self.sweep(publish),
             Task::Wait => self.run.interim.iter_mut().for_each(|interim| interim.step(publish)),
         }
         self.circle.flush(publish);

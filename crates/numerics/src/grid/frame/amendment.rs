@@ -81,6 +81,10 @@ impl Frame {
         self.matrix = self.levels.follow_ground(&self.r, &self.points);
     }
 
+    pub fn x(&self) -> &[f64] {
+        &self.x
+    }
+
     /// `û`.
     pub fn coarse_values(&self) -> &[f64] {
         &self.coarse

@@ -151,9 +151,7 @@ impl Single<'_> {
 
     /// A value from which relaxing would take the row to a higher root, if it has one.
     pub fn under_higher_root(&self, x: &[f64]) -> Option<f64> {
-        let (row, near) = (self.row(), &mut self.unknowns(x)[..self.length]);
-        near[row.own] = self.kind.trial_for_higher_root(row, near).filter(|&trial| trial > near[row.own])?;
-        (self.kind.value(row, near).value() < self.b).then_some(near[row.own])
+        self.kind.under_higher_root(self.row(), self.b, &mut self.unknowns(x)[..self.length])
     }
 
     pub fn restrain(&self, from: f64, to: f64) -> f64 {

@@ -18,6 +18,7 @@ mod told;
 mod trust;
 
 use freewheel_model::Slab;
+use freewheel_numerics::grid::Frame;
 use lag::Lag;
 pub(super) use sites::Sites;
 use tangents::Tangents;
@@ -71,6 +72,12 @@ impl Nonlinear {
         if !self.is_placed {
             self.place_start();
         }
+        self.tangents.begin(&self.linear.rhs);
+        self.take_afresh(Frame::keep_ring);
+    }
+
+    /// Takes every row where `x` now stands. `meanwhile` is called once the frame's coarse values are those of `x`.
+    fn take_afresh(&mut self, meanwhile: impl FnOnce(&mut Frame)) {
         let Self { linear: Layered { frame, cells, rhs }, tangents, .. } = self;
         // What the stored matrix makes of a row with terms is so far off that taking it back would leave its rounding behind.
         let of_linear_rows = |x: &[f64], r: &mut [f32]| {
@@ -78,8 +85,8 @@ impl Nonlinear {
             tangents.sites.slots().for_each(|slot| r[slot] = 0.0);
         };
         frame.start_from(|_| {}, of_linear_rows);
-        frame.keep_ring();
-        frame.amend(|frame| tangents.begin(rhs, frame));
+        meanwhile(frame);
+        frame.amend(|frame| tangents.take_afresh(frame));
         self.revise();
         self.lag = Some(Lag::default());
     }
@@ -172,6 +179,27 @@ impl Hierarchy for Nonlinear {
 
     fn revision(&mut self) -> Option<Revised> {
         self.revised.take()
+    }
+
+    fn doubts(&self) -> Vec<u32> {
+        self.tangents.points_in_doubt(self.linear.frame.x())
+    }
+
+    fn solves(&self, point: u32) -> bool {
+        let (sites, slot) = (&self.tangents.sites, self.linear.cells.slot_of(point));
+        slot.and_then(|slot| sites.at(slot as usize)).is_some_and(|site| !sites.is_on_ring(site))
+    }
+
+    fn present_values(&mut self) -> Vec<f64> {
+        let (x, cells) = (self.linear.frame.x(), &self.linear.cells);
+        self.tangents.find_doubts(x);
+        let value = |point| cells.slot_of(point).map_or(0.0, |slot| x[slot as usize]);
+        (0..cells.patch.stored_rows() as u32).map(value).collect()
+    }
+
+    fn move_to(&mut self, x: &[f64]) {
+        self.linear.frame.amend(|frame| self.linear.cells.place(x, frame.x));
+        self.take_afresh(|_| {});
     }
 
     fn values(&mut self, u: &[f64]) -> Vec<f64> {

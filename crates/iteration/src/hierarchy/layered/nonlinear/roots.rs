@@ -25,6 +25,10 @@ impl Doubts {
         self.0.entry(row).or_default();
     }
 
+    pub fn rows(&self) -> impl Iterator<Item = usize> {
+        self.0.keys().copied()
+    }
+
     /// To be called once a sweep. `go_back` moves a row if it can, and says whether it did.
     pub fn retry(&mut self, mut go_back: impl FnMut(usize) -> bool) {
         for (&row, doubt) in self.0.iter_mut().filter(|(_, doubt)| doubt.returns <= WAITS.len()) {

@@ -148,6 +148,19 @@ impl Sites {
         (&self.groups[site / LANES], site % LANES)
     }
 
+    pub(super) fn all(&self) -> impl Iterator<Item = usize> {
+        self.groups.iter().enumerate().flat_map(|(number, group)| group.lanes().map(move |lane| number * LANES + lane))
+    }
+
+    pub(super) fn is_on_ring(&self, site: usize) -> bool {
+        self.get(site).0.likeness.zone == Zone::Ring
+    }
+
+    /// A site's row in the patch.
+    pub(super) fn point(&self, site: usize) -> u32 {
+        self.points[site / LANES][site % LANES]
+    }
+
     /// Sets `x` to where the kind would have it start. A linear row starts where the last row with terms before it does.
     pub(super) fn start(&self, x: &mut [f64]) {
         let mut equations = self.equations();

@@ -45,12 +45,32 @@ impl Tangents {
         Self { sites, anchors, standings, slopes, ground, links, doubts: Doubts::default() }
     }
 
-    /// Takes every row where it stands, with no regard to where it was.
-    pub fn begin(&mut self, b: &[f64], frame: &mut Amendment) {
+    pub fn begin(&mut self, b: &[f64]) {
         self.sites.set_rhs(b);
-        self.anchors.iter_mut().for_each(|anchor| anchor.leeways = [0.0; LANES]..[0.0; LANES]);
         self.doubts = Doubts::default();
+    }
+
+    /// Takes every row where it stands, with no regard to where it was.
+    pub fn take_afresh(&mut self, frame: &mut Amendment) {
+        self.anchors.iter_mut().for_each(|anchor| anchor.leeways = [0.0; LANES]..[0.0; LANES]);
         self.take_all(frame);
+        self.find_doubts(frame.x);
+    }
+
+    /// A sweep looks only at the strays, and a row may be in doubt without having strayed.
+    pub fn find_doubts(&mut self, x: &[f64]) {
+        let mut equations = self.sites.equations();
+        let solved = self.sites.all().filter(|&site| !self.sites.is_on_ring(site));
+        solved.filter(|&site| equations.single(site).is_in_doubt(x)).for_each(|site| self.doubts.note(site));
+    }
+
+    /// In order.
+    pub fn points_in_doubt(&self, x: &[f64]) -> Vec<u32> {
+        let mut equations = self.sites.equations();
+        let sites = self.doubts.rows().filter(|&site| equations.single(site).is_in_doubt(x));
+        let mut points = Vec::from_iter(sites.map(|site| self.sites.point(site)));
+        points.sort_unstable();
+        points
     }
 
     /// Solves each row that has left its leeway against its neighbours, and notes which groups are then due.

@@ -1,0 +1,15 @@
+# K5 A valley whose wells fail stood still for over a minute
+
+Status: fixed
+
+Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_when_some_must`
+
+**How it showed.** About one job in 20, on a valley of 2,304 cells in 9 blocks, stood still for a minute and was then started again.
+
+**Cause.** Blocks disagreed on which wells had failed, which is [H1](H1-the-province-stood-still.md). The verdict was slow because blocks at rest make a round a second.
+
+**Fix.** H1's, so that there is no standstill to judge. The test fails on 9350df9, and the review's reproduction is gone. Patience is still counted in rounds.
+
+**Cost.** See H1.
+
+**Attempt to break it.** Not yet made.
