@@ -39,3 +39,5 @@ A run from a stored vector gives every block the owner's value. So a run that st
 Of 100 such jobs in 4 and 9 blocks, 20 needed no second start, 58 were cured by one or two, and 20 stepped down. Two were still standing at their limit of 15 s. We believe that blocks with no residual
 sweep so seldom that the rounds, by which a method is judged, hardly pass. The real cure is for the owner of a doubtful cell to tell its neighbours which root it holds, and is not built.
 Upstream weighting has one solution, and none of this.
+
+The owner now does tell them: see [H1](bugs/H1-the-province-stood-still.md). And what the three chances miss is caught at the end: see [G9](bugs/G9-a-night-kept-yesterdays-dry-wells.md).

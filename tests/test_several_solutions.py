@@ -9,6 +9,8 @@ import xarray as xr
 from scipy import ndimage, sparse
 from scipy.sparse.linalg import spsolve
 
+from basin import LAYERS, RIVER_BED_CONDUCTANCE, Window
+from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
 SIDE, CELL, TOP, RECHARGE, RIVER_BED = 48, 250.0, 35.0, 1e-4, 2000.0
@@ -74,3 +76,88 @@ def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
         job = freewheel("solve", store, "--blocks", blocks, "--out", tmp_path / "x.npy", "--json").json()
         assert job["method"] == "nonlinear-tiers"
         assert abs(np.load(tmp_path / "x.npy").ravel() - valley.picard(valley.rates)).max() < 1e-2
+
+
+def solve(store, *options):
+    """The job, and its heads."""
+    out = store.with_suffix(".npy")
+    return freewheel("solve", store, "--out", out, "--json", *options).json(), np.load(out).ravel()
+
+
+@pytest.mark.parametrize(
+    ("method", "blocks"), [("nonlinear-tiers", 4), ("grid-tiers", 4), ("tiers", 4), ("gauss-seidel", 1)]
+)
+def test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low(tmp_path, method, blocks):
+    valley, guess = Valley(21, demand=0.5), tmp_path / "guess.npy"
+    valley.dataset().to_zarr(tmp_path / "tonight.zarr", consolidated=False)
+    valley.dataset().assign(well_rate=("well", -6 * valley.rates)).to_zarr(tmp_path / "last.zarr", consolidated=False)
+    _, last_night = solve(tmp_path / "last.zarr", "--blocks", 1)
+    assert (last_night - valley.bottom.ravel()).min() < 0.05, "no well has failed"
+    for heads in last_night, valley.bottom.ravel() + 0.3:
+        np.save(guess, heads)
+        _, found = solve(tmp_path / "tonight.zarr", "--x0", guess, "--method", method, "--blocks", blocks)
+        assert abs(found - valley.picard(valley.rates)).max() < 1e-2
+
+
+def test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside(tmp_path):
+    valley, store = Valley(21, demand=0.5), tmp_path / "valley.zarr"
+    valley.dataset().to_zarr(store, consolidated=False)
+    np.save(tmp_path / "guess.npy", valley.picard(valley.rates))
+    assert solve(store, "--x0", tmp_path / "guess.npy", "--method", "grid-tiers")[0]["events"] == []
+
+
+@pytest.mark.xfail(reason="N6: the last resort stands still in some runs, by timing", strict=False)
+def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path):
+    Valley(21, demand=0.5).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    solve(tmp_path / "valley.zarr", "--method", "gauss-seidel", "--blocks", 4, "--time-limit", 10)
+
+
+def never_stands_still(store, blocks):
+    job, _ = solve(store, "--method", "nonlinear-tiers", "--blocks", blocks, "--workers", 2, "--time-limit", 40)
+    return not any("stood still" in event["text"] for event in job["events"])
+
+
+@pytest.mark.parametrize("demand", [1.5, 4])
+def test_blocks_agree_on_which_wells_fail_when_some_must(tmp_path, demand):
+    Valley(2, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (4, 9, 12) * 2)
+
+
+def coast(store, night):
+    """A window of the province at full size, where high land meets the sea. Cells there balance both wet and dry."""
+    window, cells = Window(range(128), range(8864, 9184)), ("y", "x", "layer")
+    province = Province(21400, 9202, night, "table")
+    aquifer, (recharge, pumping) = province.aquifer(window), province.stresses(window)
+    rows, columns = np.nonzero(pumping)
+    variables = {name: (cells, aquifer[name]) for name in ("bottom", "k", "active")}
+    for name in ("general_head", "river_stage", "river_bottom", "drain_elevation"):
+        variables[name] = (cells, np.where(np.arange(LAYERS) == 0, aquifer[name][..., None], np.nan))
+    variables |= {
+        "top": (("y", "x"), aquifer["top"]),
+        "recharge": (("y", "x"), recharge),
+        "k_vertical": (cells, ANISOTROPY * aquifer["k"]),
+        "convertible": ("layer", np.arange(LAYERS) == 0),
+        "general_head_conductance": RIVER_BED_CONDUCTANCE,
+        "river_conductance": RIVER_BED_CONDUCTANCE,
+        "drain_conductance": DRAIN_CONDUCTANCE,
+        "well_layer": PUMPED_LAYER,
+        "well_y": ("well", 100.0 * rows),
+        "well_x": ("well", 100.0 * columns),
+        "well_rate": ("well", -pumping[rows, columns]),
+    }
+    places = {"y": 100.0 * np.arange(128), "x": 100.0 * np.arange(320), "layer": np.arange(LAYERS)}
+    xr.Dataset(variables, places).to_zarr(store, consolidated=False)
+    return store
+
+
+@pytest.mark.parametrize("night", [0, 1])
+def test_blocks_agree_on_which_cells_are_dry_at_the_foot_of_the_provinces_cliffs(tmp_path, night):
+    store = coast(tmp_path / "coast.zarr", night)
+    assert all(never_stands_still(store, blocks) for blocks in (4, 8, 10) * 2)
+
+
+@pytest.mark.xfail(reason="N3: several cells change together from one solution to the next", strict=False)
+def test_two_methods_find_the_same_cells_dry_at_the_foot_of_the_provinces_cliffs(tmp_path):
+    store = coast(tmp_path / "coast.zarr", 1)
+    (_, one), (_, other) = (solve(store, "--blocks", 8, "--method", it) for it in ("nonlinear-tiers", "grid-tiers"))
+    assert abs(one - other).max() < 0.05

@@ -12,13 +12,40 @@
 use freewheel_model::{Equation, Patch, kind::Rounded};
 use serde::{Deserialize, Serialize};
 
-use crate::{Equations, norm::SumOfSquares, sums::raise};
+use crate::{Demand, Equations, Quantity, Residual, Size, norm::SumOfSquares, sums::raise};
+
+/// A flow is no doubt real if it is this many times what one rounding of its cell's head would move.
+const REAL_FLOW: f64 = 1e6;
+/// Rounding may leave the water budget open by this part of all that enters and leaves.
+const OPEN_BUDGET: f64 = 1e-4;
+/// Heads that are this many times further from the datum than any level of the model may have run away.
+const BEYOND_LEVELS: f64 = 4.0;
 
 /// Norms of the cells' outer flows, with one vector's heads.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct OuterFlows {
     pub norm: f64,
     pub largest: f64,
+    /// It is for the verdict on a fresh tally, and is not recorded. A certificate shows the tolerance that came of it.
+    #[serde(skip)]
+    setting: Option<Setting>,
+}
+
+impl PartialEq for OuterFlows {
+    fn eq(&self, other: &Self) -> bool {
+        (self.norm, self.largest) == (other.norm, other.largest)
+    }
+}
+
+/// What rounding is held against, before it may excuse anything.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Setting {
+    /// The sum of the outer flows' sizes.
+    turnover: f64,
+    /// Some flow is real, so the aquifer is not at rest.
+    is_stirred: bool,
+    /// How far from the datum the model's own levels go: its water tables' cells, and whatever holds a head.
+    level: f64,
 }
 
 /// The same of some rows, in a form that can be merged.
@@ -26,24 +53,32 @@ pub struct OuterFlows {
 pub(crate) struct FlowSums {
     squares: SumOfSquares,
     largest: f64,
+    setting: Setting,
 }
 
 impl FlowSums {
     /// Over a block's own rows, which have these heads.
     pub fn of(patch: &Patch, rhs: &[f64], heads: &[f64]) -> Self {
-        let (mut sums, mut level, mut rows) = (Self::default(), Vec::new(), patch.equations());
+        let (mut sums, mut even, mut rows) = (Self::default(), Vec::new(), patch.equations());
         for (point, (&rhs, &head)) in rhs.iter().zip(heads).enumerate() {
             let Equation { entries, nonlinear, .. } = rows.at(point);
-            let flow = match nonlinear {
-                None => linear_flow(entries, rhs, head),
+            let (sum, size) = entries.iter().fold((0.0, 0.0), |(sum, size), entry| (sum + entry, size + entry.abs()));
+            let (flow, level) = match nonlinear {
+                None => {
+                    let is_held = f64::abs(sum) > REAL_FLOW * f64::EPSILON * size;
+                    (linear_flow(entries.len(), [sum, size], rhs, head), if is_held { head } else { 0.0 })
+                }
                 Some((kind, row)) => {
-                    level.clear();
-                    level.resize(entries.len(), head);
-                    Rounded::exact(rhs) - kind.outer_loss(row, &level)
+                    even.clear();
+                    even.resize(entries.len(), head);
+                    (Rounded::exact(rhs) - kind.outer_loss(row, &even), kind.start(row))
                 }
             };
-            sums.squares.include(flow.least_size());
-            raise(&mut sums.largest, flow.least_size());
+            let flow = flow.least_size();
+            sums.squares.include(flow);
+            raise(&mut sums.largest, flow);
+            let is_stirred = flow > REAL_FLOW * f64::EPSILON * size * head.abs();
+            sums.setting.merge(Setting { turnover: flow, is_stirred, level: level.abs() });
         }
         sums
     }
@@ -51,19 +86,48 @@ impl FlowSums {
     pub fn merge(&mut self, other: Self) {
         self.squares.merge(other.squares);
         raise(&mut self.largest, other.largest);
+        self.setting.merge(other.setting);
     }
 
     pub fn norms(self) -> OuterFlows {
-        OuterFlows { norm: self.squares.root(), largest: self.largest }
+        OuterFlows { norm: self.squares.root(), largest: self.largest, setting: Some(self.setting) }
+    }
+}
+
+impl Setting {
+    #[inline(always)]
+    fn merge(&mut self, other: Self) {
+        self.turnover += other.turnover;
+        self.is_stirred |= other.is_stirred;
+        raise(&mut self.level, other.level);
     }
 }
 
 /// A sum of k terms is off by at most k ε/2 times their magnitudes (Higham 2002, §3.1), and this allows more than twice that.
 #[inline(always)]
-fn linear_flow(entries: &[f64], rhs: f64, head: f64) -> Rounded {
-    let (sum, size) = entries.iter().fold((0.0, 0.0), |(sum, size), entry| (sum + entry, size + entry.abs()));
+fn linear_flow(entries: usize, [sum, size]: [f64; 2], rhs: f64, head: f64) -> Rounded {
     let each = f64::EPSILON * (rhs.abs() + size * head.abs()) + f64::MIN_POSITIVE;
-    Rounded::within(rhs - sum * head, (entries.len() + 2) as f64 * each)
+    Rounded::within(rhs - sum * head, (entries + 2) as f64 * each)
+}
+
+impl Residual {
+    /// What a tolerance that has given way to rounding still asks of a water balance, unless the aquifer is at rest.
+    ///
+    /// Rounding excuses nothing that is large beside the real flows. The flows between cells cancel in the sum of the residuals,
+    /// and their rounding with them, so that sum is water which comes from nowhere. Heads that have run away make their own
+    /// rounding, which then excuses none of it.
+    pub(crate) fn closing_its_budget(&self, relative: f64) -> Option<Demand> {
+        let Setting { turnover, is_stirred, .. } = self.outer_flows?.setting?;
+        let part = if self.may_have_run_away() { relative } else { is_stirred.then_some(OPEN_BUDGET)? };
+        let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };
+        Some(Demand { on: Quantity::Imbalance, size, limit: part * turnover })
+    }
+
+    /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
+    pub fn may_have_run_away(&self) -> bool {
+        let furthest = self.least_value.abs().max(self.greatest_value.abs());
+        self.outer_flows.and_then(|flows| flows.setting).is_some_and(|it| furthest > BEYOND_LEVELS * it.level)
+    }
 }
 
 impl Equations {

@@ -34,13 +34,16 @@ impl<'a> Rows<'a> {
         } else {
             let mut equations = self.patch.equations();
             for row in rows {
-                sums.include(self.any(row, equations.at(row), &mut near));
+                let equation @ Equation { nonlinear, .. } = equations.at(row);
+                sums.include(self.any(row, equation, &mut near));
+                let higher = nonlinear.and_then(|(kind, it)| kind.under_higher_root(it, self.rhs[row], &mut near));
+                sums.has_higher_root |= higher.is_some();
             }
         }
         sums
     }
 
-    /// `near` is room to work in.
+    /// `near` is room to work in. A nonlinear row leaves its unknowns there.
     #[inline(always)]
     pub fn any(&self, row: usize, equation: Equation, near: &mut Vec<f64>) -> Row {
         match equation.nonlinear {

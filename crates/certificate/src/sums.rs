@@ -40,6 +40,7 @@ pub(crate) struct Sums {
     pub total: Size,
     pub least_value: f64,
     pub greatest_value: f64,
+    pub has_higher_root: bool,
 }
 
 impl Default for Sums {
@@ -58,6 +59,7 @@ impl Default for Sums {
             total: Size::default(),
             least_value: f64::INFINITY,
             greatest_value: f64::NEG_INFINITY,
+            has_higher_root: false,
         }
     }
 }
@@ -96,6 +98,7 @@ impl Sums {
         self.total.rounding += other.total.rounding;
         lower(&mut self.least_value, other.least_value);
         raise(&mut self.greatest_value, other.greatest_value);
+        self.has_higher_root |= other.has_higher_root;
     }
 
     #[inline]

@@ -84,6 +84,11 @@ impl Tally {
         Ok(Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes))
     }
 
+    /// Whether some row would [also balance higher up](freewheel_model::kind::Kind::under_higher_root), as a dry cell may.
+    pub fn has_higher_root(&self) -> bool {
+        self.sums.has_higher_root
+    }
+
     /// How dominant the whole matrix is, if every block was [`Weighed`].
     pub fn dominance(&self, layout: &Layout, rows: &[Hash]) -> Result<Dominance, Void> {
         self.check(layout, rows, &vec![Weighed::hash(); rows.len()]).map(|()| self.dominance)

@@ -38,6 +38,8 @@ pub enum Quantity {
     Residual(Norm),
     /// Each row's residual over its diagonal, where the tolerance has given way to rounding.
     Scaled,
+    /// The sum of the residuals of a water balance, likewise.
+    Imbalance,
     Error,
     /// The residual of a witness, or of a fence.
     Witness,
@@ -63,7 +65,14 @@ impl Criterion {
         let on_error = max_error.map(|limit| Demand { on: Quantity::Error, size: self.error(residual), limit });
         // The floor is one norm over all rows, and the rounding of a few huge ones must not excuse the others.
         let on_each_row = (tolerance.absolute > self.tolerance.absolute).then(|| residual.at_its_own_floor());
-        tolerance.limits_residual().then_some(on_residual).into_iter().chain(on_each_row).chain(on_error)
+        let on_budget = on_each_row.and_then(|_| residual.closing_its_budget(tolerance.relative));
+        tolerance
+            .limits_residual()
+            .then_some(on_residual)
+            .into_iter()
+            .chain(on_each_row)
+            .chain(on_budget)
+            .chain(on_error)
     }
 
     /// No unknown is further than this from the exact solution.

@@ -57,6 +57,7 @@ impl Diagnosis {
             let least = match demand.on {
                 Quantity::Residual(Norm::Two) => surplus / rows.sqrt(),
                 Quantity::Residual(Norm::Max) => surplus / rows,
+                Quantity::Imbalance => surplus,
                 Quantity::Scaled | Quantity::Error | Quantity::Witness => return None,
             };
             (least > demand.limit).then(|| {

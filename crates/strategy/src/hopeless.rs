@@ -14,7 +14,7 @@ pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<S
         let least = match demand.on {
             Quantity::Residual(Norm::Two) => imbalance.abs() / rows.sqrt() - 2.0 * demand.size.rounding,
             Quantity::Residual(Norm::Max) => imbalance.abs() / rows - 2.0 * demand.size.rounding,
-            Quantity::Scaled => return None,
+            Quantity::Scaled | Quantity::Imbalance => return None,
             Quantity::Error | Quantity::Witness => {
                 return Some("the system is singular, since every row sums to 0; fix a value somewhere".into());
             }
@@ -40,7 +40,9 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
         }
         Quantity::Residual(_) => format!("an absolute tolerance of {least:.0e} or more can be certified"),
         Quantity::Error => format!("an error of {least:.0e} or more can be certified"),
-        Quantity::Scaled | Quantity::Witness => return Some("the matrix is too near to singular for float64".into()),
+        Quantity::Scaled | Quantity::Imbalance | Quantity::Witness => {
+            return Some("the matrix is too near to singular for float64".into());
+        }
     };
     Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
 }

@@ -117,6 +117,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn step_down(&mut self, how: &str) -> Next {
+        if let Some(next) = self.return_to_tiers() {
+            return next;
+        }
         let method = self.stage.method;
         let Some(&next) = self.methods_left().first() else {
             let advice = self.diagnosis.likely_cause(self.findings.best, self.layout.nonlinear.is_some());
@@ -143,8 +146,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.stage.method == Method::NonlinearTiers && self.stage.aim.is_solution() && has_chances
     }
 
-    /// Blocks that overlap each keep their own copy of a cell. If its row has several roots they may settle on different
-    /// ones, and then stand still for ever. A run from a stored vector gives every block the owner's value.
+    /// Nothing proves that the nonlinear tiers converge. A run from a stored vector takes all its slopes afresh, and is far cheaper
+    /// than Newton's steps.
     fn reconcile(&mut self) -> Option<Next> {
         (self.can_reconcile() && self.origin().is_some()).then(|| {
             self.chances.reconciliations += 1;

@@ -9,6 +9,7 @@
 //! | The ladder | a method diverges, stalls or crawls, so that another is needed | `ladder`, on the verdict of `supervisor` or `pace` |
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
+//! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing` |
 //!
 //! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
@@ -19,6 +20,7 @@
 //! A strategy never certifies. A mistake in it can cost time or end a job too soon, and all that it hands to a
 //! [`Criterion`](freewheel_certificate::Criterion) is proofs that the certificate's own code has made.
 
+mod descent;
 mod diagnosis;
 mod enclosing;
 mod findings;

@@ -86,8 +86,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
         self.earlier_sweeps = self.sweeps();
+        if self.newton.goes_on() {
+            return self.restart(true);
+        } else if let Some(next) = self.return_to_tiers() {
+            return next;
+        }
         match self.methods_left().last().copied() {
-            _ if self.newton.goes_on() => self.restart(true),
             // Every method but the last would take the same steps.
             Some(last) => {
                 self.news.push(format!("Newton's steps did not settle, so the job stepped down to {last}"));

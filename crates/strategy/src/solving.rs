@@ -2,13 +2,18 @@
 
 use freewheel_certificate::{Demand, Residual};
 
-use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, supervisor::is_swamped};
+use crate::{
+    Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless,
+    supervisor::{Verdict, is_swamped},
+};
 
 /// The part that such a vector is to play.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Role {
     /// It has overflowed, or has run so far away that it rounds to a small residual. That would pass for the best.
     Mirage,
+    /// It would pass, but may be [the wrong solution](crate::descent).
+    LowerRoot,
     Status,
     /// Later runs start from it.
     Checkpoint,
@@ -19,7 +24,7 @@ pub(crate) enum Role {
 impl Role {
     pub fn worth(self) -> Worth {
         match self {
-            Self::Mirage => Worth::Nothing,
+            Self::Mirage | Self::LowerRoot => Worth::Nothing,
             Self::Status => Worth::Telling,
             Self::Checkpoint | Self::Centre => Worth::Keeping,
         }
@@ -32,6 +37,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let meets_all = |demands: Vec<Demand>| demands.into_iter().all(|demand| residual.meets(demand));
         if !residual.is_finite() || has_run_away {
             Role::Mirage
+        } else if self.distrusts(sighting) && meets_all(self.demands(residual)) {
+            Role::LowerRoot
         } else if self.demands_on_centre(residual).is_some_and(meets_all) {
             Role::Centre
         } else if self.is_checkpoint(sighting) {
@@ -54,6 +61,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
         let verdict = self.supervise(&residual, &self.demands(&residual), self.fallback_norm(&residual));
+        let is_stuck = matches!(verdict, Verdict::Stalled(_)) && self.methods_left().is_empty();
+        if role == Role::LowerRoot || is_stuck && self.distrusts(sighting) {
+            return self.descend();
+        }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {
             self.findings.best = Some(residual);
         }

@@ -86,6 +86,8 @@ pub struct Sighting {
     pub clearance: Option<Clearance>,
     /// Present if it has proved to be a tailored witness.
     pub enclosure: Option<Enclosure>,
+    /// Some row has a higher root than the one that it is at.
+    pub has_higher_root: bool,
     /// It will be stored in any case, so keeping it costs nothing.
     pub is_stored_anyway: bool,
 }

@@ -8,6 +8,7 @@ use freewheel_model::{Hash, Layout};
 
 use crate::{
     Aim, Checkpoint, Findings, Live, Next, Purpose, Sighting, Stage, Subject, Target, Worth,
+    descent::Descent,
     diagnosis::Diagnosis,
     hopeless,
     ladder::Chances,
@@ -33,6 +34,7 @@ pub struct Strategy<V> {
     pace: Pace,
 
     pub(crate) chances: Chances,
+    pub(crate) descent: Descent,
     pub(crate) newton: Newton,
     pub(crate) diagnosis: Diagnosis,
     pub(crate) shown_target: Option<Target>,
@@ -63,6 +65,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             live: Live::default(),
             pace: Pace::default(),
             chances: Chances::default(),
+            descent: Descent::default(),
             newton: Newton::default(),
             diagnosis: Diagnosis::default(),
             shown_target: None,
@@ -88,7 +91,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Where a new run starts. Without one it starts from zero.
     pub fn guess(&self) -> Option<V> {
-        let given = self.findings.guess.filter(|_| !self.needs_exact_zero() && !self.stage.aim.is_witness());
+        let is_set_aside = self.needs_exact_zero() || self.descent != Descent::NotBegun;
+        let given = self.findings.guess.filter(|_| !is_set_aside && !self.stage.aim.is_witness());
         self.origin().map(|origin| origin.vector).or(given)
     }
 
@@ -267,9 +271,13 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
         let is_going_well =
             matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough) && !self.is_worried();
-        if !is_going_well && self.layout.nonlinear.is_none() && !hopeless::has_met_the_floor(residual) {
+        let is_floor_sound = hopeless::has_met_the_floor(residual) && !residual.may_have_run_away();
+        if !is_going_well && self.layout.nonlinear.is_none() && !is_floor_sound {
             self.diagnosis.handle_trouble();
         }
+        // Heads that have run away make their own rounding, so it is not blamed before the matrix has been looked at.
+        let is_too_soon = matches!((&verdict, &self.diagnosis), (Verdict::Hopeless(_), Diagnosis::Wanted));
+        let verdict = if is_too_soon && residual.may_have_run_away() { Verdict::CarryOn } else { verdict };
         self.diagnosis.inconsistency(demands).map_or(verdict, Verdict::Hopeless)
     }
 }

@@ -1,6 +1,7 @@
 //! What a strategy decides, given lists of residuals.
 
 mod bounds;
+mod descent;
 mod faults;
 mod job;
 mod ladder;

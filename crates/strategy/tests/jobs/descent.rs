@@ -1,0 +1,43 @@
+//! A vector that may be the lower of several solutions.
+
+use freewheel_certificate::Tolerance;
+use freewheel_iteration::Method;
+use freewheel_strategy::{Findings, Purpose, Sighting};
+
+use crate::job::{AGAIN, Job, residual};
+
+/// It meets the tolerance, but some row has a higher root.
+fn dry() -> Sighting {
+    Sighting {
+        is_of_solution: true,
+        purpose: Purpose::Finish,
+        residual: residual(1e-12),
+        clearance: None,
+        enclosure: None,
+        has_higher_root: true,
+        is_stored_anyway: false,
+    }
+}
+
+fn job(method: Option<Method>, guess: Option<u32>) -> Job {
+    Job::resumed("wetland:side=100", Tolerance::relative(1e-10), method, Findings { guess, ..Findings::default() })
+}
+
+#[test]
+fn it_is_an_answer_only_once_the_guess_and_all_that_came_of_it_have_been_set_aside() {
+    assert!(!job(Some(Method::Tiers), None).strategy.distrusts(&dry()));
+    let mut job = job(Some(Method::Tiers), Some(77));
+    let _ = job.steps_to(0.1);
+    assert!(job.strategy.distrusts(&dry()));
+    assert_eq!((job.sights(dry()), job.strategy.guess()), (AGAIN, None));
+    assert!(!job.strategy.distrusts(&dry()));
+}
+
+#[test]
+fn what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle() {
+    let mut job = job(None, None);
+    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+    (0..21).for_each(|_| _ = job.steps_to(0.1));
+    assert_eq!(job.method(), Method::NonlinearTiers);
+    assert!(!job.strategy.distrusts(&dry()));
+}

@@ -1,0 +1,21 @@
+# G9 A night that started from dry wells was certified dry
+
+Status: fixed
+
+Tests: `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low`, `tests/test_several_solutions.py::test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside`, `crates/strategy/tests/jobs/descent.rs::what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle`
+
+**How it showed.** From a night on which wells had run dry, a night that could feed them all was certified with them dry, 28 m too low. With no guess, some runs in 12 blocks were drier too.
+
+**Cause.** Only `nonlinear-tiers` tried a dry cell wet again, only one that had dried in that run, and only three times.
+
+**Fix.** Lifting the dry cells of a guess would miss a guess that is merely low. So the rule is on the answer, for every method (`crates/strategy/src/descent.rs`). Each tally asks whether some row has a higher root.
+If so, the vector is certified only if it came from the kind's own start, by a method other than `nonlinear-tiers`. Otherwise the job starts again in that way, once, and says so in an event.
+If Newton's steps then do not settle, it goes back to `nonlinear-tiers`. Those also try the cells that are dry in a guess. Before the rule covered them with no guess, 1 of 160 runs at 0.99 of the most was still drier.
+The first test fails on 9350df9, and the review's reproduction is gone. The review also proposed a count of dry cells with every job, which would only warn, and is not built.
+
+**Limits.** With `--method nonlinear-tiers` the second start is by that method, so a drier answer needs two such accidents in place of one. Nothing proves that a descent finds the wettest solution:
+see [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
+
+**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`. A window of the province was not. A tally has one more field on the wire, and tries each dry cell once.
+
+**Attempt to break it.** Not yet made.
