@@ -1,8 +1,8 @@
 //! A slice of the search that `simulate` makes.
 
 use freewheel_simulator::{
-    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_series, simulate_sickness,
-    simulate_switches,
+    Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
+    simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -67,6 +67,15 @@ fn and_so_do_jobs_under_a_fault_that_lasts() {
     let having =
         ["sicknesses: HungDisk", "sicknesses: PairCutOneWay", "sicknesses: SitesCut", "sicknesses: CrawlingLead"];
     assert_clean(simulate_sickness, (0..120).collect(), &having);
+}
+
+#[test]
+fn and_so_do_storms_with_disks_that_give_errors() {
+    assert_clean(
+        simulate_failing_disks,
+        (0..100).collect(),
+        &["faults: FailingDisk", "workers drained", "jobs archived"],
+    );
 }
 
 #[test]

@@ -12,8 +12,8 @@ use std::{
 
 use clap::Parser;
 use freewheel_simulator::{
-    Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_series,
-    simulate_sickness, simulate_switches,
+    Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
+    simulate_series, simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -43,6 +43,9 @@ struct Arguments {
     /// Gives each seed's fleet many users, whose jobs run side by side.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain"])]
     crowd: bool,
+    /// Adds to each seed's storm disks that give errors for a while.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd"])]
+    failing: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -77,6 +80,7 @@ fn main() -> ExitCode {
         switches,
         chain,
         crowd,
+        failing,
         replay,
         level,
         threads,
@@ -90,6 +94,7 @@ fn main() -> ExitCode {
         (true, ..) => (simulate_series, "simulate --series"),
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
+        _ if failing => (simulate_failing_disks, "simulate --failing"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };

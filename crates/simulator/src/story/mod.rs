@@ -3,6 +3,7 @@
 mod backup;
 mod chain;
 mod crowd;
+mod failing;
 mod faults;
 #[cfg(test)]
 mod scenes;
@@ -60,6 +61,15 @@ pub fn simulate_crowd(seed: u64) -> Result<Statistics, Breach> {
     simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
         let (last_fault, storm) = faults::storm(simulation, dice.fork());
         try_join(crowd::work(simulation, last_fault, dice), storm).await.map(drop)
+    })
+}
+
+/// The seed's fleet and users, in a storm with disks that give errors.
+pub fn simulate_failing_disks(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, async |simulation: &Simulation, _: &Client, mut dice: Dice| {
+        let (last_fault, storm) = faults::storm(simulation, dice.fork());
+        let faults = try_join(storm, failing::strike(simulation, last_fault, dice.fork()));
+        try_join(users::work(simulation, last_fault, dice), faults).await.map(drop)
     })
 }
 

@@ -182,25 +182,28 @@ fn last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_unt
     });
 }
 
-/// The auditor counts the copies as it leaves.
+/// At first no disk has room for its copies. The auditor counts them as it leaves.
 #[test]
-fn a_drain_ends_though_new_results_never_stop_coming() {
+fn a_drain_that_misses_its_first_chance_ends_though_new_results_never_stop_coming() {
     play(0..6, &[4], async |simulation, client, dice| {
         let stage = Stage::set(simulation, client, dice, 7).await?;
-        let (cube, deadline) = (problem(simulation, "cube:side=4,seed=1", 3), simulation.now() + 2 * BOUND);
-        let (model, cube) = (client.load(&cube).await?, &cube);
+        let cube = &problem(simulation, "cube:side=4,seed=1", 3);
+        let model = client.load(cube).await?;
+        let set_full = |is_full| (0..4).for_each(|node| simulation.world()[Node(node)].disk.is_full = is_full);
+        set_full(true);
+        simulation.world().drain(stage.victim);
+        simulation.sleep(2 * BOUND).await;
+        set_full(false);
+        let deadline = simulation.now() + 3 * BOUND;
         let user = async |user| {
             for job in (0..).take_while(|_| !simulation.world()[stage.victim].retired) {
                 assert!(simulation.now() < deadline, "the drain has not ended");
-                if job == 3 {
-                    simulation.world().drain(stage.victim);
-                }
                 see_certified(client, client.submit(model, &Rc::new(order(&format!("{user} {job}"), cube))).await?)
                     .await?;
             }
             Ok(())
         };
-        futures::future::try_join_all((0..6).map(user)).await.map(drop)
+        futures::future::try_join_all((0..2).map(user)).await.map(drop)
     });
 }
 
