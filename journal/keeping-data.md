@@ -14,7 +14,7 @@ already existed: the worker stops listing it, and the lead has it copied again.
   rule to wait for idleness would never scrub a cluster that is always busy.
 - **A round is a list made at its start.** A cursor over names would chase the newest snapshots and never come round.
 - A read error that says nothing about the bytes, such as a lost permission, used to delete the file. That was tolerable
-  when reads were rare. A scrub would have emptied the disk, so now only a wrong hash or `EIO` deletes.
+  when reads were rare. A scrub would have emptied the disk, so now only a wrong hash deletes. `EIO` did too, until [A2](bugs/A2-read-error-cost-the-last-copy.md).
 
 ## An etcd restored from a backup
 

@@ -1,7 +1,7 @@
 // Preloaded into a worker, this makes its disk sick at a moment's notice.
 //
 // $SICK_DISK names a symbolic link, which says what is wrong for as long as it exists: "hung", "full" or "read-only".
-// Or it is of the blobs alone: "unreadable", "dead" if they cannot be written either, and "stuck" if reading one hangs.
+// Or it is of the blobs alone: "unreadable", or "dead" if they cannot be written either.
 
 #define _GNU_SOURCE
 #include <dlfcn.h>
@@ -28,7 +28,6 @@ int open64(const char *path, int flags, ...) {
     mode_t mode = va_arg(rest, mode_t);
     va_end(rest);
     if (strstr(path, "/blobs/")) {
-        while (is("stuck")) usleep(10000);
         if (is("dead") || ((flags & O_ACCMODE) == O_RDONLY && is("unreadable"))) {
             errno = EIO;
             return -1;

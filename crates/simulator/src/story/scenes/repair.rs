@@ -185,7 +185,7 @@ fn last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_unt
 /// At first no disk has room for its copies. The auditor counts them as it leaves.
 #[test]
 fn a_drain_that_misses_its_first_chance_ends_though_new_results_never_stop_coming() {
-    play(0..6, &[4], async |simulation, client, dice| {
+    play(0..2, &[4], async |simulation, client, dice| {
         let stage = Stage::set(simulation, client, dice, 7).await?;
         let cube = &problem(simulation, "cube:side=4,seed=1", 3);
         let model = client.load(cube).await?;

@@ -1,0 +1,24 @@
+# D2 Archived results were neither repaired nor deleted while a job ran
+
+Status: fixed
+
+Tests: `tests/test_archive.py::test_the_archive_is_repaired_and_collected_while_a_job_runs`,
+`crates/simulator/src/story/scenes/repair.rs::a_machine_that_comes_back_empty_is_sent_the_archive`,
+`crates/simulator/src/story/scenes/repair.rs::a_repair_of_the_archive_that_was_held_up_is_taken_up_again`,
+`crates/simulator/src/story/scenes/repair.rs::a_result_that_is_archived_just_as_a_machine_dies_is_repaired`,
+`crates/simulator/src/story/scenes/repair.rs::the_files_of_an_archived_job_go_soon_after_it_is_deleted`
+
+**How it showed.** After a machine died, was drained or came back empty, archived results stayed at one copy for as long as any job ran, and one more disk lost them.
+One that was archived just as a machine died was not even counted as short. On a full disk, deleting old jobs freed nothing.
+
+**Cause.** Every review of the archive that was not marked urgent waited for a gap between jobs. Retries, arrivals, new entries and deletions were not so marked.
+
+**Fix.** The rule is turned round (`lead/curator.rs`): a review may wait only if everything that is due is known to be whole, no worker is leaving and no disk is in trouble.
+A dataset takes that knowledge from the working set into the archive, and loses it when any worker goes or loses a blob. Until it has been seen again the site counts as short of copies.
+What is dead is collected within 5 s. A window that is given up after 12 s is due again at once, since its copies may only have been queued.
+The first test fails on `9350df9`, and the scenes fail with the lead of `9350df9` put back. The review's two reproductions say that all five cases are gone (one run each).
+The simulator checks the bound in these scenes, and not in every story.
+
+**Cost.** Deletions and repairs in the archive now take plans and messages while jobs run, and any lost blob starts a round of the whole archive. Neither was timed.
+
+**Attempt to break it.** Not yet made.

@@ -1,0 +1,16 @@
+# O6 After a restart an intact result was called lost
+
+Status: fixed
+
+Tests: `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start`
+
+**How it showed.** A site was restarted, and two workers came over 15 s late. `status`, `doctor` and `fetch` said that a result was lost, and told the user to delete it.
+
+**Cause.** After 15 s a new lead took the workers that had called on it for all that there were.
+
+**Fix.** Whenever something is missing, the lead reads the roster. Nothing is lost until every worker of its site on that has said that it lacks the block. The timer is gone.
+The test fails with the lead of `9350df9` put back. The review's reproduction says that the bug is gone, in 4 runs of 4.
+
+**Cost.** While a block is missing, its site's lead reads the roster every 3 s. A dead worker that a lead has never heard keeps a loss from being called final until it is forgotten.
+
+**Attempt to break it.** Not yet made.
