@@ -16,7 +16,8 @@ Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeed
 
 The first five tests fail on `9350df9`; the sixth holds what must go on working, and the Rust tests are of the new code. The reproductions of G8 and D7 now find every store sound.
 
-**Cost.** At an object store a chunk takes three requests in place of one, and the server must take conditional writes, or be [declared not to](../../docs/stores.md#object-stores). Each state takes one more order. The time was not measured.
+**Cost.** At an object store a chunk takes three requests in place of one, and the server must take conditional writes, or be [declared not to](../../docs/stores.md#object-stores). Each state takes one more order.
+An export of 64 chunks by three workers on three cores took 0.19 to 0.22 s to a folder, for 0.18 to 0.21 before. To `s3s-fs` on loopback it took 1.2 to 1.3 s, for 0.34 to 0.36 (medians of five, measured twice).
 The bodies of `/v1/exports` and the files of an unfinished store have changed, so a store that `9350df9` left unfinished must be removed. Finished stores are as before.
 An object store has no condition on another key. So a late request can still add a chunk where the next store has none, until its writer takes it back; if that writer is killed just then, it stays, and `seal --check` names it.
 
