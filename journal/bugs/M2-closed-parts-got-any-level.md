@@ -20,6 +20,6 @@ Each test fails on 9350df9, in some or all of its cases. The review's reproducti
 
 **Cost.** A pass over the matrix for each new set of values in `Solver`, and at the load of a matrix. The blocks of a scaled or pinned system exchange their right-hand sides once as a run begins.
 A lost block of a wholly closed symmetric system starts again from the run's guess, and not from a checkpoint. By reading, where only a part is closed, a successor may pin at a slightly different level than its neighbours have heard of,
-so that the run stalls and has to begin again. That was not staged.
+so that the run stalls and has to begin again. Twelve runs of nine workers on seven parts, eight of them with a worker killed in mid-job, all converged near the guess, but it is not known that any successor began from a checkpoint.
 
 **Attempt to break it.** Not yet made.
