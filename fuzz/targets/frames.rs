@@ -117,6 +117,7 @@ impl Cluster {
             }
             Output::Reply(_, reply) => self.answered(reply),
             Output::Check(_) | Output::Recheck(_) | Output::Remember(_) | Output::Drained | Output::StoreRolledBack => {}
+            Output::StoreUnreadable(entry) => panic!("{entry}"),
         }
     }
 

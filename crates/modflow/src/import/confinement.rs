@@ -1,7 +1,7 @@
 //! Keeps MODFLOW from changing any file outside one folder, whatever its input names.
 //!
 //! Nothing here reads that input. MODFLOW, its Fortran runtime and any NetCDF library reach files through the C library,
-//! so we [redirect](crate::redirect) their calls, and judge each path as the kernel would resolve it. That needs nothing of
+//! so we [redirect] their calls, and judge each path as the kernel would resolve it. That needs nothing of
 //! the kernel itself. A file outside is swapped for a decoy, so that MODFLOW goes on and we can refuse in our own words.
 
 use std::{
