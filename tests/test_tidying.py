@@ -236,3 +236,14 @@ def test_a_simulation_that_is_sent_is_not_taken_up_on_a_store_whose_later_steps_
     cluster.run(*command).json()
     write(model.assign(recharge=model.recharge.where(model.time != 2, 0)), tmp_path / "days.zarr")
     assert f"the model called {name} has other data" in refusal(cluster.run(*command).json(2))
+
+
+def test_a_batch_from_the_last_job_does_not_take_its_own_member_for_that(cluster, name, tmp_path):
+    cluster.run("load", write(valley(), tmp_path / "valley.zarr"), "--name", name).json()
+    members, jobs = [{"stresses": str(tmp_path / "night.zarr")}], []
+    for rain in (2e-3, 3e-3):
+        write(valley(rain=rain)[STRESSES], tmp_path / "night.zarr")
+        (first,), (again,) = (scenarios(cluster, name, members, "--from-job", "last") for _ in range(2))
+        assert again["id"] == first["id"] and first["observed"] == pytest.approx([true_head(valley(rain=rain))])
+        jobs.append(first)
+    assert jobs[1]["from_job"] == jobs[0]["id"]

@@ -13,7 +13,7 @@ use serde_json::json;
 
 use super::{Client, Transport, trail::Trail};
 use crate::{
-    Error, Result,
+    Error, ErrorKind, Result,
     json::{Batch, BatchPlan, Extract, Job, Model, Scenario, Submission},
 };
 
@@ -95,6 +95,22 @@ impl Series {
 }
 
 impl Client {
+    /// The job to start from, for a series that is to start from the newest certified job, `last`. If that is a member of
+    /// this very batch, then the batch is being run again, and starts where it did.
+    pub async fn origin_at_last(&self, last: u64, usual: &Submission, series: &Series) -> Result<u64> {
+        let has_it = |batch: &Batch| batch.members.iter().flatten().any(|member| member.job == Some(last));
+        let Some(batch) = self.batches().await?.into_iter().find(has_it) else { return Ok(last) };
+        let (earlier, model) = tokio::try_join!(self.batch_plan(batch.id), self.model(&usual.model))?;
+        let Some(origin) = earlier.each.from_job else { return Ok(last) };
+        let mut plan =
+            series.as_batch(Submission { model: model.id.to_string(), from_job: Some(origin), ..usual.clone() });
+        self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
+        match self.status(origin).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(last),
+            found => found.map(|_| if json!(plan) == json!(earlier) { origin } else { last }),
+        }
+    }
+
     /// For a series that has been [prepared](Self::prepare_series), and starts from the job `origin`.
     pub async fn open_series<'a>(
         &self,

@@ -87,7 +87,10 @@ impl Series {
         };
         let mut hearer =
             Hearer::new(&client, &series.observe, Some(&self.keeping), self.table.as_deref(), started, output)?;
-        let from_job = FromJob::find(self.from_job, &client, &usual.model, None).await?;
+        let from_job = match (self.from_job, FromJob::find(self.from_job, &client, &usual.model, None).await?) {
+            (Some(FromJob::Last), Some(last)) => Some(client.origin_at_last(last, &usual, &series).await?),
+            (_, job) => job,
+        };
         let (origin, usual) = client.prepare_series(Submission { from_job, ..usual }, &series).await?;
         if !origin.certified {
             let why = origin.message.map(|why| format!(": {why}")).unwrap_or_default();
