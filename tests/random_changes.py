@@ -76,16 +76,15 @@ class Sequence:
         self.stores[kind] = Store(data, "sound" if is_sealed else "none" if old.seal == "none" else "broken")
 
     def delete(self, kind):
-        """With its own jobs and batches, as the refusals advise. What was derived from it stays."""
+        """With its own jobs and batches, as the refusals advise. What was derived from it for a plain job stays."""
         models = {it["id"] for it in self.cluster.ask("GET", "/v1/models") if it["name"] == self.names[kind]}
-        for what in ("jobs", "models"):
+        # Batches come first, since one that has finished goes by itself once its jobs have.
+        for what in ("batches", "jobs", "models"):
             for it in self.cluster.ask("GET", f"/v1/{what}"):
                 if it.get("model", it["id"]) in models:
+                    if what == "batches":
+                        self.cluster.ask("POST", f"/v1/batches/{it['id']}/cancel")
                     self.cluster.ask("DELETE", f"/v1/{what}/{it['id']}")
-            for it in self.cluster.ask("GET", "/v1/batches"):
-                if it["model"] in models:
-                    self.cluster.ask("POST", f"/v1/batches/{it['id']}/cancel")
-                    self.cluster.ask("DELETE", f"/v1/batches/{it['id']}")
         self.loaded.pop(kind, None)
 
     def reload(self):
