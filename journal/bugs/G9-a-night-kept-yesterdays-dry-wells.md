@@ -11,11 +11,12 @@ Tests: `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_
 **Fix.** Lifting the dry cells of a guess would miss a guess that is merely low. So the rule is on the answer, for every method (`crates/strategy/src/descent.rs`). Each tally asks whether some row has a higher root.
 If so, the vector is certified only if it came from the kind's own start, by a method other than `nonlinear-tiers`. Otherwise the job starts again in that way, once, and says so in an event.
 If Newton's steps then do not settle, it goes back to `nonlinear-tiers`. Those also try the cells that are dry in a guess. Before the rule covered them with no guess, 1 of 160 runs at 0.99 of the most was still drier.
+Of 520 runs with no guess at 0.98 and 0.99, 21 were drier on 9350df9. Now none is, and 15 start again.
 The first test fails on 9350df9, and the review's reproduction is gone. The review also proposed a count of dry cells with every job, which would only warn, and is not built.
 
-**Limits.** With `--method nonlinear-tiers` the second start is by that method, so a drier answer needs two such accidents in place of one. Nothing proves that a descent finds the wettest solution:
+**Limits.** Nothing proves that a descent finds the wettest solution:
 see [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`. A window of the province was not. A tally has one more field on the wire, and tries each dry cell once.
+**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`, even under `--method nonlinear-tiers`. A window of the province was not. A tally has one more field on the wire, and tries each dry cell once.
 
 **Attempt to break it.** Not yet made.

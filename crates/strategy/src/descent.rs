@@ -26,7 +26,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     pub(crate) fn descend(&mut self) -> Next {
-        let accurate = self.methods_left().first().copied().filter(|_| self.stage.method == Method::NonlinearTiers);
+        // Even if the user chose the nonlinear tiers, since a second start by them may end as dry. Whatever suits them suits the grid's.
+        let next = self.methods_left().first().copied().unwrap_or(Method::GridTiers);
+        let accurate = (self.stage.method == Method::NonlinearTiers).then_some(next);
         let method = accurate.unwrap_or(self.stage.method);
         self.news.push(format!("some dry cells could be wet, so the job started again from above, by {method}"));
         (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);

@@ -2,10 +2,7 @@
 
 use freewheel_certificate::{Demand, Residual};
 
-use crate::{
-    Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless,
-    supervisor::{Verdict, is_swamped},
-};
+use crate::{Checkpoint, Next, Purpose, Sighting, Strategy, Worth, hopeless, supervisor::is_swamped};
 
 /// The part that such a vector is to play.
 #[derive(Clone, Copy, PartialEq)]
@@ -61,8 +58,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
         let verdict = self.supervise(&residual, &self.demands(&residual), self.fallback_norm(&residual));
-        let is_stuck = matches!(verdict, Verdict::Stalled(_)) && self.methods_left().is_empty();
-        if role == Role::LowerRoot || is_stuck && self.distrusts(sighting) {
+        if role == Role::LowerRoot {
             return self.descend();
         }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {

@@ -35,9 +35,11 @@ fn it_is_an_answer_only_once_the_guess_and_all_that_came_of_it_have_been_set_asi
 
 #[test]
 fn what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle() {
-    let mut job = job(None, None);
-    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
-    (0..21).for_each(|_| _ = job.steps_to(0.1));
-    assert_eq!(job.method(), Method::NonlinearTiers);
-    assert!(!job.strategy.distrusts(&dry()));
+    for chosen in [None, Some(Method::NonlinearTiers)] {
+        let mut job = job(chosen, None);
+        assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+        (0..21).for_each(|_| _ = job.steps_to(0.1));
+        assert_eq!(job.method(), Method::NonlinearTiers);
+        assert!(!job.strategy.distrusts(&dry()));
+    }
 }
