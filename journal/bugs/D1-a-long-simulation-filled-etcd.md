@@ -10,7 +10,7 @@ Tests: `tests/test_space_in_etcd.py::test_the_longest_simulation_writes_little_a
 
 **Fix.** A series' members are stored in pages of 256 (`catalog/members.rs`). The coordinator compacts after each 16 MB that it writes, and measures etcd against its real quota (`node/src/etcd/space.rs`).
 At half of that it refuses new models, jobs and series. `doctor` names the alarm, and `freewheel etcd --make-room` or `cluster up` clears it. etcd keeps 7,000 writes in memory at most, in place of 105,000.
-The four tests of processes fail on `9350df9`. The review's reproduction now finds etcd's file at 29 MB after 8,087 steps, and H6's finds the bug gone too.
+The four tests of processes fail on `9350df9`. The review's reproduction now finds etcd's file at 29 MB after 8,087 steps, and at 42 MB when left to finish all 20,000. The largest batch was not run to its end. The reproduction of H6 finds the bug gone too.
 The first version refused a job on a figure from before room was made, which failed a test once. A refusal now waits for a write that measures again.
 
 **Cost.** A series has another form in etcd; the old one is read, and rewritten at its first change. Only half of the quota can be used. A batch may keep 10 million values, where it could keep 18 million.

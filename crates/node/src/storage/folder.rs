@@ -32,7 +32,16 @@ pub struct Folder {
     authority: Hash,
     site: String,
     label: Option<Label>,
-    _lock: File,
+    _lock: Lock,
+}
+
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing is not enough: a child that another thread is just starting shares the lock until it runs its program.
+    fn drop(&mut self) {
+        self.0.unlock().ok();
+    }
 }
 
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -65,7 +74,7 @@ impl Folder {
         if label.is_none() && path.join(LABEL).exists() {
             tracing::warn!("{} is damaged, and will be written anew", path.join(LABEL).display());
         }
-        Ok(Self { path: path.into(), authority, site: site.into(), label, _lock: lock })
+        Ok(Self { path: path.into(), authority, site: site.into(), label, _lock: Lock(lock) })
     }
 
     pub fn path(&self) -> &Path {
@@ -173,6 +182,14 @@ fn replace(path: &Path, contents: &impl Serialize) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_folder_is_free_once_dropped_even_if_a_child_has_inherited_its_lock() {
+        let place = tempfile::tempdir().unwrap();
+        let open = || Folder::open(place.path(), Hash::default(), "north");
+        let _inherited = open().unwrap()._lock.0.try_clone().unwrap();
+        open().unwrap();
+    }
 
     #[test]
     fn the_label_that_9350df9_wrote_is_read_and_brought_up_to_date() {
