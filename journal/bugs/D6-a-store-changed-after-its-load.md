@@ -19,4 +19,10 @@ Hashing the whole store before and after each step was not tried: it would cost 
 change that is made and undone between those two is not seen. The first member or step after a coordinator changes hashes the store once. An unsealed store that an
 earlier version sent has no hashes, and must be loaded under another name for more steps or conductivities.
 
+On 1.9 million cells and two workers, in turn with `9350df9` on a busy machine, a load took 0.49 to 0.55 s and a night's submission 0.06 to 0.08 s, before and after, sealed or not
+(medians of three, twice). Large stores, shards and object stores were not measured.
+
+**Random sequences.** `tests/random_changes.py` rewrites, seals, loads and deletes under a few paths and names, on one site. On `9350df9` 23 of its first 24 seeds fail. With the fixes, seeds 0 to 199
+gave no wrong answer and no refusal without cause. Seed 37 first failed in the test's own clean-up, which asked for a batch that had gone with its last job, and passed once that was mended.
+
 **Attempt to break it.** Not yet made.
