@@ -1,10 +1,12 @@
 """Nightly commands and batches can be repeated, and what one of them tidies away is what it should."""
 
 import json
+import subprocess
+import time
 
 import pytest
 
-from lab import wait_until
+from lab import Cluster, Fleet, Lab, wait_until
 from local_cluster import LocalCluster
 from open_bugs import Breach, promised
 from test_nights import varied, write_stresses
@@ -86,3 +88,23 @@ def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster
     jobs = cluster.ask("GET", "/v1/jobs")
     with promised():
         assert not jobs
+
+
+@pytest.mark.xfail(raises=Breach, reason="N7: a repeat finds the job on the night's own model only once acknowledged")
+def test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged(tmp_path):
+    with Lab(Fleet.ideal(6), keep=tmp_path / "logs") as lab:
+        client = Cluster(lab, fallible_disks=True).client
+        client("load", write(model := varied("table"), tmp_path / "valley.zarr"), "--blocks", 6)
+        stresses = write_stresses(with_a_new_well(model, 1), tmp_path / "night.zarr")
+        nightly = ["submit", "valley", "--stresses", stresses, "--key", "tonight"]
+        # This leaves the night's model stored, so that only the job itself has to wait for the disk.
+        client("delete", "--job", client(*nightly, "--wait")["id"])
+        lab.workers[-1].sicken_disk("hung")
+        tries = [client.spawn(*nightly, "--json", stdout=subprocess.PIPE)]
+        while len(tries) < 4:
+            time.sleep(1.5)
+            tries.append(client.spawn(*nightly, "--json", stdout=subprocess.PIPE))
+        lab.workers[-1].sicken_disk(None)
+        answers = [it.communicate(timeout=120)[0] for it in tries]
+    with promised():
+        assert not [answer for answer in answers if b"asks for something else" in answer]
