@@ -229,6 +229,28 @@ fn a_worker_that_holds_a_block_of_another_site_is_not_released() {
     });
 }
 
+/// The result is certified between its two terms, and the workers that have it are down when the second begins.
+#[test]
+// O6: a lead goes by what the others told it in an earlier term.
+#[should_panic(expected = "an intact result is called lost")]
+fn nothing_is_called_lost_by_a_worker_that_leads_again() {
+    play(0..4, &[4], async |simulation, client, _| {
+        let basin = problem(simulation, "cube:side=4,seed=1", 4);
+        see_certified(client, submit(client, &order("earlier", &basin)).await?).await?;
+        let lead = simulation.world().seated("lead/")[0];
+        simulation.world().crash(lead, Death::Killed);
+        let job = see_certified(client, submit(client, &order("between", &basin)).await?).await?;
+        simulation.world().start(lead);
+        simulation.sleep(Duration::from_secs(2)).await;
+        (0..4).map(Node).filter(|&node| node != lead).for_each(|node| simulation.world().crash(node, Death::Killed));
+        simulation.sleep(BOUND).await;
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("no losses were listed") };
+        assert!(!losses.iter().any(|it| it.job == Some(job.id) && it.is_for_good), "an intact result is called lost");
+        (0..4).for_each(|node| simulation.world().start(Node(node)));
+        Ok(())
+    });
+}
+
 #[test]
 fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
     play(0..2, &[4], async |simulation, client, _| {
