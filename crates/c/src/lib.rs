@@ -8,6 +8,7 @@
 #![allow(clippy::missing_safety_doc)]
 
 mod certificate;
+/// cbindgen:ignore
 mod floating_point;
 mod options;
 mod solver;
