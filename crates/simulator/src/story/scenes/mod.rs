@@ -5,6 +5,7 @@ mod identity;
 mod newton;
 mod pauses;
 mod polishing;
+mod queue;
 mod repair;
 mod sickness;
 mod storage;
