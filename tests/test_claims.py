@@ -197,6 +197,31 @@ def test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the
     assert (opened(bucket.folder)["head"].isnull() != plain(24).active).all()
 
 
+def test_a_steady_model_that_is_solved_again_takes_its_store_up(bucket, tmp_path, monkeypatch):
+    store, _ = two_models(tmp_path)
+    for name, value in bucket.environment().items():
+        monkeypatch.setenv(name, value)
+    with LocalCluster(tmp_path / "home", "--sites", 1, "--workers", 2) as local:
+        simulate = ["simulate", store, "--out", bucket.name, "--chunk", 8]
+        bucket.server.fault = lambda it: it.key.endswith("head/c/0/2/2") and (403, b"<Code>AccessDenied</Code>")
+        assert "AccessDenied" in local.run(*simulate).stdout
+        bucket.server.fault = lambda request: None
+        for job in local.run("jobs").json():
+            local.run("delete", "--job", job["id"]).json()
+        local.run(*simulate).json()
+    assert imbalance(plain(24), opened(bucket.folder)["head"]) <= 1.001e-8
+
+
+@pytest.mark.parametrize(("header", "refusal"), [("If-None-Match", 501), ("If-Match", 501), ("If-Match", 412)])
+def test_a_server_that_cannot_write_conditionally_is_refused_with_the_cure(bucket, tmp_path, header, refusal):
+    store, _ = two_models(tmp_path)
+    bucket.server.fault = lambda request: header in request.headers and (refusal, b"")
+    assert "AWS_CONDITIONAL_PUT=disabled" in bucket.export(store).stdout
+    bucket.server.environment |= {"AWS_CONDITIONAL_PUT": "disabled"}
+    bucket.export(store).json()
+    assert imbalance(plain(24), opened(bucket.folder)["head"]) <= 1.001e-8
+
+
 @pytest.mark.parametrize(
     "answer",
     [(404, b"404 page not found"), (200, b"<html><body>Back soon</body></html>"), (200, b"<ListBucketResult/>")],

@@ -64,6 +64,23 @@ def test_credentials_that_another_user_may_have_planted_are_refused(tmp_path, pl
     assert outcome.status == BAD_INPUT and "could take over the cluster" in outcome.stderr
 
 
+def test_down_ends_no_process_that_another_users_folder_names(tmp_path):
+    with LocalCluster(tmp_path / "home", "--sites", 1, "--workers", 2) as cluster:
+        (planted := tmp_path / "planted").mkdir()
+        for file in filter(os.path.isfile, cluster.folder.iterdir()):
+            shutil.copy(file, planted)
+    with subprocess.Popen(["sleep", "600"], stdout=subprocess.DEVNULL) as victim:
+        (planted / "worker0").mkdir()
+        (planted / "worker0/pid").write_text(str(victim.pid))
+        (planted / "worker0/log").symlink_to(os.devnull)
+        for path in [planted, *planted.rglob("*")]:
+            os.lchown(path, NOBODY, NOBODY)
+        outcome = freewheel("cluster", "down", "--dir", planted, FREEWHEEL_HOME=str(tmp_path))
+        is_alive = victim.poll() is None
+        victim.kill()
+    assert is_alive and outcome.status == BAD_INPUT and "belongs to another user" in outcome.stderr
+
+
 def test_an_etcd_that_another_user_planted_above_the_program_is_not_run(tmp_path):
     installed, planted = tmp_path / "venv/bin/freewheel", tmp_path / ".tools/usr/bin/etcd"
     for file in installed, planted:

@@ -1,5 +1,6 @@
 """Whoever can make a store, and name it to a worker, reaches nothing outside it. Nor is a failure ever taken for absence."""
 
+import itertools
 import json
 import os
 import shutil
@@ -161,6 +162,13 @@ def test_no_store_is_begun_in_a_data_folder_or_among_the_credentials(local, tmp_
     assert "no store may lie within" in layers_of(local, "/proc/self")
 
 
+@pytest.mark.parametrize("names", [["worker.key"], ["authority.key"], ["member/wal"], ["lock", "blobs"]], ids=str)
+def test_an_export_cannot_put_the_stores_beside_it_out_of_bounds(local, tmp_path, names):
+    for name in names:
+        local.run("fetch", local.job, "--out", tmp_path / name / "heads.zarr")
+    local.run("fetch", local.job, "--out", tmp_path / "heads.zarr").json()
+
+
 def test_a_worker_starts_with_a_folder_among_its_blobs(local):
     (local.folder / f"worker1/data/blobs/1-0-{'0' * 64}").mkdir()
     pid = local.pid("worker1")
@@ -182,6 +190,38 @@ def test_a_gateways_404_is_not_an_absent_chunk(tmp_path, verbs):
         store.fault = lambda it: it.verb in verbs and it.key.endswith("barrier_x/c/0/1") and (404, b"page not found")
         outcome = freewheel(*solve, **store.environment)
         assert outcome.status == BAD_INPUT and "barrier_x/c/0/1" in outcome.stderr and "404" in outcome.stderr
+
+
+@pytest.mark.parametrize(("command", "spared"), [("solve", 0), ("solve", 1), ("seal", 0)])
+def test_a_chunk_that_is_listed_is_not_absent_whatever_the_server_says_of_it(tmp_path, command, spared):
+    with ObjectStore(tmp_path) as store:
+        write(plain(16).assign(barrier_x=lambda it: 1e-6 + 0 * it.x * it.y), tmp_path / "models/model.zarr")
+        looks = itertools.count()
+
+        def deny(request):
+            is_denied = request.verb == "GET" and request.key.endswith("barrier_x/c/0/0") and next(looks) >= spared
+            return is_denied and (404, b"<Error><Code>NoSuchKey</Code></Error>")
+
+        store.fault = deny
+        outcome = freewheel(command, "s3://models/model.zarr", **store.environment)
+    assert outcome.status == BAD_INPUT and "barrier_x" in outcome.stderr
+
+
+def test_the_marks_of_folders_at_an_object_store_are_no_lost_chunks(tmp_path):
+    with ObjectStore(tmp_path) as store:
+        write(plain(16), tmp_path / "models/model.zarr")
+        about = "<LastModified>2020-01-01T00:00:00Z</LastModified><Size>0</Size>"
+        marks = ["c/", "c/0/", "c/0/0/"]
+        listed = "".join(f"<Contents><Key>model.zarr/k/{it}</Key>{about}</Contents>" for it in marks).encode()
+
+        def with_marks(request):
+            if request.verb == "LIST" and request.key.endswith("/k/"):
+                return 200, store.forward(request, b"")[1].replace(b"<Contents>", listed + b"<Contents>", 1)
+            return any(f"{request.key}/".endswith(f"/k/{it}") for it in marks) and (404, b"<Code>NoSuchKey</Code>")
+
+        store.fault = with_marks
+        for command in ("solve", "seal"):
+            freewheel(command, "s3://models/model.zarr", "--json", **store.environment).json()
 
 
 @pytest.mark.parametrize(

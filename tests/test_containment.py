@@ -25,6 +25,7 @@ from zarr.codecs import BloscCodec, GzipCodec, ZstdCodec
 from freewheel import layered
 from lab import wait_until
 from lab.build import ROOT
+from local_cluster import LocalCluster
 from operated_cluster import OperatedCluster
 from support import freewheel
 from test_zarr import plain, write
@@ -352,6 +353,29 @@ def test_requests_that_ask_for_too_much_are_refused_and_kill_nobody(small_worker
     assert "does not fit in memory" in refusal("/v1/models", {"name": "vast", "gallery": "ragged:side=50000"})
     cluster.revive()
     assert cluster.deaths == deaths
+
+
+def test_a_flood_from_one_address_does_not_displace_a_slow_client_at_another(tmp_path):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster, contextlib.ExitStack() as held:
+        port = ("127.0.0.1", int(cluster.apis[0].rsplit(":", 1)[1]))
+        client = held.enter_context(socket.create_connection(port, timeout=30))
+        flood = [held.enter_context(socket.create_connection(port, 30, ("127.0.0.2", 0))) for _ in range(1100)]
+        assert flood[0].recv(1) == b""
+        careless = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        careless.check_hostname, careless.verify_mode = False, ssl.CERT_NONE
+        held.enter_context(careless.wrap_socket(client))
+
+
+def test_strangers_leave_a_worker_that_may_open_few_files_enough_of_them(tmp_path):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster, contextlib.ExitStack() as held:
+        resource.prlimit(pid := cluster.pid("worker0"), resource.RLIMIT_NOFILE, (1024, 1024))
+        port = ("127.0.0.1", int(cluster.apis[0].rsplit(":", 1)[1]))
+        flood = [held.enter_context(socket.create_connection(port, 30)) for _ in range(1020)]
+        assert flood[0].recv(1) == b""
+        wait_until(lambda: len(os.listdir(f"/proc/{pid}/fd")) < 512, "half of its files to be free", 5)
+        assert "Too many open files" not in (cluster.folder / "worker0/log").read_text()
 
 
 def test_strangers_who_hold_connections_cannot_keep_a_client_out(tmp_path):

@@ -1,5 +1,7 @@
 """Layered models in xarray, judged by the same model in MODFLOW's files and by sums worked out by hand."""
 
+from decimal import Decimal
+
 import numcodecs
 import numpy as np
 import pytest
@@ -180,6 +182,22 @@ def test_widths_fit_centres_that_were_rounded_or_are_held_in_single_precision(va
         np.testing.assert_allclose(layered.solve(even.assign_coords(x=rough))["head"].values, expected, atol=1e-5)
 
 
+def test_widths_fit_centres_that_were_rounded_to_a_decimal(valley):
+    even = valley.drop_vars([name for name in valley.variables if str(name).startswith("well")]).assign(dx=10 / 3)
+    layered.solve(even.assign_coords(x=(10 / 3 * np.arange(8)).round(1)))
+
+
+def test_widths_that_miss_whole_centres_by_one_in_every_cell_are_not_taken_for_rounding(valley):
+    even = valley.drop_vars([name for name in valley.variables if str(name).startswith("well")])
+    with pytest.raises(BadInput, match="are 28.0 apart, but by dx they would be 35.0"):
+        layered.solve(even.assign_coords(x=4 * np.arange(8)).assign(dx=5.0))
+
+
+def test_a_well_is_found_along_a_falling_axis_of_unsigned_numbers(valley):
+    result = layered.solve(valley.assign_coords(y=valley.y.astype("uint32")))
+    assert list(layered.at_wells(result, x=150.0, y=[10.0, 140, 260], layer=2).y) == [25, 125, 275]
+
+
 def test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable(valley):
     dx = np.array([300.0, 200, 50, 50, 50, 50, 50, 50])
     result = layered.solve(valley.assign_coords(x=dx.cumsum() - dx / 2).assign(dx=("x", dx)))
@@ -213,6 +231,15 @@ def test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_anot
     with pytest.raises(BadInput, match="the coordinate idomain would be ignored"):
         layered.solve(masked.rename(active="idomain"))
     layered.solve(masked.assign_coords(idomain=masked.active.variable))
+
+
+@pytest.mark.parametrize("name", ["active", "recharge"])
+@pytest.mark.parametrize("kind", [str, Decimal])
+def test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_numbers(masked, name, kind):
+    odd = masked[name].variable.copy(data=np.frompyfunc(kind, 1, 1)(masked[name].values.astype(float)))
+    with pytest.raises(BadInput, match=name):
+        layered.solve(masked.drop_vars(name).assign_coords({name: odd}))
+    layered.solve(masked.assign_coords(zone=odd))
 
 
 def test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of(masked, tmp_path):

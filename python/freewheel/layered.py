@@ -7,6 +7,7 @@ head, and `simulate` leaves them on a cluster, for a model that is too large for
 import contextlib
 import functools
 import os
+import re
 import uuid
 import warnings
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -250,18 +251,23 @@ def _opened(model: xr.Dataset | str | os.PathLike[str], scratch: Path) -> Iterat
             except (OSError, ValueError) as error:
                 raise BadInput(f"cannot read {model} as Zarr or NetCDF: {error}") from error
         if not is_zarr:
-            # A coordinate that holds numbers may be one of the model's variables, as a mask often is.
-            labels = {name for name, it in dataset.coords.items() if it.dtype.kind not in "biuf"} - {*AXES, "time"}
-            numbers = {
-                name: dataset[name].variable.astype(float)
-                for name in labels
-                if dataset[name].dtype == object
-                and all(isinstance(it, Real | np.bool_) for it in dataset[name].values.flat)
-            }
-            dataset = dataset.assign_coords(numbers)
-            dataset.drop_vars(labels - set(numbers)).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
+            _without_labels(dataset).drop_encoding().to_zarr(scratch / "model.zarr", consolidated=False)
             seal(scratch / "model.zarr")
         yield dataset, str(model if is_zarr else scratch / "model.zarr")
+
+
+def _without_labels(dataset: xr.Dataset) -> xr.Dataset:
+    """Zarr cannot hold every type of coordinate. But one may be among the model's variables, as a mask often is."""
+    labels = {name for name, it in dataset.coords.items() if it.dtype.kind not in "biuf"} - {*AXES, "time"}
+    kept = {}
+    for name in labels:
+        label = dataset[name].variable
+        if label.dtype == object and all(isinstance(it, Real | np.bool_) for it in label.values.flat):
+            kept[name] = label.astype(float)
+        elif name not in dataset.dims and re.fullmatch(r"[A-Za-z][A-Za-z_]*", str(name)):
+            # The solver knows the model's names, and refuses this word if it stands for one of them.
+            kept[name] = xr.Variable((), np.array("no numbers", dtype=object))
+    return dataset.drop_vars(labels).assign_coords(kept)
 
 
 def _result(dataset: xr.Dataset, line: dict[str, Any]) -> xr.Dataset:
@@ -284,7 +290,7 @@ def _budget(budget: dict[str, Any]) -> xr.Dataset:
 
 def _holding(result: xr.Dataset, axis: str, places: Any) -> Any:
     """The index of the cell that holds each place, or -1."""
-    centres = result[axis].values
+    centres = result[axis].values.astype(float)
     widths = abs(result[f"d{axis}"].values if f"d{axis}" in result.variables else np.diff(centres))
     if f"d{axis}" not in result.variables:
         if not widths.size or not np.allclose(widths, widths.mean(), rtol=1e-6, atol=0):

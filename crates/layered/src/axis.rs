@@ -35,11 +35,16 @@ impl Axis {
 
     /// Flows are worked out from the widths, and wells are placed by the centres, so the two must tell of one grid.
     fn check_touching(&self, name: &str) -> Result<()> {
-        for (centres, widths) in self.centres.windows(2).zip(self.widths.windows(2)) {
-            let (step, by_widths) = ((centres[1] - centres[0]).abs(), (widths[0] + widths[1]) / 2.0);
-            // A map's coordinates may have been rounded to whole numbers, or held in single precision.
+        let steps = self.widths.windows(2).map(|widths| (widths[0] + widths[1]) / 2.0);
+        let neighbours = self.centres.windows(2).map(|pair| [pair[0], pair[1]]).zip(steps.clone());
+        // Rounding does not add up, so what passes for it between neighbours must not between the ends.
+        let ends = ([self.centres[0], self.centres[self.centres.len() - 1]], steps.sum());
+        for (centres, by_widths) in neighbours.chain([ends]) {
+            let step = (centres[1] - centres[0]).abs();
+            // A map's coordinates may have been rounded to a few decimals or none, or held in single precision.
             let single = f64::from(f32::EPSILON) * centres[0].abs().max(centres[1].abs());
-            let rounding = if centres.iter().all(|centre| centre.fract() == 0.0) { single.max(1.0) } else { single };
+            let is_unit = |unit: &f64| centres.iter().all(|it| (it / unit - (it / unit).round()).abs() < 1e-4);
+            let rounding = [1.0, 0.1, 0.01, 0.001].into_iter().find(is_unit).map_or(single, |unit| single.max(unit));
             if (step - by_widths).abs() > (0.01 * by_widths + rounding).min(0.25 * by_widths) {
                 return Err(invalid!(
                     "the centres at {name} {:?} and {:?} are {step:?} apart, but by d{name} they would be {by_widths:?}; \

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     FileList, invalid,
     location::Location,
-    seal::{SEAL_FILE, files_of, hash_of_variable},
+    seal::{SEAL_FILE, files_of, hash_of_listed, hash_of_variable},
     store::{Store, wide},
 };
 
@@ -59,7 +59,8 @@ impl Inventory {
             let seal = store.folder.seals.get(name);
             let mut hashes = BTreeMap::from([(SEAL_FILE.to_owned(), seal.map(|seal| seal.hash))]);
             if seal.is_none() || seals == Seals::Checked {
-                let mut files = files_of(location, name)?;
+                let listed = files_of(location, name)?;
+                let mut files = listed.clone();
                 // The census reads all of the mask, and a chunk that one site lacks would read there as inactive.
                 if name == "active" {
                     files.extend(variable.chunks(&[])?.map(|it| it.file));
@@ -75,7 +76,7 @@ impl Inventory {
                     u32::from_le_bytes([a, b, c, d]).checked_rem(parts) == Some(part)
                 };
                 for file in files.into_iter().filter(is_mine) {
-                    let hash = location.hash(&format!("{name}/{file}"))?;
+                    let hash = hash_of_listed(location, name, &file, &listed)?;
                     match seal {
                         Some(seal) => seal.check(name, &file, hash)?,
                         None => drop(hashes.insert(file, hash)),

@@ -38,9 +38,9 @@ pub fn seal(store: &str) -> Result<Sealed> {
     let location = Location::open(store)?;
     let variables = location.top()?.folders;
     for variable in &variables {
-        let mut files = BTreeMap::new();
-        for file in files_of(&location, variable)? {
-            files.extend(location.hash(&format!("{variable}/{file}"))?.map(|hash| (file, hash)));
+        let (mut files, listed) = (BTreeMap::new(), files_of(&location, variable)?);
+        for file in &listed {
+            files.extend(hash_of_listed(&location, variable, file, &listed)?.map(|hash| (file.clone(), hash)));
         }
         location.write(&format!("{variable}/{SEAL_FILE}"), Seal::contents(&variables, files))?;
     }
@@ -122,6 +122,25 @@ const ADVICE: &str = "copy the store again or, if the change is meant, run `free
 /// The paths of a variable's chunks and descriptions, within its folder.
 pub(crate) fn files_of(location: &Location, variable: &str) -> Result<BTreeSet<String>> {
     Ok(location.files_under(variable)?.into_iter().filter(|file| file != SEAL_FILE).collect())
+}
+
+/// A chunk that is listed, but not found, is an error. An object store also lists the marks of folders, which are `None`.
+pub(crate) fn hash_of_listed(
+    location: &Location,
+    variable: &str,
+    file: &str,
+    listed: &BTreeSet<String>,
+) -> Result<Option<Hash>> {
+    let depth = |file: &str| file.matches('/').count();
+    let is_chunk = || {
+        file.ends_with(|it: char| it == 'c' || it.is_ascii_digit()) && listed.iter().all(|it| depth(it) <= depth(file))
+    };
+    match location.hash(&format!("{variable}/{file}"))? {
+        None if listed.contains(file) && is_chunk() => {
+            Err(invalid!("{} lists {variable}/{file}, but does not have it; check its storage", location.name))
+        }
+        hash => Ok(hash),
+    }
 }
 
 /// From those of its files, in order of name. It is the same whether or not the variable is sealed.

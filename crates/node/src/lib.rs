@@ -22,3 +22,4 @@ pub use runtime::{
     Handle, NodeOptions, memory_limit, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly,
 };
 pub use storage::{MAX_BLOB_BYTES, blobs_in};
+pub use transport::Strangers;

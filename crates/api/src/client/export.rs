@@ -38,11 +38,12 @@ pub struct Destination {
     pub is_by_site: bool,
 }
 
-/// One result's place in a store of several.
+/// One result's place in the store of a simulation.
 #[derive(Clone, Debug)]
 pub struct TimeSlot {
     /// What tells this simulation from any other. It is the same when the simulation is taken up again.
     pub simulation: Value,
+    /// Empty if the model is steady.
     pub times: Vec<f64>,
     pub index: usize,
 }
@@ -61,7 +62,7 @@ impl Reader {
         let grid = self.layout.grid.filter(|_| is_tiled);
         let grid = grid.ok_or(Error::invalid("only the heads of a layered grid can be written as Zarr"))?;
         let (identity, times, state) = match slot {
-            Some(TimeSlot { simulation, times, index }) => (simulation, Some(times), index),
+            Some(TimeSlot { simulation, times, index }) => (simulation, (!times.is_empty()).then_some(times), index),
             None => (json!([self.job.id, self.hash()]), None, 0),
         };
         let token = Hash::of(json!([identity, times, to.chunk, to.is_by_site]).to_string().as_bytes());

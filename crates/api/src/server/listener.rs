@@ -1,7 +1,6 @@
 //! The routes behind TLS and a token.
 
 use std::{
-    collections::VecDeque,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,7 +11,7 @@ use std::{
 use axum::{Extension, Router, middleware};
 use freewheel_model::Hash;
 use freewheel_node::{
-    Handle, NodeOptions,
+    Handle, NodeOptions, Strangers,
     containment::{Suspect, contain_future},
 };
 use hyper::{Request, body::Incoming, service::service_fn};
@@ -20,7 +19,6 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OnceCell, OwnedSemaphorePermit, Semaphore},
-    task::AbortHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
@@ -31,8 +29,6 @@ use crate::{Access, Client};
 
 /// Connections that have shown the token. While there are so many, further ones wait in the kernel's queue.
 const MAX_CLIENTS: usize = 512;
-/// Those that have not. The oldest makes way, so they cannot keep a client out, whatever they send.
-const MAX_STRANGERS: usize = 1024;
 /// What a stranger can make us hold by a request that never ends.
 const MAX_BUFFER_BYTES: usize = 128 << 10;
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -73,15 +69,10 @@ impl Server {
 
     async fn accept(&self, listener: TcpListener) {
         let seats = Arc::new(Semaphore::new(MAX_CLIENTS));
-        let mut strangers = VecDeque::<(AbortHandle, Arc<AtomicBool>)>::new();
+        let mut strangers = Strangers::default();
         loop {
             drop(seats.acquire().await);
-            let accepted = listener.accept().await;
-            strangers.retain(|(task, is_known)| !task.is_finished() && !is_known.load(Relaxed));
-            if accepted.is_err() || strangers.len() >= MAX_STRANGERS {
-                strangers.pop_front().inspect(|(oldest, _)| oldest.abort());
-            }
-            match accepted {
+            match listener.accept().await {
                 Ok((socket, peer)) => {
                     let (token, seats, is_known) = (self.token, seats.clone(), Arc::new(AtomicBool::new(false)));
                     let caller = Arc::new(Caller { token, is_known: is_known.clone(), seats, seat: OnceCell::new() });
@@ -92,9 +83,10 @@ impl Server {
                             tracing::debug!(%peer, %error, "a client's connection broke");
                         }
                     });
-                    strangers.push_back((task.abort_handle(), is_known));
+                    strangers.add(peer.ip(), task.abort_handle(), is_known);
                 }
                 Err(error) => {
+                    strangers.dismiss_one();
                     tracing::warn!(%error, "cannot accept a client");
                     sleep(Duration::from_millis(100)).await;
                 }

@@ -172,14 +172,11 @@ impl Simulate {
     }
 }
 
-/// Where a step comes among those that are kept, unless the model is steady.
+/// Where a step comes among those that are kept. A steady state has a slot too, since it may be solved again as well.
 fn time_slot(layout: &Layout, plan: &Plan, times: &[f64], step: usize) -> Option<TimeSlot> {
-    if times.is_empty() {
-        return None;
-    }
     let kept = (0..times.len()).filter(|&step| plan.keeps(step, times.len()));
     // A model's number says nothing of its data, and the same data may be loaded again under another.
-    let origin = layout.origin.as_ref().expect("a model with times is from Zarr");
+    let origin = layout.origin.as_ref()?;
     let simulation = json!([origin.variables, plan]);
     let index = kept.clone().take_while(|&earlier| earlier < step).count();
     Some(TimeSlot { simulation, times: kept.map(|step| times[step]).collect(), index })

@@ -10,7 +10,10 @@ use std::{
 use freewheel_model::is_present;
 use freewheel_node::Credentials;
 
+use super::plan;
 use crate::exit::{Context, Failure, Result};
+
+const LOCK: &str = "up.lock";
 
 /// Makes the folder if need be, so that it outlasts a power cut, and refuses one in which another user may have planted files.
 pub fn claim(folder: &Path) -> Result<PathBuf> {
@@ -27,8 +30,7 @@ pub fn claim(folder: &Path) -> Result<PathBuf> {
 /// Waits until no other `up` or `down` is at work in the folder, and keeps them out for as long as the file is open.
 pub async fn lock(folder: &Path) -> Result<File> {
     let locking = format!("lock {}", folder.display());
-    let file =
-        File::options().create(true).append(true).mode(0o600).open(folder.join("up.lock")).trying_to(&locking)?;
+    let file = File::options().create(true).append(true).mode(0o600).open(folder.join(LOCK)).trying_to(&locking)?;
     loop {
         match file.try_lock() {
             Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(50)).await,
@@ -57,13 +59,10 @@ fn check_is_ours(folder: &Path) -> Result<()> {
         let advice = "so they could take over the cluster; give a --dir that is yours alone";
         Err(Failure::bad_input(format!("{} {flaw}, {advice}", path.display())))
     };
-    let user = rustix::process::geteuid().as_raw();
     let entries = fs::read_dir(folder).trying_to(&examining)?.map(|entry| entry.map(|entry| entry.path()));
     for path in [Ok(folder.to_owned())].into_iter().chain(entries) {
         let path = path.trying_to(&examining)?;
-        // A link must be ours, and so must what it leads to.
-        let mut both = [path.symlink_metadata(), path.metadata()].into_iter().flatten();
-        if both.any(|found| ![0, user].contains(&found.uid())) {
+        if is_anothers(&path) {
             return refuse(&path, "belongs to another user");
         }
     }
@@ -71,4 +70,18 @@ fn check_is_ours(folder: &Path) -> Result<()> {
         0 => Ok(()),
         _ => refuse(folder, "may be written by every user"),
     }
+}
+
+/// Whoever made a cluster's folder chooses which processes are ended by it.
+pub fn check_was_made_by_us(folder: &Path) -> Result<()> {
+    match [folder.to_owned(), folder.join(plan::FILE), folder.join(LOCK)].iter().find(|path| is_anothers(path)) {
+        Some(path) => Err(Failure::bad_input(format!("{} belongs to another user; run this as them", path.display()))),
+        None => Ok(()),
+    }
+}
+
+/// A link must be this user's or root's, and so must what it leads to.
+fn is_anothers(path: &Path) -> bool {
+    let user = rustix::process::geteuid().as_raw();
+    [path.symlink_metadata(), path.metadata()].into_iter().flatten().any(|found| ![0, user].contains(&found.uid()))
 }

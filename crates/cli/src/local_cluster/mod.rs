@@ -200,6 +200,7 @@ impl Down {
         let folder = folder.canonicalize().unwrap_or(folder);
         let no_cluster = || Failure::bad_input(format!("there is no cluster in {}; give --dir", folder.display()));
         let plan = Plan::load(&folder)?.ok_or_else(no_cluster)?;
+        folder::check_was_made_by_us(&folder)?;
         let _alone = folder::lock(&folder).await?;
 
         // Whatever was acknowledged is synced, so there is nothing to wait for, and nobody to hand over to.

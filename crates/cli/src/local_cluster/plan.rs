@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::exit::{Context, Failure, Result};
 
-const FILE: &str = "cluster.json";
+pub const FILE: &str = "cluster.json";
 /// Below those that the kernel gives to outgoing connections, so that they are still free after a restart.
 const PORTS: std::ops::Range<u16> = 10_000..32_000;
 

@@ -18,6 +18,8 @@ const LONGEST_CODE: usize = 64;
 const UPLOAD_LIMIT: Duration = Duration::from_secs(30);
 const SLOWEST_BYTES_PER_SECOND: usize = 10_000;
 
+const NOT_IMPLEMENTED: u16 = 501;
+
 #[derive(Debug)]
 pub(super) struct Vetting;
 
@@ -48,10 +50,16 @@ impl HttpService for Vetted {
             return vet(self.asking.execute(request).await?, is_listing).await;
         }
         let limit = UPLOAD_LIMIT + Duration::from_secs((length / SLOWEST_BYTES_PER_SECOND) as u64);
+        let is_conditional = ["if-match", "if-none-match"].iter().any(|&name| request.headers().contains_key(name));
         let upload = timeout(limit, async { vet(self.uploading.execute(request).await?, false).await });
-        // `object_store` repeats no conditional write that has timed out, but ours are all safe to repeat.
         let outcome = upload.await.unwrap_or_else(|elapsed| Err(HttpError::new(HttpErrorKind::Timeout, elapsed)));
-        outcome.map_err(|why| HttpError::new(HttpErrorKind::Request, why))
+        match outcome {
+            Ok(answer) if is_conditional && answer.status() == NOT_IMPLEMENTED => {
+                Err(HttpError::new(HttpErrorKind::Unknown, takes_no_conditions()))
+            }
+            // `object_store` repeats no conditional write that has timed out, but ours are all safe to repeat.
+            outcome => outcome.map_err(|why| HttpError::new(HttpErrorKind::Request, why)),
+        }
     }
 }
 
@@ -73,6 +81,12 @@ async fn vet(answer: HttpResponse, is_listing: bool) -> Result<HttpResponse, Htt
         let why = std::io::Error::other("the answer is not an object store's listing; check the endpoint");
         Err(HttpError::new(HttpErrorKind::Decode, why))
     }
+}
+
+pub(super) fn takes_no_conditions() -> std::io::Error {
+    std::io::Error::other(
+        "the server does not take conditional writes; set AWS_CONDITIONAL_PUT=disabled for the writers",
+    )
 }
 
 /// The word by which S3's protocol names a refusal, such as `NoSuchKey`.

@@ -22,7 +22,7 @@ use tokio::runtime::{Builder, Handle};
 
 use super::{
     Files, Holds, Listing, MOST_TRIES,
-    answers::{Vetting, code_in},
+    answers::{Vetting, code_in, takes_no_conditions},
     contended, if_present,
 };
 use crate::invalid;
@@ -155,20 +155,22 @@ impl Files for Bucket {
 
     /// It replaces only the very version that was there before `holds` was asked.
     fn write_while(&self, file: &str, bytes: Bytes, holds: Holds) -> io::Result<bool> {
-        let mut mode = PutMode::Create;
+        let (mut mode, mut has_changed) = (PutMode::Create, false);
         for _ in 0..MOST_TRIES {
             if !holds()? {
                 return Ok(false);
-            } else if self.put(file, bytes.clone(), mode)? {
+            } else if self.put(file, bytes.clone(), mode.clone())? {
                 return holds();
             }
-            mode = match self.version(file)? {
+            let next = match self.version(file)? {
                 Some((found, _)) if found == bytes => return holds(),
                 Some((_, unchanged)) => unchanged,
                 None => PutMode::Create,
             };
+            (has_changed, mode) = (next != mode, next);
         }
-        Err(contended())
+        // Some servers and gateways never find an object unchanged.
+        Err(if has_changed { contended() } else { takes_no_conditions() })
     }
 
     fn void_drafts(&self) -> io::Result<()> {

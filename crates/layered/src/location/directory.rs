@@ -54,10 +54,8 @@ impl Directory {
     fn file(&self, file: &str) -> io::Result<Option<(File, u64)>> {
         // Opening a pipe would otherwise wait for its writer.
         let flags = (OFlags::NONBLOCK | OFlags::NOCTTY).bits() as i32;
-        let opened = self.0.open_with(file, OpenOptions::new().read(true).custom_flags(flags));
-        let Some(opened) = if_present(opened).map_err(explained)? else {
-            return self.check_absent(file.as_ref()).map(|()| None);
-        };
+        let open = || self.0.open_with(file, OpenOptions::new().read(true).custom_flags(flags));
+        let Some(opened) = self.unless_absent(file.as_ref(), open)? else { return Ok(None) };
         let about = opened.metadata()?;
         if !about.is_file() {
             return Err(io::Error::other("it is not a plain file"));
@@ -65,18 +63,32 @@ impl Directory {
         Ok(Some((opened.into_std(), about.len())))
     }
 
+    /// A file that `open` misses, but whose name is there, has just come, or a network's file system is behind.
+    fn unless_absent<T>(&self, path: &Path, open: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
+        for _ in 0..MOST_TRIES {
+            let opened = if_present(open()).map_err(explained)?;
+            if opened.is_some() || self.is_absent(path)? {
+                return Ok(opened);
+            }
+        }
+        Err(io::Error::other("its name is there, but the file is not found; check the file system"))
+    }
+
     /// A link that leads nowhere is "not found" too, and so is every file of a store that has been removed.
-    fn check_absent(&self, path: &Path) -> io::Result<()> {
+    fn is_absent(&self, path: &Path) -> io::Result<bool> {
         for part in path.ancestors().filter(|part| !part.as_os_str().is_empty()) {
             if let Some(about) = if_present(self.0.symlink_metadata(part))? {
-                return if about.is_symlink() { self.is_folder(part).map(drop) } else { Ok(()) };
+                if about.is_symlink() {
+                    self.is_folder(part)?;
+                }
+                return Ok(part != path);
             }
         }
         // Some file systems count no links to any folder.
         if self.0.dir_metadata()?.nlink() == 0 && self.0.entries()?.next().is_none() {
             return Err(io::Error::other("the store is empty, or has been removed"));
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Of a name that is known to be there, or of what it is a link to.
@@ -94,7 +106,8 @@ impl Directory {
             let (name, mut kind) = (entry.file_name().to_string_lossy().into_owned(), entry.file_type()?);
             // Not every file system gives the kind with the name. A draft may have gone since it was listed.
             if !kind.is_file() && !kind.is_dir() {
-                let Some(about) = if_present(entry.metadata())? else { continue };
+                let path = Path::new(folder).join(&name);
+                let Some(about) = self.unless_absent(&path, || entry.metadata())? else { continue };
                 kind = about.file_type();
             }
             let is_folder = kind.is_dir() || kind.is_symlink() && self.is_folder(&Path::new(folder).join(&name))?;
@@ -208,4 +221,23 @@ fn explained(error: io::Error) -> io::Error {
         );
     }
     error
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_there_is_not_absent_because_opening_it_missed_it() {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("chunk"), "").unwrap();
+        let (store, looks) = (Directory::open(folder.path()).unwrap(), Cell::new(0));
+        let miss = || Err::<(), _>(io::Error::from(ErrorKind::NotFound));
+        let miss_once = || if looks.replace(1) == 0 { miss() } else { Ok(()) };
+        assert_eq!(store.unless_absent("chunk".as_ref(), miss_once).unwrap(), Some(()));
+        assert!(store.unless_absent("chunk".as_ref(), miss).is_err());
+        assert_eq!(store.unless_absent("other".as_ref(), miss).unwrap(), None);
+    }
 }

@@ -11,13 +11,14 @@ use std::{
 };
 
 use rustix::{
-    fs::{AtFlags, CWD, Mode, OFlags, PROC_SUPER_MAGIC, fstat, fstatfs, openat, statat},
+    fs::{AtFlags, CWD, FileType, Mode, OFlags, PROC_SUPER_MAGIC, fstat, fstatfs, openat, statat},
     io::Errno,
     process::geteuid,
 };
 
 /// The names by which such a folder is known even if it is another process's: a worker's, a member's, the credentials.
-const MARKS: [&[&str]; 4] = [&["lock", "blobs"], &["member/wal"], &["worker.key"], &["authority.key"]];
+/// A name is a file's unless it ends in `/`. Each mark has a file, since an export can make a folder of any name.
+const MARKS: [&[&str]; 4] = [&["lock", "blobs/"], &["member/snap/db"], &["worker.key"], &["authority.key"]];
 
 /// A folder's device and inode.
 type Identity = (u64, u64);
@@ -52,8 +53,11 @@ pub(super) fn check_outside(folder: impl AsFd) -> io::Result<()> {
 
 /// Only this user's files count, or anybody could put all of `/tmp` out of bounds.
 fn is_marked(folder: &OwnedFd) -> bool {
-    let has =
-        |name: &&str| statat(folder, *name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|it| it.st_uid == geteuid().as_raw());
+    let has = |name: &&str| {
+        statat(folder, *name, AtFlags::SYMLINK_NOFOLLOW).is_ok_and(|it| {
+            it.st_uid == geteuid().as_raw() && FileType::from_raw_mode(it.st_mode).is_dir() == name.ends_with('/')
+        })
+    };
     MARKS.iter().any(|names| names.iter().all(has))
 }
 

@@ -70,6 +70,8 @@ impl Folder {
         }
         // By these two it is known again, whatever else a crash or a bad disk leaves of it.
         fs::create_dir_all(path.join(BLOBS)).and_then(|()| File::open(path)?.sync_all()).trying_to(&opening)?;
+        // The folder's owner can still enter it, and need not be this user.
+        fs::set_permissions(path.join(BLOBS), Permissions::from_mode(0o700)).ok();
         let label = read_label(path, authority, site)?;
         if label.is_none() && path.join(LABEL).exists() {
             tracing::warn!("{} is damaged, and will be written anew", path.join(LABEL).display());

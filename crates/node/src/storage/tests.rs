@@ -193,7 +193,10 @@ fn a_folder_is_closed_to_other_users_even_if_it_was_open() {
     fs::create_dir(&old).and_then(|()| fs::set_permissions(&old, fs::Permissions::from_mode(0o755))).unwrap();
     for folder in [new, old] {
         open(&folder);
-        assert_eq!(folder.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+        // The folder may be another user's, who can then still enter it.
+        for closed in [folder.join("blobs"), folder] {
+            assert_eq!(closed.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+        }
     }
 }
 

@@ -1,25 +1,22 @@
 //! Letting peers in, and keeping strangers from using up the worker.
 
-use std::{collections::VecDeque, io, sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use tokio::{
     io::{AsyncRead, AsyncWrite, AsyncWriteExt},
     net::{TcpListener, TcpSocket, TcpStream},
     sync::Semaphore,
-    task::AbortHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::TlsAcceptor;
 
 use super::{
-    Transport,
+    Strangers, Transport,
     socket::{self, HANDSHAKE_TIMEOUT, Inbound},
     wire::{Hello, Purpose},
 };
 use crate::Credentials;
 
-/// Callers that have yet to show a certificate. The oldest makes way, so silent ones cannot keep a peer out.
-const MAX_STRANGERS: usize = 1024;
 const BACKLOG: u32 = 4096;
 const MAX_PEER_CONNECTIONS: usize = 8192;
 
@@ -32,19 +29,15 @@ impl Transport {
 
     async fn accept(self: Arc<Self>, listener: TcpListener, acceptor: TlsAcceptor) {
         let seats = Arc::new(Semaphore::new(MAX_PEER_CONNECTIONS));
-        let mut strangers = VecDeque::<AbortHandle>::new();
+        let mut strangers = Strangers::default();
         loop {
-            let accepted = listener.accept().await;
-            strangers.retain(|stranger| !stranger.is_finished());
-            if accepted.is_err() || strangers.len() >= MAX_STRANGERS {
-                strangers.pop_front().inspect(|oldest| oldest.abort());
-            }
-            match accepted {
-                Ok((stream, _)) => {
+            match listener.accept().await {
+                Ok((stream, caller)) => {
                     let admission = self.clone().admit(stream, acceptor.clone(), seats.clone());
-                    strangers.push_back(tokio::spawn(admission).abort_handle());
+                    strangers.add(caller.ip(), tokio::spawn(admission).abort_handle(), Arc::default());
                 }
                 Err(error) => {
+                    strangers.dismiss_one();
                     tracing::warn!("cannot accept a connection: {error}");
                     sleep(Duration::from_millis(50)).await;
                 }

@@ -9,6 +9,7 @@ mod listener;
 #[cfg(target_os = "linux")]
 mod resending;
 mod socket;
+mod strangers;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -23,6 +24,7 @@ use std::{
 use freewheel_model::Hash;
 use freewheel_protocol::{Input, WorkerId};
 pub use socket::{Outbound, bind, dial};
+pub use strangers::Strangers;
 use tokio::sync::mpsc;
 use tokio_rustls::TlsConnector;
 use wire::{Hello, Purpose};
