@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_layered.py::test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable`
+Tests: `tests/test_layered.py::test_a_well_is_found_in_an_uneven_grid_whose_widths_are_a_variable`, `tests/test_layered.py::test_a_well_is_found_along_a_falling_axis_of_unsigned_numbers`
 
 **How it showed.** With `dx` as a data variable, the well at x = 1275 got the head at x = 1475.
 
@@ -12,4 +12,5 @@ Tests: `tests/test_layered.py::test_a_well_is_found_in_an_uneven_grid_whose_widt
 
 **Cost.** A dataset that was made by hand from a window of an uneven grid needs its widths. One test did that, and now gives them.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found another wrong cell: along a falling axis of unsigned integers the steps wrapped round, and the well at y = 10 got the head at y = 275. The centres are now taken as floats.
+The changed test in `test_zarr.py` is as strict as it was: it compares the same wells, and only gives the true widths.

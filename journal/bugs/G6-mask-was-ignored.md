@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type`, `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name`, `tests/test_layered.py::test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of`
+Tests: `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_obeyed_whatever_its_attributes_and_type`, `tests/test_layered.py::test_a_mask_that_is_a_coordinate_is_refused_if_it_cannot_be_read_or_has_another_name`, `tests/test_layered.py::test_a_lost_chunk_of_a_mask_that_is_a_coordinate_is_warned_of`, `tests/test_layered.py::test_a_coordinate_that_is_part_of_the_model_is_refused_if_it_holds_no_plain_numbers`
 
 **How it showed.** With a NaN among its attributes, or packed bits, a coordinate `active` was dropped and every cell was solved. A lost chunk of it gave no warning. A coordinate `idomain` was dropped too.
 
@@ -13,4 +13,5 @@ Python also dropped a coordinate of numbers whose type was `object`, and now con
 
 **Cost.** Codecs that we do not have are refused by the variable's name, as they were for data. A mask under any other name is still a label.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review gave Python a coordinate `active` or `recharge` of `Decimal`s, as a database returns them, and a `recharge` of strings. Each was dropped in silence, and the model was certified without it.
+A word now stands in for a coordinate that is dropped, so the solver refuses it if the name is one of the model's. Labels of strings and dates, and a projection with NaN among its attributes, are solved.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_half_written_state_is_taken_over_and_a_recorded_one_is_kept`
+Tests: `tests/test_claims.py::test_of_two_exports_to_one_folder_just_one_succeeds`, `tests/test_claims.py::test_an_export_that_found_a_place_empty_leaves_the_store_that_was_finished_there_since`, `tests/test_claims.py::test_a_writer_that_wakes_after_its_store_was_replaced_changes_nothing`, `tests/test_claims.py::test_a_request_that_reaches_the_object_store_late_leaves_no_trace`, `tests/test_claims.py::test_what_another_model_left_unfinished_is_not_taken_up`, `tests/test_claims.py::test_a_command_that_was_killed_takes_its_store_up_again_though_it_solves_the_steps_anew`, `crates/layered/src/export/tests.rs::a_rival_that_comes_after_the_place_was_found_empty_keeps_it`, `crates/layered/src/export/tests.rs::a_writer_that_sleeps_after_it_has_seen_its_claim_writes_nothing_in_the_next_store`, `crates/layered/src/export/tests.rs::a_half_written_state_is_taken_over_and_a_recorded_one_is_kept`, `tests/test_claims.py::test_a_server_that_cannot_write_conditionally_is_refused_with_the_cure`
 
 **How it showed.** Two exports to one path both ended with 0 (also found as D7). A paused worker woke, and wrote over the next store at that path. `simulate --here --out` took up what another model had left. Each store opened, and said `certified`.
 
@@ -21,4 +21,6 @@ An export of 64 chunks by three workers on three cores took 0.19 to 0.22 s to a 
 The bodies of `/v1/exports` and the files of an unfinished store have changed, so a store that `9350df9` left unfinished must be removed. Finished stores are as before.
 An object store has no condition on another key. So a late request can still add a chunk where the next store has none, until its writer takes it back; if that writer is killed just then, it stays, and `seal --check` names it.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran three exports of the same or other models to one place at once, stopped and killed them at random, and took up what was left: 57 times in a folder and 28 at `s3s-fs`.
+Each store ended whole, sealed and one model's, and no other model's command ended with 0.
+A server that answers 501 to a condition, or never finds an object unchanged, was refused with no word of the cure, the latter as "others keep writing here". Both errors now name `AWS_CONDITIONAL_PUT=disabled`.

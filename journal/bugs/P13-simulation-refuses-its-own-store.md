@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_reloads.py::test_a_simulation_takes_up_its_own_store_after_a_site_was_away`
+Tests: `tests/test_reloads.py::test_a_simulation_takes_up_its_own_store_after_a_site_was_away`, `tests/test_claims.py::test_a_steady_model_that_is_solved_again_takes_its_store_up`
 
 **How it showed.** A site was away for over 10 s, and the command was run again at once. From then on it ended with status 2: the store "exists, and nothing is ever written over".
 
@@ -14,4 +14,5 @@ As first written it took for granted that the run with the site away cannot fini
 
 **Cost.** The twin is still made, and solves the earlier steps again. The store's attributes name the job of each step, which may be of either model.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found the bug still there for a steady model, whose store's token had the job's number and the heads' hash. Once `simulate --out` had to solve it again, it refused its own store. That token is now of the data too.
+The replaced test is as strict: it also judges the run with the site away, and checks the seal and which cells have heads.

@@ -15,4 +15,6 @@ The first four tests fail on `9350df9`. The fifth was not run there, where it wo
 **Cost.** A link that leads out of a store is refused, and so is one with an absolute path. Stores that shared a variable in that way need a copy or hard links. There is one more library.
 Whatever lies beneath a root is the store's, hard links included, so a folder in which strangers can write, such as `/tmp`, should not also hold the worker's secrets.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and tried a link out of a store with `openat2` made to fail as on an old kernel. Neither gave anything away.
+It solved and exported some twenty sound stores with `9350df9` and with the fix: Zarr 2 and 3, shards, nested keys, packed values, stray files, no hard links, no `openat2`. The heads agreed.
+The one that confinement refuses has a link with an absolute path to another of its own variables, as the cost above says.

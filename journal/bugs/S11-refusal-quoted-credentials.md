@@ -12,4 +12,4 @@ Tests: `tests/test_confinement.py::test_of_a_refusal_only_the_status_and_the_cod
 
 **Cost.** A gateway's own explanation is not shown.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and read the way of every answer through `vet`, uploads and listings included. It found no body of a refusal that gets past.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_keep_a_client_out`
+Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_keep_a_client_out`, `tests/test_containment.py::test_a_flood_from_one_address_does_not_displace_a_slow_client_at_another`, `tests/test_containment.py::test_strangers_leave_a_worker_that_may_open_few_files_enough_of_them`
 
 **How it showed.** Connections that asked for `/v1/health` every ten seconds, with no token, made `freewheel status` give up.
 
@@ -12,4 +12,5 @@ Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_ke
 
 **Cost.** A request's head may have 128 kB, in place of 400. A flood of over 1,024 new connections within one client's handshake still displaces that client, which then tries again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review made 1,100 connections within a client's handshake, which displaced it; on a slow link a flood would do so every time. Now the oldest of the address that has most makes way, at the peers' port too (`transport/strangers.rs`).
+A flood from the client's own address, or from over a thousand, still displaces it. Strangers also took all the files of a worker that may open only 1,024. They now get a quarter at each port.

@@ -13,4 +13,4 @@ The test fails on `9350df9`. The review's reproduction finds both stores as they
 
 **Cost.** None. A `..` after a folder that exists still works.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and read `Directory::create` for a `..` before, within and after the folders that are made. It found nothing.

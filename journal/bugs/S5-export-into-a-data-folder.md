@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_confinement.py::test_no_store_is_begun_in_a_data_folder_or_among_the_credentials`, `tests/test_confinement.py::test_a_worker_starts_with_a_folder_among_its_blobs`
+Tests: `tests/test_confinement.py::test_no_store_is_begun_in_a_data_folder_or_among_the_credentials`, `tests/test_confinement.py::test_a_worker_starts_with_a_folder_among_its_blobs`, `tests/test_confinement.py::test_an_export_cannot_put_the_stores_beside_it_out_of_bounds`
 
 **How it showed.** One request began a store among a worker's blobs. From its next restart the worker ended with "Is a directory".
 
@@ -13,4 +13,5 @@ The check comes before any folder is made. The scrub passes over what is no file
 
 **Cost.** A few `stat`s for each folder above a store, each time it is opened. No store can lie below a folder that holds `worker.key` or `authority.key`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found that the fix gave a holder of the token a new weapon. An export to `/data/worker.key/heads.zarr` made a folder of that name, and from then on every store under `/data` was refused.
+So did `authority.key`, `member/wal`, and `lock` with `blobs`. Each mark now needs a file, which no export can make.

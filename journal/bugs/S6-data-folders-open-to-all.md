@@ -13,4 +13,5 @@ Tests: `crates/node/src/storage/tests.rs::a_folder_is_closed_to_other_users_even
 
 **Cost.** Whatever reads a data folder must run as the worker's user. A folder that another user owns cannot be closed, and the worker's log says so.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review gave a worker a data folder that `nobody` owned. Its owner could still enter it, and read every blob. `blobs` is now closed too, and `nobody` reads none.
+Such an owner can still move or remove what is there. In a cluster's folder that was made open, others can still read the logs.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_have_planted_are_refused`, `tests/test_cluster_folder.py::test_an_etcd_that_another_user_planted_above_the_program_is_not_run`
+Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_have_planted_are_refused`, `tests/test_cluster_folder.py::test_an_etcd_that_another_user_planted_above_the_program_is_not_run`, `tests/test_cluster_folder.py::test_down_ends_no_process_that_another_users_folder_names`
 
 **How it showed.** Another user's token opened the cluster in `/scratch/freewheel`, and their `/scratch/.tools/usr/bin/etcd` ran as the victim.
 
@@ -12,4 +12,5 @@ Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_hav
 
 **Cost.** `--dir /tmp` itself is refused.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review planted a cluster's folder whose `pid` and `log` named a process of the victim's. `cluster down --dir` killed it. `down` now refuses a folder, plan or lock that is another user's, so root must stop another user's cluster as that user.
+By reading, a folder that its owner has opened to a group is still trusted between one check and the next.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_confinement.py::test_a_link_that_leads_nowhere_is_an_error_and_not_an_absent_variable_or_chunk`
+Tests: `tests/test_confinement.py::test_a_link_that_leads_nowhere_is_an_error_and_not_an_absent_variable_or_chunk`, `crates/layered/src/location/directory.rs::a_file_that_is_there_is_not_absent_because_opening_it_missed_it`
 
 **How it showed.** `recharge` was a link to a folder that was not mounted, or one `stat` of it failed. The model was certified without recharge.
 
@@ -13,4 +13,5 @@ The test fails on `9350df9`. The review's reproduction, which also injects `EIO`
 
 **Cost.** Any link that leads nowhere or [out of the store](S1-a-store-read-any-file.md) is an error, even if it is no variable.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction. By reading, a file that one `open` missed was taken for absent even when the next look found its name, as on a network's file system that is behind.
+It is now opened again, and is an error if it stays so. For a file that every look misses, see [X2](X2-any-404-was-absence.md).

@@ -16,4 +16,4 @@ The cure is for a call to report its own progress. A count for the whole worker 
 
 **Cost.** A worker whose way to the store hangs is passed over after 240 s, and no longer 120.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fixed part for an order that could be given back for ever, and ran the tests. An order that gets its turn always writes a chunk. It found nothing. The first test lost only its mark of an expected failure.

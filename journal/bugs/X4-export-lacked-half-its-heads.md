@@ -13,4 +13,4 @@ Both tests fail on `9350df9`. The review's reproduction finds no such store on f
 
 **Cost.** One listing of the heads at the end of an export.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the nonce's way through `Begin`, the orders and `--by-site`, and ran the tests. Its [exports under kills](G8-export-held-other-heads.md) finished no store that lacked a chunk. It found nothing.
