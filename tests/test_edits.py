@@ -46,6 +46,15 @@ def test_an_edit_is_that_change_to_the_store_beside_fixed_heads_and_in_a_water_t
         assert abs(outcomes[name].x - expected.transpose("y", "x", "layer").values.ravel()).max() < 1e-4, name
 
 
+def test_a_new_river_that_crosses_a_fixed_head_leaves_it_as_it_is(tmp_path):
+    model, reach = valley(convertible=False), {"row": 6}
+    store, river = write(model, tmp_path / "valley.zarr"), [reach | {"add_diagonal": 5}, reach | {"add": 5 * 22}]
+    heads = series.scenarios(store, {"river": river}, rtol=1e-10)["river"].x
+    model["general_head"] = model.general_head.where(model.y != 650, 22.0)
+    expected = layered.solve(model, rtol=1e-10)["head"]
+    assert abs(heads - expected.transpose("y", "x", "layer").values.ravel()).max() < 1e-4
+
+
 @pytest.mark.parametrize("with_stresses", [False, True])
 def test_an_edited_well_is_in_the_budget_and_its_job_can_be_repeated(connected, tmp_path, with_stresses):
     name, store = f"wells-{with_stresses}", write(valley(), tmp_path / "valley.zarr")
@@ -71,6 +80,7 @@ def test_the_water_that_a_time_step_has_in_store_is_not_scaled(connected, tmp_pa
     ("convertible", "edit", "refusal"),
     [
         (0, {"unknown": 0, "add": 1}, "is a fixed head"),
+        (0, {"unknown": 0, "add_diagonal": 1}, "is a fixed head"),
         (0, {"unknown": 1, "scale": 0.8}, "has a boundary or a fixed neighbour"),
         (0, {"unknown": 3, "scale": 2}, None),
         (1, {"unknown": 3, "set": 0}, "is a water table"),

@@ -60,3 +60,11 @@ def test_a_copy_of_a_running_cluster_is_not_said_to_be_up(cluster, tmp_path):
     shutil.copytree(tmp_path / "first", tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
     statuses = [cluster("up", "copy").status for _ in range(5)]
     assert 0 not in statuses
+
+
+def test_down_in_a_copy_of_hard_links_leaves_the_original_running(cluster, tmp_path):
+    """As `cp -al` and `rsync --link-dest` make them."""
+    running, no_data = len(processes_in(tmp_path)), shutil.ignore_patterns("data")
+    shutil.copytree(tmp_path / "first", tmp_path / "copy", ignore=no_data, copy_function=os.link)
+    assert cluster("down", "copy").json()["stopped"] == 0
+    assert len(processes_in(tmp_path)) == running

@@ -15,6 +15,12 @@ impl Intake {
         night.ok_or_else(|| invalid!("the model's right-hand side does not fit its rows; load the model again"))
     }
 
+    /// Those of the block's stored rows, `ids`, whose heads are fixed.
+    pub fn fixed_heads(&self, layout: &Layout, ids: &[u64]) -> Option<Vec<u64>> {
+        let grid = layout.grid?;
+        Some(ids.iter().copied().filter(|&id| self.role(grid.cell(id).into()) == Role::Fixed).collect())
+    }
+
     /// The night that a store with these changes would give. `ids` are the block's stored rows.
     pub fn edited(&self, night: Night, layout: &Layout, ids: &[u64], changes: &Changes) -> Result<Night> {
         let grid = layout.grid.filter(|_| ids.len() == night.rhs.len());

@@ -184,7 +184,9 @@ impl Edited {
         let (rows, rhs) =
             tokio::try_join!(self.gateway.blob(self.rows.blob(block)), self.gateway.blob(self.rhs.blob(block)))?;
         blocking(move || {
-            let edited = self.editor()?.rows(&Patch::decode(rows.clone())?)?;
+            let patch = Patch::decode(rows.clone())?;
+            let fixed = Intake::of(&rows).ok().and_then(|intake| intake.fixed_heads(&self.layout, &patch.ids));
+            let edited = self.editor()?.with_fixed_heads(fixed).rows(&patch)?;
             Ok(vec![edited.map_or(rows, |patch| patch.encode()), rhs])
         })
         .await

@@ -2,7 +2,7 @@
 
 use std::{
     fs, io,
-    os::unix::{fs::MetadataExt, process::CommandExt},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::{Command, Stdio},
     time::{Duration, Instant},
@@ -100,11 +100,11 @@ impl Process {
     }
 
     fn writes_our_log(&self, id: i32) -> bool {
-        let file = |path: PathBuf| path.metadata().ok().map(|found| (found.dev(), found.ino()));
         // A dying process has lost its command line before its files.
         let is_alive = fs::read(format!("/proc/{id}/cmdline")).is_ok_and(|command| !command.is_empty());
-        is_alive
-            && file(self.folder.join("log")).is_some_and(|log| Some(log) == file(format!("/proc/{id}/fd/1").into()))
+        // By its name, which follows a rename. A copy that was made of hard links has the very same file.
+        let (open, ours) = (fs::read_link(format!("/proc/{id}/fd/1")), self.folder.join("log").canonicalize());
+        is_alive && open.is_ok_and(|open| ours.is_ok_and(|ours| open == ours))
     }
 
     fn recorded_id(&self) -> Option<i32> {

@@ -111,6 +111,8 @@ pub struct Editor<'a> {
     layout: &'a Layout,
     edits: Vec<(Bounds, Change)>,
     step: Option<step::Rates>,
+    /// Sorted. `None` unless the model knows which of its rows they are.
+    fixed_heads: Option<Vec<u64>>,
 }
 
 impl<'a> Editor<'a> {
@@ -128,7 +130,7 @@ impl<'a> Editor<'a> {
         let numbered = edits.iter().enumerate();
         let edits = numbered.map(|(at, edit)| fit(edit).map_err(|flaw| flaw.within(format_args!("edit {at}"))));
         let step = step.map(|step| step.rates(layout)).transpose()?;
-        Ok(Self { layout, edits: edits.collect::<Result<_>>()?, step })
+        Ok(Self { layout, edits: edits.collect::<Result<_>>()?, step, fixed_heads: None })
     }
 
     pub fn layout(&self) -> Layout {
@@ -145,7 +147,7 @@ impl<'a> Editor<'a> {
             let diagonal = columns.iter().position(|&column| column as usize == point).expect("a row has a diagonal");
             for (bounds, change) in edits.iter().filter(|(bounds, _)| bounds.contains(ids[point])) {
                 match *change {
-                    Change::AddDiagonal(by) => row[diagonal] += by,
+                    Change::AddDiagonal(by) if self.takes_a_bed(ids[point], row.len())? => row[diagonal] += by,
                     Change::ScaleCouplings(by) => {
                         let is_inside = |&entry: &usize| bounds.contains(ids[columns[entry] as usize]);
                         for entry in (0..row.len()).filter(|&entry| entry != diagonal).filter(is_inside) {
@@ -153,7 +155,7 @@ impl<'a> Editor<'a> {
                             (row[diagonal], row[entry]) = (row[diagonal] + (row[entry] - scaled), scaled);
                         }
                     }
-                    Change::Add(_) | Change::Scale(_) | Change::Set(_) => {}
+                    Change::AddDiagonal(_) | Change::Add(_) | Change::Scale(_) | Change::Set(_) => {}
                 }
             }
             row[diagonal] += self.step.as_ref().map_or(0.0, |rates| rates.at(ids[point]));

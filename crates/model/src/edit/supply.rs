@@ -5,7 +5,10 @@
 //! allowed only in the rows where it comes to the same.
 
 use super::{Change, Editor};
-use crate::{BlockId, Patch, Result, error::invalid, groundwater::Exchange, kind::groundwater::Term};
+use crate::{BlockId, Error, Patch, Result, error::invalid, groundwater::Exchange, kind::groundwater::Term};
+
+/// What a row with no couplings may be.
+const MAY_BE_FIXED: &str = "is a fixed head, is inactive or has no free neighbour";
 
 /// One cell's recharge and wells.
 #[derive(Clone, Debug, PartialEq)]
@@ -61,7 +64,26 @@ impl Supply {
 impl Editor<'_> {
     /// Whether the system is an aquifer, and some edit may reach the recharge and wells of this block.
     pub fn may_change_supply(&self, block: BlockId) -> bool {
-        (self.layout.is_aquifer || self.layout.origin.is_some()) && !self.changes_to_rhs(block).is_empty()
+        self.is_of_aquifer() && !self.changes_to_rhs(block).is_empty()
+    }
+
+    /// Tells it which rows of the block that it is about to edit are fixed heads.
+    pub fn with_fixed_heads(self, mut unknowns: Option<Vec<u64>>) -> Self {
+        unknowns.iter_mut().for_each(|unknowns| unknowns.sort_unstable());
+        Self { fixed_heads: unknowns, ..self }
+    }
+
+    /// Whether `add_diagonal` applies to a row. As in a store, a river does not move a fixed head.
+    pub(super) fn takes_a_bed(&self, id: u64, entries: usize) -> Result<bool> {
+        match &self.fixed_heads {
+            Some(fixed) => Ok(fixed.binary_search(&id).is_err()),
+            None if self.is_of_aquifer() && entries == 1 => Err(obstructed("add_diagonal", id, MAY_BE_FIXED)),
+            None => Ok(true),
+        }
+    }
+
+    fn is_of_aquifer(&self) -> bool {
+        self.layout.is_aquifer || self.layout.origin.is_some()
     }
 
     /// For an aquifer whose `b` has forgotten its parts: refuses the edits that would not be to recharge and wells.
@@ -87,7 +109,7 @@ impl Editor<'_> {
                 supply.change(change);
                 let replaces = !matches!(change, Change::Add(_));
                 let obstacle = if entries.len() == 1 && terms.is_empty() {
-                    "is a fixed head, is inactive or has no free neighbour"
+                    MAY_BE_FIXED
                 } else if replaces && has_boundary_in_b {
                     "has a boundary or a fixed neighbour, whose part of `b` cannot be told from its wells and recharge"
                 } else if replaces && has_well || !supply.withdrawals.is_empty() {
@@ -95,13 +117,15 @@ impl Editor<'_> {
                 } else {
                     continue;
                 };
-                return Err(invalid!(
-                    "`{}` reaches unknown {id}, which {obstacle}; leave it out of the zone, or load the model again with \
-                     that change",
-                    change.name()
-                ));
+                return Err(obstructed(change.name(), id, obstacle));
             }
         }
         Ok(())
     }
+}
+
+fn obstructed(change: &str, id: u64, obstacle: &str) -> Error {
+    invalid!(
+        "`{change}` reaches unknown {id}, which {obstacle}; leave it out of the zone, or load the model again with that change"
+    )
 }
