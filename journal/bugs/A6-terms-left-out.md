@@ -12,4 +12,4 @@ Tests: `tests/test_bad_input.py::test_a_file_on_a_mount_that_is_away_is_not_take
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review made `terms.npz`, `aquifer.npz` and `b.mtx` links to nowhere and to themselves, under `solve`, `inspect` and `--fixed-point`. All were refused.

@@ -12,4 +12,5 @@ Tests: `tests/test_languages.py::test_petsc_solves_the_operator_as_it_is_now`, `
 
 **Cost.** One conversion, one gathering and one product for each solve. Equal values still keep the set-up. A shell is converted column by column each time.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review changed the values between four solves of dense, blocked, symmetric, sliced, composite and singular operators: transposed, in place, with a new pattern, after `KSPReset` and with no new `KSPSetOperators`, some on two ranks.
+Every solve that converged met its tolerance by the operator's product. A `MatCreateNormal` that was then scaled is reported as `DIVERGED_BREAKDOWN`. The tests fail with the old plug-in.

@@ -12,4 +12,4 @@ Tests: `tests/test_bad_input.py::test_a_vector_from_a_complex_petsc_is_refused`,
 
 **Cost.** A whole Matrix Market file with no final newline cannot be told from a cut one, and is refused with that cure. `update` passes over the indices once more.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried Matrix Market files with CRLF, a last comment, trailing blanks and gzip, which are read, and a cut vector and a cut gzip, which are refused. The other two inputs it only reran and read.

@@ -12,4 +12,4 @@ Tests: `tests/test_stopping.py::test_cells_far_from_the_origin_are_solved_as_soo
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried a layer index of 2e9, two windows far apart, and indices that are negative or at the end of 32 bits. The sound ones were solved at once, and the others refused.

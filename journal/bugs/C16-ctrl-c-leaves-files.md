@@ -8,13 +8,8 @@ Tests: `tests/test_stopping.py::test_ctrl_c_leaves_no_half_written_file`, `tests
 
 **Cause.** `crates/cli/src/lib.rs` drops the command and exits while a blocking task still holds the file. `Links::save` wrote in place.
 
-**Fixed in part.** Since `a49c060` every file is written as a draft with no name, and is named once it is whole. The first test fails on `9350df9` and now passes. The review's reproduction finds nothing left, in two runs of two.
-
-**What is left.** `System::save` names `A.npz`, syncs the folder, and then names `b.npy`. Ctrl-C in between still leaves the one without the other: the second test shows that, on a disk that is slow to sync, and is expected to fail.
-By reading, a hidden draft can also be left in the instant between its link and its rename, and on a file system that has no unnamed files.
-
 **Fix.** A `Draft` has no name until it is whole, or else is removed before the exit. A system's files are named together, and the exit waits for that. The review's reproduction now passes.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ended `gallery --out` 16 times by SIGINT, SIGTERM and SIGKILL, which left all of its files or none. It also checked `test_ctrl_c_ends_a_solve_and_leaves_no_file`, which now waits for the draft's descriptor and no longer for its name: it signals at the same point, and asserts the same.

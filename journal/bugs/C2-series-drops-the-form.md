@@ -12,4 +12,4 @@ Tests: `tests/test_fixed_points.py::test_a_series_solves_the_form_that_it_was_gi
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review gave a fixed point to `batch`, `steps` and a cluster, and a damped `PageRank` to `scenarios`. Each agreed with `solve`. `Solver` refuses the form, and so does `series --fixed-point` on a stored model.

@@ -12,4 +12,4 @@ Tests: `tests/test_nonlinear.py::test_a_process_with_a_matrix_for_each_action_or
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried lists, a sparse array of three axes, states by states by actions, and turned rewards, alone and with turned transitions. Sound input gave the same values, and the rest was refused. A list of sparse matrices gets NumPy's own `ValueError`.

@@ -12,4 +12,4 @@ Tests: `tests/test_fixed_points.py::test_each_column_of_teleport_weights_is_a_ra
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried columns that were too short, too long, transposed, negative, zero and in Matrix Market, and `load`. Each gave a ranking for each column or was refused.

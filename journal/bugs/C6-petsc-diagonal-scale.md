@@ -12,4 +12,4 @@ Tests: `tests/test_languages.py::test_petscs_scaling_does_not_change_what_is_cer
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried the option alone, with `-ksp_diagonal_scale_fix` across a `KSPReset`, and set again before each solve. The first two met the tolerance unscaled, and the last ended in PETSc's error. The test fails with the old plug-in.

@@ -12,4 +12,4 @@ Tests: `tests/test_library_hosts.py::test_a_host_may_trap_floating_point_excepti
 
 **Cost.** Two changes of environment for each call, and for each step that has a monitor.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran a host that rounds upward, flushes to zero and traps all but inexact results, with a monitor, `max_error` and NaNs in `A` and `b`. Its residual and bound were a plain host's to the bit, and the monitor and the host kept their environment. PETSc's `-fp_trap` passed too.

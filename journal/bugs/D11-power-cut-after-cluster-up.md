@@ -12,4 +12,4 @@ Tests: `tests/test_cluster_folder.py::test_a_cluster_starts_again_after_a_power_
 
 **Cost.** A few syncs at `cluster up`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fix and reran the power cut, after which all was back. It staged no other.

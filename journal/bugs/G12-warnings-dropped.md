@@ -12,4 +12,4 @@ Tests: `tests/test_islands.py::test_every_way_of_loading_a_store_passes_its_warn
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review loaded and simulated a model with an island twice each, and gave it to `scenarios` and `layered.solve`. Each call warned once.

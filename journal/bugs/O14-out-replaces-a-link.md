@@ -12,4 +12,4 @@ Tests: `tests/test_writing.py::test_a_link_is_written_through_and_a_private_file
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review wrote through a link to a file of mode 640 and a link to nothing yet, to a loop of links, and a table to a named pipe and to `/dev/stdout`. The loop was refused, and the rest did as they should.

@@ -12,4 +12,4 @@ Tests: `tests/test_which_cluster.py::test_a_flag_outranks_every_variable`, `test
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried ten mixtures of flags and variables of two clusters, most with only half a cluster named. Each reached the one that was meant, or was refused.

@@ -12,4 +12,4 @@ Tests: `tests/test_which_cluster.py::test_pythons_cluster_stays_the_one_that_it_
 
 **Cost.** One more request for each call that is given a `Job` or a `Model`, but for `status` and `watch`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review looked for sound calls that are now refused, with jobs from `submit`, `watch`, `jobs`, a series and a simulation, and a model from `models`. None was. The reproduction passes.

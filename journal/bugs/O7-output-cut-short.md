@@ -12,4 +12,4 @@ Tests: `tests/test_writing.py::test_output_that_cannot_be_written_is_a_failure_a
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review sent seven commands' output to `/dev/full`, and each ended with 1. Only `--help` and `--version`, which the parser prints, still end with 0.

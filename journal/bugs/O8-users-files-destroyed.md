@@ -12,4 +12,4 @@ Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as
 
 **Cost.** A new worker needs an empty folder, but for `lost+found`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review gave `authority` a folder whose `token` was a link to nothing, which was refused with nothing written, and wrote tables through a link and to a pipe. `worker --data` it tried only by the reproduction.

@@ -12,4 +12,5 @@ Tests: `tests/test_solve.py::test_a_file_that_is_saved_again_during_a_run_does_n
 
 **Cost.** One copy of each input: in memory up to a thirty-second of what is free, and else in `TMPDIR`, which must have room.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and then had a thread overwrite `b.npy` all the time, without truncating it as `numpy.save` does. Of 30 solves 13 were refused, 15 had one version, and 2 had parts of two.
+The likely cause is a write that had begun before the file was opened, which moves neither its size nor its time: the file is then itself a mixture, and a `.npy` has no checksum to show it. The copy does not change afterwards.

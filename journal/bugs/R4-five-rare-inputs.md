@@ -12,4 +12,4 @@ Tests: `crates/model/src/kind/mod.rs::a_kind_cannot_take_the_name_of_another`, `
 
 **Cost.** A folder that has both `A.npz` and `A.mtx` must now be tidied, or the file named.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried other records, big-endian, single and boolean vectors, a second `b` or an `aquifer.npz` beside a matrix, and `gallery` over an earlier system. The sound ones were read, and the rest refused. The kinds and the formula store it only reran.

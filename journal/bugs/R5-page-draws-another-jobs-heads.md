@@ -12,4 +12,4 @@ Tests: `tests/test_page.py::test_one_jobs_heads_are_never_drawn_under_anothers_n
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and read the page's code for another way to draw after `close`. It found none.
