@@ -45,12 +45,17 @@ fn no_sickness_holds_a_job_up_for_long() {
     Sickness::ALL.into_iter().for_each(|sickness| assert_no_long_delay(sickness, 0..2));
 }
 
-/// About one seed in fifteen misses the bound.
+/// A few seeds in a hundred miss the bound.
 #[test]
 // K9: the test above passes only because it has two seeds.
 #[should_panic(expected = "held up by SitesCut")]
 fn a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds() {
-    assert_no_long_delay(Sickness::SitesCut, 12..72);
+    // Eight at a time, until one fails. Which do is a matter of the protocol's timing.
+    for first in (8..400).step_by(8) {
+        let run = |seed| std::thread::spawn(move || assert_no_long_delay(Sickness::SitesCut, seed..seed + 1));
+        let endings = Vec::from_iter(Vec::from_iter((first..first + 8).map(run)).into_iter().map(|run| run.join()));
+        endings.into_iter().for_each(|ending| ending.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+    }
 }
 
 /// The site has two machines of one slot, and one of so many, whose disk hangs.
