@@ -94,17 +94,21 @@ def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster
 def test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged(tmp_path):
     with Lab(Fleet.ideal(6), keep=tmp_path / "logs") as lab:
         client = Cluster(lab, fallible_disks=True).client
-        client("load", write(model := varied("table"), tmp_path / "valley.zarr"), "--blocks", 6)
+        client("load", write(model := varied("table"), tmp_path / "valley.zarr"), "--blocks", 3)
         stresses = write_stresses(with_a_new_well(model, 1), tmp_path / "night.zarr")
         nightly = ["submit", "valley", "--stresses", stresses, "--key", "tonight"]
         # This leaves the night's model stored, so that only the job itself has to wait for the disk.
-        client("delete", "--job", client(*nightly, "--wait")["id"])
-        lab.workers[-1].sicken_disk("hung")
+        job = client(*nightly, "--wait")["id"]
+        # One that has no block to itself is only a mirror, so that the upload ends and the acknowledgement waits.
+        idlest = min(client("workers")["workers"], key=lambda worker: len(worker["blocks"]))["machine"]
+        victim = next(worker for worker in lab.workers if worker.name == idlest)
+        client("delete", "--job", job)
+        victim.sicken_disk("hung")
         tries = [client.spawn(*nightly, "--json", stdout=subprocess.PIPE)]
         while len(tries) < 4:
             time.sleep(1.5)
             tries.append(client.spawn(*nightly, "--json", stdout=subprocess.PIPE))
-        lab.workers[-1].sicken_disk(None)
+        victim.sicken_disk(None)
         answers = [it.communicate(timeout=120)[0] for it in tries]
     with promised():
         assert not [answer for answer in answers if b"asks for something else" in answer]
