@@ -12,4 +12,4 @@ Tests: `crates/simulator/src/story/scenes/audits.rs::every_audited_vector_keeps_
 
 **Cost.** An audited job's record has up to 256 more lines of history.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, in which none of 131 snapshots now passes with no report. It looked for sound uses that are now refused: results under `max_error`, an uncertified checkpoint and a job that `9350df9` had stored were all verified.
