@@ -45,6 +45,12 @@ def test_a_boundary_too_stiff_for_the_budget_to_close_is_not_certified(conductan
         solve(valley(0).rename(fixed_head="general_head").assign(general_head_conductance=conductance))
 
 
+def test_hills_beside_a_stiff_sea_near_the_datum_have_not_run_away():
+    coast = valley(-19).rename(fixed_head="general_head").assign(k=2.0)
+    soft, stiff = (solve(coast.assign(general_head_conductance=it))["head"] for it in (1e10, 1e13))
+    assert abs(stiff - soft).max() < 1e-5
+
+
 @pytest.mark.parametrize("convertible", [False, True])
 @pytest.mark.parametrize("datum", [0, 1500, 5000])
 @pytest.mark.parametrize("recharge", [0, 1e-13, 1e-10, 1e-7])

@@ -99,6 +99,28 @@ def test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low(tmp_p
         assert abs(found - valley.picard(valley.rates)).max() < 1e-2
 
 
+@pytest.mark.parametrize("method", ["nonlinear-tiers", "grid-tiers"])
+@pytest.mark.parametrize("is_confined", [False, True], ids=["under a dry layer", "in thin confined rock"])
+def test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above_or_beneath(
+    tmp_path, method, is_confined
+):
+    valley, guess = Valley(21, demand=0.5), tmp_path / "guess.npy"
+    model = valley.dataset().reindex(layer=[0, 1], method="nearest").copy(deep=True).assign(well_layer=1)
+    model["general_head"][..., int(is_confined)] = np.nan
+    if is_confined:
+        model["bottom"][..., 1], model["k"][..., 1], model["convertible"] = -10.0, 0.1, ("layer", [True, False])
+    else:
+        model["bottom"][..., 0] = 25.0
+    model.to_zarr(tmp_path / "tonight.zarr", consolidated=False)
+    _, wet = solve(tmp_path / "tonight.zarr", "--method", "grid-tiers")
+    heads = wet.reshape(SIDE, SIDE, 2).copy()
+    assert (heads[..., 0] - valley.bottom).min() > 1
+    heads[valley.wells] = valley.bottom[valley.wells][:, None] - (50 if is_confined else 0)
+    np.save(guess, heads.ravel())
+    _, found = solve(tmp_path / "tonight.zarr", "--x0", guess, "--method", method)
+    assert abs(found - wet).max() < 1e-2
+
+
 def test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside(tmp_path):
     valley, store = Valley(21, demand=0.5), tmp_path / "valley.zarr"
     valley.dataset().to_zarr(store, consolidated=False)

@@ -2,18 +2,20 @@
 
 Status: fixed
 
-Tests: `tests/test_open_budgets.py::test_a_pumped_island_is_not_certified_at_any_datum`, `tests/test_open_budgets.py::test_a_boundary_too_stiff_for_the_budget_to_close_is_not_certified`, `tests/test_open_budgets.py::test_an_aquifer_that_is_at_rest_or_barely_flows_still_is`
+Tests: `tests/test_open_budgets.py::test_a_pumped_island_is_not_certified_at_any_datum`, `tests/test_open_budgets.py::test_a_boundary_too_stiff_for_the_budget_to_close_is_not_certified`, `tests/test_open_budgets.py::test_hills_beside_a_stiff_sea_near_the_datum_have_not_run_away`, `tests/test_open_budgets.py::test_an_aquifer_that_is_at_rest_or_barely_flows_still_is`
 
 **How it showed.** A pumped island at 1,500 m was certified with heads of 2.6e9 m. A general head of conductance 1e20 was certified with 4,000 in and 800 out.
 
 **Cause.** The tolerance gave way to a floor that grows with the vector, and with the stiffest row.
 
 **Fix.** A tolerance that gives way makes one more demand, `Residual::closing_its_budget`. The residuals must sum to at most 1e-4 of the outer flows' sizes, unless no cell's flow is
-real, which is rest. If a head is four times further from the datum than every level of the model, they must sum to 1e-8 of them, at rest or not. Nor is rounding blamed for such heads before the matrix has been looked at,
+real, which is rest. If a head is four times further from the datum than every level of the model, and over 1,000 from it, they must sum to 1e-8 of them, at rest or not. Nor is rounding blamed for such heads before the matrix has been looked at,
 so a linear island is called singular and inconsistent at every datum. It only adds a demand, so no proof is touched. The first two tests fail on 9350df9, and the review's reproduction is gone.
 
 **Limits.** Like any tolerance on a residual, it cannot see a source that is smaller than itself: here, under 1e-4 of all flows *and* within the floor, on an island whose heads have not run away.
 
 **Cost.** A tally has three more numbers on the wire, and no record changes. A model too stiff for its budget to close now ends as not certified, once its methods have stalled.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review tried islands with a water table that are filled at 0.01 a day, at 1,500 and 5,000 m. 9350df9 certified heads of 1e14 m, and now none is certified, though one took 14 s to say so.
+It found one sound model newly refused: hills of 36 m beside a sea at 1 m with a conductance of 1e13 were taken to have run away. Hence the 1,000, and its test.
+The same coast at 1,520 m is still refused, as the cost says: one rounding of a shore cell's head moves 2 of its 400 a day.

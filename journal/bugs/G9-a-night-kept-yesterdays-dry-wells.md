@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low`, `tests/test_several_solutions.py::test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside`, `crates/strategy/tests/jobs/descent.rs::what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle`
+Tests: `tests/test_several_solutions.py::test_wells_that_can_be_fed_do_not_fail_from_a_guess_that_is_dry_or_low`, `tests/test_several_solutions.py::test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above_or_beneath`, `crates/strategy/tests/jobs/descent.rs::a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_not_on_the_nonlinear_tiers`, `tests/test_several_solutions.py::test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside`, `crates/strategy/tests/jobs/descent.rs::what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_again_if_those_do_not_settle`
 
 **How it showed.** From a night on which wells had run dry, a night that could feed them all was certified with them dry, 28 m too low. With no guess, some runs in 12 blocks were drier too.
 
@@ -17,6 +17,10 @@ The first test fails on 9350df9, and the review's reproduction is gone. The revi
 **Limits.** Nothing proves that a descent finds the wettest solution:
 see [N3](N3-methods-differ-at-the-foot-of-a-cliff.md).
 
-**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`, even under `--method nonlinear-tiers`. A window of the province was not. A tally has one more field on the wire, and tries each dry cell once.
+**Cost.** A night on which wells really fail is as a rule solved twice, and ends by `grid-tiers`, even under `--method nonlinear-tiers`. A window of the province with no guess was not. From last night's heads it is, by `nonlinear-tiers`: 73 sweeps, for 26 before and 45 with no guess.
+So where water stands beside a dry cell, a guess now costs time, and does not carry on a job that ran out of it. A tally has one more field on the wire, and tries each dry cell once.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review broke it with a second layer. The trial holds the cells above and beneath still, so it found no higher root, and both methods certified
+the dry night: 23 to 28 m low under a dry layer, and 200 m low where the wells were in thin confined rock. Now a failed well beside higher water counts as a higher root. And any dry cell beside higher water
+sets a *guess* aside (`HigherRoot::Possible`), so the job goes on as one that had none. The two tests of that fail without it. Nobody else has tried to break this second part.
+The existing tests gained only a field.

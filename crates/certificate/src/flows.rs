@@ -20,6 +20,8 @@ const REAL_FLOW: f64 = 1e6;
 const OPEN_BUDGET: f64 = 1e-4;
 /// Heads that are this many times further from the datum than any level of the model may have run away.
 const BEYOND_LEVELS: f64 = 4.0;
+/// A coast's only level is the sea's, which is the datum. Its hills have not run away, so no level counts as lower than this.
+const LEAST_LEVEL: f64 = 250.0;
 
 /// Norms of the cells' outer flows, with one vector's heads.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -126,7 +128,9 @@ impl Residual {
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
     pub fn may_have_run_away(&self) -> bool {
         let furthest = self.least_value.abs().max(self.greatest_value.abs());
-        self.outer_flows.and_then(|flows| flows.setting).is_some_and(|it| furthest > BEYOND_LEVELS * it.level)
+        self.outer_flows
+            .and_then(|flows| flows.setting)
+            .is_some_and(|it| furthest > BEYOND_LEVELS * it.level.max(LEAST_LEVEL))
     }
 }
 

@@ -36,8 +36,8 @@ impl<'a> Rows<'a> {
             for row in rows {
                 let equation @ Equation { nonlinear, .. } = equations.at(row);
                 sums.include(self.any(row, equation, &mut near));
-                let higher = nonlinear.and_then(|(kind, it)| kind.under_higher_root(it, self.rhs[row], &mut near));
-                sums.has_higher_root |= higher.is_some();
+                let higher = nonlinear.map(|(kind, it)| kind.higher_root(it, self.rhs[row], &mut near));
+                sums.higher_root = sums.higher_root.max(higher.unwrap_or_default());
             }
         }
         sums

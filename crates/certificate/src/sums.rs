@@ -1,5 +1,6 @@
 //! What is summed over the rows of a residual. Every sum can be formed in parts, and the parts merged in any order.
 
+use freewheel_model::kind::HigherRoot;
 use serde::{Deserialize, Serialize};
 
 use crate::norm::SumOfSquares;
@@ -40,7 +41,7 @@ pub(crate) struct Sums {
     pub total: Size,
     pub least_value: f64,
     pub greatest_value: f64,
-    pub has_higher_root: bool,
+    pub higher_root: HigherRoot,
 }
 
 impl Default for Sums {
@@ -59,7 +60,7 @@ impl Default for Sums {
             total: Size::default(),
             least_value: f64::INFINITY,
             greatest_value: f64::NEG_INFINITY,
-            has_higher_root: false,
+            higher_root: HigherRoot::Absent,
         }
     }
 }
@@ -98,7 +99,7 @@ impl Sums {
         self.total.rounding += other.total.rounding;
         lower(&mut self.least_value, other.least_value);
         raise(&mut self.greatest_value, other.greatest_value);
-        self.has_higher_root |= other.has_higher_root;
+        self.higher_root = self.higher_root.max(other.higher_root);
     }
 
     #[inline]

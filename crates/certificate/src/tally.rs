@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_model::{BlockId, Hash, Layout, kind::HigherRoot};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,9 +84,9 @@ impl Tally {
         Ok(Residual::of(self.sums, self.flows.map(FlowSums::norms), hashes))
     }
 
-    /// Whether some row would [also balance higher up](freewheel_model::kind::Kind::under_higher_root), as a dry cell may.
-    pub fn has_higher_root(&self) -> bool {
-        self.sums.has_higher_root
+    /// Whether some row might also balance higher up, as a dry cell may.
+    pub fn higher_root(&self) -> HigherRoot {
+        self.sums.higher_root
     }
 
     /// How dominant the whole matrix is, if every block was [`Weighed`].

@@ -4,8 +4,12 @@
 //! enough to dry on the way, stays so, and its residual is as small as the wet solution's. The rough cycles of the nonlinear tiers
 //! may dry a cell from any start. So a vector in which some row has a higher root is an answer only if it was reached from the
 //! kind's own start, in accurate steps. Any other is set aside, and the job starts again in that way, once.
+//!
+//! A guess may also leave cells dry that could be wet only together, which no single row shows. So where that is even possible,
+//! the guess is set aside, and the job goes on as one that had none.
 
 use freewheel_iteration::Method;
+use freewheel_model::kind::HigherRoot;
 
 use crate::{Aim, Next, Sighting, Strategy, newton::Newton};
 
@@ -14,6 +18,8 @@ use crate::{Aim, Next, Sighting, Strategy, newton::Newton};
 pub(crate) enum Descent {
     #[default]
     NotBegun,
+    /// The nonlinear tiers have started again, and may yet have to make way.
+    WithoutGuess,
     InPlaceOfTiers,
     Begun,
 }
@@ -21,18 +27,28 @@ pub(crate) enum Descent {
 impl<V: Copy + PartialEq> Strategy<V> {
     /// Whether the vector may be the wrong solution, and so must not be certified whatever its residual.
     pub fn distrusts(&self, sighting: &Sighting) -> bool {
-        let began_from_above = self.findings.guess.is_none() && self.ladder[0] != Method::NonlinearTiers;
-        sighting.has_higher_root && !began_from_above && self.descent == Descent::NotBegun
+        match self.descent {
+            Descent::NotBegun if self.findings.guess.is_some() => sighting.higher_root != HigherRoot::Absent,
+            Descent::NotBegun | Descent::WithoutGuess => {
+                sighting.higher_root == HigherRoot::Likely && self.ladder[0] == Method::NonlinearTiers
+            }
+            Descent::InPlaceOfTiers | Descent::Begun => false,
+        }
     }
 
-    pub(crate) fn descend(&mut self) -> Next {
+    pub(crate) fn descend(&mut self, higher_root: HigherRoot) -> Next {
         // Even if the user chose the nonlinear tiers, since a second start by them may end as dry. Whatever suits them suits the grid's.
         let next = self.methods_left().first().copied().unwrap_or(Method::GridTiers);
-        let accurate = (self.stage.method == Method::NonlinearTiers).then_some(next);
+        let is_rough = self.stage.method == Method::NonlinearTiers;
+        let accurate = (is_rough && higher_root == HigherRoot::Likely).then_some(next);
         let method = accurate.unwrap_or(self.stage.method);
         self.news.push(format!("some dry cells could be wet, so the job started again from above, by {method}"));
         (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);
-        self.descent = if accurate.is_some() { Descent::InPlaceOfTiers } else { Descent::Begun };
+        self.descent = match accurate {
+            Some(_) => Descent::InPlaceOfTiers,
+            None if is_rough => Descent::WithoutGuess,
+            None => Descent::Begun,
+        };
         self.stage.method = method;
         self.turn_to(Aim::Solution)
     }

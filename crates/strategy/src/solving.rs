@@ -59,7 +59,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
         let verdict = self.supervise(&residual, &self.demands(&residual), self.fallback_norm(&residual));
         if role == Role::LowerRoot {
-            return self.descend();
+            return self.descend(sighting.higher_root);
         }
         if role != Role::Mirage && self.findings.best.is_none_or(|best| residual.norm < best.norm) {
             self.findings.best = Some(residual);

@@ -2,6 +2,7 @@
 
 use freewheel_certificate::{Clearance, Enclosure, Fence, Residual};
 use freewheel_iteration::Method;
+use freewheel_model::kind::HigherRoot;
 use serde::{Deserialize, Serialize};
 
 /// What a run solves for, and how.
@@ -86,8 +87,7 @@ pub struct Sighting {
     pub clearance: Option<Clearance>,
     /// Present if it has proved to be a tailored witness.
     pub enclosure: Option<Enclosure>,
-    /// Some row has a higher root than the one that it is at.
-    pub has_higher_root: bool,
+    pub higher_root: HigherRoot,
     /// It will be stored in any case, so keeping it costs nothing.
     pub is_stored_anyway: bool,
 }

@@ -38,11 +38,21 @@ pub struct Row<'a> {
     pub terms: &'a [f64],
 }
 
+/// Whether the equations may have another solution, in which a row's own unknown is higher.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum HigherRoot {
+    #[default]
+    Absent,
+    /// The row is where a lower root would be. It cannot rise alone, but might together with its neighbours.
+    Possible,
+    Likely,
+}
+
 /// A kind of nonlinear equation `fᵢ(x) = bᵢ`.
 ///
 /// A certificate relies on [`value`](Kind::value), and an error bound on [`margin`](Kind::margin) or
 /// [`reach`](Kind::reach) too. Which of several solutions is returned rests on [`start`](Kind::start) and
-/// [`trial_for_higher_root`](Kind::trial_for_higher_root). The rest is advice to the methods: a mistake there may cost time, but
+/// [`higher_root`](Kind::higher_root). The rest is advice to the methods: a mistake there may cost time, but
 /// never gives a wrong answer.
 pub trait Kind: Sync {
     /// What stored models call it.
@@ -132,6 +142,15 @@ pub trait Kind: Sync {
     fn under_higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> Option<f64> {
         x[row.own] = self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own])?;
         (self.value(row, x).value() < rhs).then_some(x[row.own])
+    }
+
+    /// What a row that balances says of other solutions. It may change its own unknown in `x`.
+    fn higher_root(&self, row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
+        match self.trial_for_higher_root(row, x).filter(|&trial| trial > x[row.own]) {
+            None => HigherRoot::Absent,
+            Some(_) if self.under_higher_root(row, rhs, x).is_some() => HigherRoot::Likely,
+            Some(_) => HigherRoot::Possible,
+        }
     }
 
     /// A value of the own unknown that suits the others better, and the residual that it met. `room` is as long as `x`.

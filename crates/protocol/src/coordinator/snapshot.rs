@@ -103,9 +103,9 @@ impl Coordinator {
         // If a snapshot with a sequel fails, its vector is all that is left of the run.
         let is_stored_anyway = is_of_solution && (catalog.jobs[&id].options.audit || snapshot.order.sequel.is_some());
         // A time step starts from its past, which is where the kind would start it.
-        let has_higher_root = tally.has_higher_root() && past.is_none();
+        let higher_root = if past.is_none() { tally.higher_root() } else { Default::default() };
         let sighting =
-            Sighting { is_of_solution, purpose, residual, clearance, enclosure, has_higher_root, is_stored_anyway };
+            Sighting { is_of_solution, purpose, residual, clearance, enclosure, higher_root, is_stored_anyway };
         snapshot.tallied = Some(Tallied { at: now, sighting, frozen: tally.frozen().values().copied().collect() });
         Ok(())
     }

@@ -66,7 +66,7 @@ fn witness_of_radius(radius: f64) -> Sighting {
         residual: residual(0.01),
         clearance: None,
         enclosure,
-        has_higher_root: false,
+        higher_root: Default::default(),
         is_stored_anyway,
     }
 }

@@ -2,6 +2,7 @@
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
+use freewheel_model::kind::HigherRoot;
 use freewheel_strategy::{Findings, Purpose, Sighting};
 
 use crate::job::{AGAIN, Job, residual};
@@ -14,7 +15,7 @@ fn dry() -> Sighting {
         residual: residual(1e-12),
         clearance: None,
         enclosure: None,
-        has_higher_root: true,
+        higher_root: HigherRoot::Likely,
         is_stored_anyway: false,
     }
 }
@@ -42,4 +43,14 @@ fn what_the_nonlinear_tiers_leave_dry_is_sought_by_newtons_steps_and_by_them_aga
         assert_eq!(job.method(), Method::NonlinearTiers);
         assert!(!job.strategy.distrusts(&dry()));
     }
+}
+
+#[test]
+fn a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_not_on_the_nonlinear_tiers() {
+    let doubtful = Sighting { higher_root: HigherRoot::Possible, ..dry() };
+    assert!(!job(None, None).strategy.distrusts(&doubtful));
+    let mut job = job(None, Some(77));
+    assert_eq!((job.sights(doubtful), job.strategy.guess(), job.method()), (AGAIN, None, Method::NonlinearTiers));
+    assert!(!job.strategy.distrusts(&doubtful));
+    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
 }

@@ -34,7 +34,7 @@ fn find_the_fence(job: &mut Job) -> Next {
         residual: residual(ROUNDING),
         clearance: serde_json::from_value(fields).unwrap(),
         enclosure: None,
-        has_higher_root: false,
+        higher_root: Default::default(),
         is_stored_anyway: false,
     })
 }

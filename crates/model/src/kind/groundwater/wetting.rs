@@ -4,7 +4,7 @@
 //! mistake draws no water from its neighbours, however high they stand, and is in balance. MODFLOW avoids that by coming down
 //! from above in accurate steps. A method that takes rough steps must instead ask each dry cell whether it could be wet.
 
-use super::{Beyond, NEARLY_DRY, Row, Term, own_extent};
+use super::{Beyond, Groundwater, HigherRoot, Kind, NEARLY_DRY, Row, Term, own_extent};
 
 /// The inflow from a neighbour, `2 t T (T − t) / (t + T)`, is greatest at this ratio of the wet thicknesses `t` and `T`.
 const GREATEST_INFLOW: f64 = std::f64::consts::SQRT_2 - 1.0;
@@ -20,4 +20,22 @@ pub(super) fn trial_head(row: Row, x: &[f64]) -> Option<f64> {
     });
     let height = GREATEST_INFLOW * (beyond_faces.reduce(f64::max)? - own.bottom).min(own.thickness);
     Some(if height > NEARLY_DRY * own.thickness { own.bottom + height } else { head })
+}
+
+/// The trial holds the cells above and beneath where they are, though they would rise with this one. So in a model of several
+/// layers it loses to them all that it gains, and to fail it proves nothing.
+pub(super) fn higher_root(row: Row, rhs: f64, x: &mut [f64]) -> HigherRoot {
+    if !trial_head(row, x).is_some_and(|trial| trial > x[row.own]) {
+        return HigherRoot::Absent;
+    }
+    // A time step is meant to start from its past.
+    let is_steady = !Term::all(row).any(|term| matches!(term, Term::Store { .. }));
+    let has_failed_well = is_steady && Term::all(row).any(|term| matches!(term, Term::Well { rate } if rate > 0.0));
+    if has_failed_well || Groundwater.under_higher_root(row, rhs, x).is_some() {
+        HigherRoot::Likely
+    } else if is_steady {
+        HigherRoot::Possible
+    } else {
+        HigherRoot::Absent
+    }
 }
