@@ -11,7 +11,7 @@
 use freewheel_iteration::Method;
 use freewheel_model::kind::HigherRoot;
 
-use crate::{Aim, Next, Sighting, Strategy, newton::Newton};
+use crate::{Aim, Next, Sighting, Strategy, ladder::Chances, newton::Newton};
 
 /// Whether the job has started again. A successor does not know, and at worst does so once more.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -38,18 +38,17 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     pub(crate) fn descend(&mut self, higher_root: HigherRoot) -> Next {
         // Even if the user chose the nonlinear tiers, since a second start by them may end as dry. Whatever suits them suits the grid's.
-        let next = self.methods_left().first().copied().unwrap_or(Method::GridTiers);
-        let is_rough = self.stage.method == Method::NonlinearTiers;
-        let accurate = (is_rough && higher_root == HigherRoot::Likely).then_some(next);
-        let method = accurate.unwrap_or(self.stage.method);
+        let accurate =
+            self.ladder.iter().copied().find(|&it| it != Method::NonlinearTiers).unwrap_or(Method::GridTiers);
+        let (method, descent) = match (self.stage.method, higher_root) {
+            (Method::NonlinearTiers, HigherRoot::Possible) => (Method::NonlinearTiers, Descent::WithoutGuess),
+            (Method::NonlinearTiers, _) => (accurate, Descent::InPlaceOfTiers),
+            // The last resort may be able to finish what Newton's steps began, and yet not to start from above by itself.
+            _ => (accurate, Descent::Begun),
+        };
         self.news.push(format!("some dry cells could be wet, so the job started again from above, by {method}"));
         (self.findings.best, self.findings.checkpoint, self.findings.enclosing) = (None, None, None);
-        self.descent = match accurate {
-            Some(_) => Descent::InPlaceOfTiers,
-            None if is_rough => Descent::WithoutGuess,
-            None => Descent::Begun,
-        };
-        self.stage.method = method;
+        (self.stage.method, self.descent, self.chances) = (method, descent, Chances::default());
         self.turn_to(Aim::Solution)
     }
 

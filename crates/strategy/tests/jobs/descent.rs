@@ -54,3 +54,12 @@ fn a_cell_that_could_be_wet_only_with_its_neighbours_casts_doubt_on_a_guess_and_
     assert!(!job.strategy.distrusts(&doubtful));
     assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
 }
+
+#[test]
+fn a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps() {
+    let mut job = job(None, Some(77));
+    assert_eq!((job.strategy.handle_unsuited(), job.method()), (AGAIN, Method::GridTiers));
+    (0..21).for_each(|_| _ = job.steps_to(0.1));
+    assert_eq!(job.method(), Method::GaussSeidel);
+    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+}
