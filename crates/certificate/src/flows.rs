@@ -18,6 +18,8 @@ use crate::{Demand, Equations, Quantity, Residual, Size, norm::SumOfSquares, sum
 const REAL_FLOW: f64 = 1e6;
 /// Rounding may leave the water budget open by this part of all that enters and leaves.
 const OPEN_BUDGET: f64 = 1e-4;
+/// Or by this part, the most that modellers accept, as far as the last digit of the heads under a stiff boundary explains it.
+const OPEN_BUDGET_AT_STIFF_BOUNDARIES: f64 = 1e-2;
 /// Heads that are this many times further from the datum than any level of the model may have run away.
 const BEYOND_LEVELS: f64 = 4.0;
 /// A coast's only level is the sea's, which is the datum. Its hills have not run away, so no level counts as lower than this.
@@ -44,6 +46,8 @@ impl PartialEq for OuterFlows {
 struct Setting {
     /// The sum of the outer flows' sizes.
     turnover: f64,
+    /// What the flows to the boundaries would change by, were each head rounded once. No vector closes the budget better.
+    grain: f64,
     /// Some flow is real, so the aquifer is not at rest.
     is_stirred: bool,
     /// How far from the datum the model's own levels go: its water tables' cells, and whatever holds a head.
@@ -80,7 +84,8 @@ impl FlowSums {
             sums.squares.include(flow);
             raise(&mut sums.largest, flow);
             let is_stirred = flow > REAL_FLOW * f64::EPSILON * size * head.abs();
-            sums.setting.merge(Setting { turnover: flow, is_stirred, level: level.abs() });
+            let grain = f64::EPSILON * f64::abs(sum * head);
+            sums.setting.merge(Setting { turnover: flow, grain, is_stirred, level: level.abs() });
         }
         sums
     }
@@ -100,6 +105,7 @@ impl Setting {
     #[inline(always)]
     fn merge(&mut self, other: Self) {
         self.turnover += other.turnover;
+        self.grain += other.grain;
         self.is_stirred |= other.is_stirred;
         raise(&mut self.level, other.level);
     }
@@ -119,10 +125,15 @@ impl Residual {
     /// and their rounding with them, so that sum is water which comes from nowhere. Heads that have run away make their own
     /// rounding, which then excuses none of it.
     pub(crate) fn closing_its_budget(&self, relative: f64) -> Option<Demand> {
-        let Setting { turnover, is_stirred, .. } = self.outer_flows?.setting?;
-        let part = if self.may_have_run_away() { relative } else { is_stirred.then_some(OPEN_BUDGET)? };
+        let Setting { turnover, grain, is_stirred, .. } = self.outer_flows?.setting?;
+        let limit = match self.may_have_run_away() {
+            true => relative * turnover,
+            false => {
+                is_stirred.then(|| grain.min(OPEN_BUDGET_AT_STIFF_BOUNDARIES * turnover).max(OPEN_BUDGET * turnover))?
+            }
+        };
         let size = Size { computed: self.imbalance.abs(), rounding: 0.0 };
-        Some(Demand { on: Quantity::Imbalance, size, limit: part * turnover })
+        Some(Demand { on: Quantity::Imbalance, size, limit })
     }
 
     /// Whether it is of an aquifer, some of whose heads are far beyond all of its levels.
