@@ -90,7 +90,6 @@ def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster
         assert not jobs
 
 
-@pytest.mark.xfail(raises=Breach, reason="N7: a repeat finds the job on the night's own model only once acknowledged")
 def test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged(tmp_path):
     with Lab(Fleet.ideal(6), keep=tmp_path / "logs") as lab:
         client = Cluster(lab, fallible_disks=True).client
@@ -110,5 +109,4 @@ def test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledg
             tries.append(client.spawn(*nightly, "--json", stdout=subprocess.PIPE))
         victim.sicken_disk(None)
         answers = [it.communicate(timeout=120)[0] for it in tries]
-    with promised():
-        assert not [answer for answer in answers if b"asks for something else" in answer]
+    assert not [answer for answer in answers if b"asks for something else" in answer]

@@ -1,6 +1,6 @@
 # N7 A night with a model of its own is refused if it is repeated before it is acknowledged
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_repeats.py::test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged`
 
@@ -9,4 +9,8 @@ Its repeat was refused: "the key job76 belongs to job 13111, which asks for some
 
 **Cause.** By reading: the repeat is tried on the parent first, where its key conflicts. `submit_forced` then asks `has_edited_model`, which looks the key's job up, and finds none until that is acknowledged. Before `b6693db` it looked for the night's model by name.
 
-**Proposed fix.** Let the coordinator's refusal name the model of the job that has the key, acknowledged or not. Or answer "ask again" while that job is a draft.
+**Fix.** A conflict is also passed over if the model that this very night would make exists already. Its name has the hash of the key, the stresses and the edits, so the repeat is compared with the job there, acknowledged or not.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.

@@ -78,13 +78,15 @@ impl Client {
         let is_alike = |job: &Job| {
             job.model != model.id && (job.stresses_hash, job.time_step) == (stresses_hash, submission.time_step)
         };
-        match job {
-            Err(error) if error == Recipe::needs_repumping() => {}
-            Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_edited_model(key, is_alike).await? => {}
-            outcome => return outcome,
-        }
         let inputs = json!([key, stresses_hash, submission.time_step, edits]);
         let label = Label::derived(&model, &submission, Difference::Edited, &inputs);
+        match job {
+            Err(error) if error == Recipe::needs_repumping() => {}
+            // The key's job cannot be looked up until it is acknowledged, but the model that was made for it can.
+            Err(Error { kind: ErrorKind::Conflict, .. })
+                if self.has_model(&label.name).await? || self.has_edited_model(key, is_alike).await? => {}
+            outcome => return outcome,
+        }
         let recipe = Recipe::Repumped(forced(model.id), edits.clone());
         on(self.store_made(&label, (*layout).clone(), &recipe, &sources, &Progress::default()).await?.id).await
     }

@@ -126,7 +126,9 @@ impl Feeder {
 
         // The end is recorded last of all, since no feeder comes back to a series that has ended.
         let (state, error) = self.verdict(series);
-        let state = if needless.is_empty() { state } else { SeriesState::Running };
+        // A member counts as deleted once its job has gone, while its model has yet to follow.
+        let is_discarding = self.chores.iter().any(|it| matches!(it, (Chore::Discard(_), Progress::UnderWay(_))));
+        let state = if needless.is_empty() && !is_discarding { state } else { SeriesState::Running };
         self.report(series, state, error);
     }
 
