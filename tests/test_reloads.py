@@ -78,6 +78,21 @@ def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster,
     assert cluster.run(*nightly).json()["id"] == job["id"]
 
 
+def test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload(cluster, tmp_path):
+    def submit(rate):
+        (edits := tmp_path / "edits.json").write_text(json.dumps([{"row": 10, "column": 10, "add": rate}]))
+        return cluster.run("submit", "valley", "--edits", edits, "--key", "tonight", "--wait")
+
+    load = ["load", write(varied("table"), tmp_path / "valley.zarr"), "--blocks", 9]
+    model, job = cluster.run(*load).json()["id"], submit(-5000).json()
+    assert job["model"] != model
+    switch_off_a_site(cluster)
+    assert cluster.run(*load).json()["id"] != model
+    cluster.run("cluster", "up").json()
+    assert submit(-5000).json()["id"] == job["id"]
+    assert "asks for something else" in submit(-4000).json(2)["error"]["message"]
+
+
 def test_a_simulation_takes_up_its_own_store_after_a_site_was_away(cluster, tmp_path, monkeypatch):
     monkeypatch.setenv("FREEWHEEL_HOME", str(cluster.home))
     # Large enough to be spread over the sites.

@@ -10,7 +10,7 @@ import pytest
 from lab import wait_until
 from lab.build import ROOT
 from operated_cluster import OperatedCluster, contents
-from stored_cluster import SIZE, put_back
+from stored_cluster import SCENARIOS, SIZE, STEPS, put_back
 from support import aquifer, relative_residual
 
 FORMAT_2 = ROOT / "tests/data/format-2.zip"
@@ -57,6 +57,30 @@ def test_what_an_earlier_format_stored_is_read_and_then_closed_to_its_build(clus
     # That build takes nothing but a bare hash for the identity, and nothing but its own number on a label.
     label = json.loads((cluster.data("worker0") / "cluster.json").read_text())
     assert label["format"] > 2 and cluster.records()["identity"] == identity + b" format %d" % label["format"]
+
+
+@pytest.mark.parametrize("plan", [SCENARIOS, STEPS], ids=["scenarios", "steps"])
+def test_a_series_of_a_build_whose_edits_meant_something_else_is_solved_anew_once(cluster, tmp_path, plan):
+    earlier = {job["id"] for job in put_back(cluster, FORMAT_2)["jobs"]}
+    cluster.up().json()
+    (file := tmp_path / "plan.json").write_text(json.dumps(plan))
+    first, again = ([line.get("id") for line in cluster.run("series", "basin", file).lines] for _ in range(2))
+    assert len(first) == 2 and all(first) and earlier.isdisjoint(first) and again == first
+
+
+def test_the_key_of_a_job_on_a_model_that_an_earlier_build_derived_can_be_repeated(cluster):
+    said = put_back(cluster, FORMAT_2)
+    cluster.up().json()
+    (model,) = (model["id"] for model in said["models"] if model["name"].startswith("basin+"))
+    job = next(job for job in said["jobs"] if job["model"] == model)
+    origin = cluster.ask("GET", f"/v1/jobs/{job['id']}")["from_job"]
+
+    def repeat(duration):
+        step = {"duration": duration, "storage": STEPS["storage"]}
+        return {"model": "basin", "key": job["key"], "from_job": origin, "step": step}
+
+    assert cluster.ask("POST", "/v1/jobs", repeat(30))["id"] == job["id"]
+    assert cluster.call("POST", "/v1/jobs", repeat(31))[0] == 409
 
 
 def test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read(cluster):

@@ -28,8 +28,7 @@ impl Label {
 
     /// Of a model that this submission needs. `inputs` are all that it is made from, besides its parent.
     pub fn derived(parent: &Model, submission: &Submission, difference: Difference, inputs: &Value) -> Self {
-        let source = parent.derivation.as_ref().map_or(&parent.name, |derivation| &derivation.source).clone();
-        let (owner, is_of_gallery) = (submission.owner(), parent.is_of_gallery());
+        let (source, owner, is_of_gallery) = (source_of(parent).into(), submission.owner(), parent.is_of_gallery());
         let derivation = Derivation { parent: ModelId(parent.id), source, owner, difference, is_of_gallery };
         let hash = Hash::of(json!([derivation, inputs]).to_string().as_bytes());
         let step = if let Difference::Step(step) = difference { format!("@{step}") } else { String::new() };
@@ -56,10 +55,7 @@ pub(super) fn origin_to_read_again<'a>(model: &Model, layout: &'a Layout) -> Res
 
 /// The same if other rows are to be assembled from it, which would lack whatever edits made this model.
 pub(super) fn origin_to_assemble<'a>(model: &Model, layout: &'a Layout) -> Result<&'a Origin> {
-    // Of those that were derived before there were records of it, only the name tells.
-    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
-    let looks_derived = model.name.rsplit_once('+').is_some_and(|(_, end)| is_hash(end));
-    if model.derivation.as_ref().map_or(looks_derived, |it| it.difference == Difference::Edited) {
+    if is_edited(model) {
         return Err(Error::invalid(format!(
             "{} was made by edits or by a night's wells, which rows from its store would lack; use the model that was \
              loaded, and give the edits or the stresses too",
@@ -67,6 +63,23 @@ pub(super) fn origin_to_assemble<'a>(model: &Model, layout: &'a Layout) -> Resul
         )));
     }
     origin_to_read_again(model, layout)
+}
+
+/// The name of the loaded model from which it stems.
+fn source_of(model: &Model) -> &str {
+    model.derivation.as_ref().map_or(&model.name, |derivation| &derivation.source)
+}
+
+/// Whether it was derived from another load of what `original` stems from, as before a site went away.
+pub(super) fn is_of_another_load(model: &Model, original: &Model) -> bool {
+    model.derivation.as_ref().is_some_and(|it| it.parent.0 != original.id && it.source == source_of(original))
+}
+
+fn is_edited(model: &Model) -> bool {
+    // Of those that were derived before there were records of it, only the name tells.
+    let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
+    let looks_derived = model.name.rsplit_once('+').is_some_and(|(_, end)| is_hash(end));
+    model.derivation.as_ref().map_or(looks_derived, |it| it.difference == Difference::Edited)
 }
 
 impl Client {
@@ -78,9 +91,12 @@ impl Client {
     }
 
     /// Whether this key's job is on a model that edits made. A repeat must be compared with it there.
-    pub(super) async fn has_edited_model(&self, key: &str, is_alike: impl Fn(&Job) -> bool) -> Result<bool> {
-        let Some(job) = self.job_with_key(key).await?.filter(is_alike) else { return Ok(false) };
-        Ok(self.derivation_of(job.model).await?.is_some_and(|it| it.difference == Difference::Edited))
+    pub(super) async fn has_edited_model(&self, key: &str, is_alike: impl Fn(&Job, &Model) -> bool) -> Result<bool> {
+        let Some(job) = self.job_with_key(key).await? else { return Ok(false) };
+        match self.model(&job.model.to_string()).await {
+            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),
+            model => model.map(|model| is_edited(&model) && is_alike(&job, &model)),
+        }
     }
 
     /// Deletes a job of the series `owner`, and the models that were made for it, down to one that `is_needed` again.

@@ -10,7 +10,13 @@ use freewheel_protocol::Difference;
 use futures::future;
 use serde_json::json;
 
-use super::{Call, Client, Progress, commission::Commission, derived::Label, pinning::Sources, upload::Reservation};
+use super::{
+    Call, Client, Progress,
+    commission::Commission,
+    derived::{Label, is_of_another_load},
+    pinning::Sources,
+    upload::Reservation,
+};
 use crate::{
     Error, ErrorKind, Result,
     json::{BeginUpload, Job, Model, Recipe, Submission, Uploading},
@@ -52,10 +58,14 @@ impl Client {
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
             let label = Label::derived(original, &submission, Difference::Edited, &json!(repumped));
+            let key = submission.key.as_deref().unwrap_or_default();
+            let may_be_twin =
+                |_: &Job, model: &Model| layout.nonlinear.is_some() && is_of_another_load(model, original);
             match on(model.to_string()).await {
                 Err(error) if error == Recipe::needs_repumping() => {}
                 // The key's job may be on the model that was made for it, so that is where a repeat is compared with it.
-                Err(Error { kind: ErrorKind::Conflict, .. }) if self.has_model(&label.name).await? => {}
+                Err(Error { kind: ErrorKind::Conflict, .. })
+                    if self.has_model(&label.name).await? || self.has_edited_model(key, may_be_twin).await? => {}
                 outcome => return outcome,
             }
             let made =

@@ -75,7 +75,7 @@ impl Client {
         // A copy that is stale explains more than whatever it made go wrong.
         let (approved, job) = tokio::join!(approval.clone(), on(model.id));
         let (Approval { sources, stresses_hash }, key) = (approved?, submission.key.as_deref().unwrap_or_default());
-        let is_alike = |job: &Job| {
+        let is_alike = |job: &Job, _: &Model| {
             job.model != model.id && (job.stresses_hash, job.time_step) == (stresses_hash, submission.time_step)
         };
         let inputs = json!([key, stresses_hash, submission.time_step, edits]);

@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::{Client, Vectors};
 use crate::{
     Result,
-    json::{Job, JobPage, Submission},
+    json::{EDITION, Job, JobPage, Submission},
 };
 
 pub(super) struct Trail {
@@ -86,7 +86,9 @@ impl Client {
     /// shares its job with every series that asks the same, none of which deletes it.
     pub(super) async fn run_once(&self, name: &str, mut submission: Submission) -> Result<Job> {
         let hash = Hash::of(serde_json::json!([name, submission]).to_string().as_bytes());
-        submission.key.get_or_insert_with(|| format!("series-{hash:.32}"));
+        // A user cannot choose another key, so none must be taken by a step whose edits meant something else.
+        let edition = if submission.step.is_some() { format!("{EDITION}-") } else { String::new() };
+        submission.key.get_or_insert_with(|| format!("series-{edition}{hash:.32}"));
         self.run(submission, &Vectors::default(), false, |_| {}).await
     }
 }

@@ -32,7 +32,7 @@ pub use map::Map;
 pub use model::{Amplification, Enclosure, GalleryLoad, Model};
 pub use report::{Report, Residual, Verification};
 pub(crate) use runs::Runs;
-pub(crate) use series::SeriesPlan;
+pub(crate) use series::{EDITION, SeriesPlan};
 pub use simulation::{Plan, Simulation, SimulationState};
 pub(crate) use submission::owner_named;
 pub use submission::{Conductivity, Submission};

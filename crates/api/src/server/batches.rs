@@ -19,7 +19,7 @@ use utoipa_axum::routes;
 use super::{Gateway, Routes, Worker, gateway::ask};
 use crate::{
     Client, Error, Result,
-    json::{Batch, BatchPlan, Extract, Job, SeriesPlan, Which, owner_named},
+    json::{Batch, BatchPlan, EDITION, Extract, Job, SeriesPlan, Which, owner_named},
 };
 
 pub(super) fn routes() -> Routes {
@@ -51,7 +51,7 @@ async fn start_batch(
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let catalog = gateway.read(keys::SERIES).await?;
     let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
-    let name = format!("batch {:.32}", Hash::of(plan.as_bytes()));
+    let name = format!("batch {EDITION}-{:.32}", Hash::of(plan.as_bytes()));
     let old = catalog.series.values().find(|series| series.spec.name == name);
     let has_all = |old: &SeriesRecord| old.members.iter().all(|member| member.is_some_and(|it| it.has_answer()));
     // One that was cancelled may have every answer, and yet have extracts to make.

@@ -27,7 +27,7 @@ impl Coordinator {
                 Some(job.rhs).filter(|&rhs| rhs != own_rhs && job.rhs_gallery.is_none()),
                 job.guess.filter(|_| job.from_job.is_none() && !job.state.has_ended()),
             ),
-            Some(job) if !self.are_twins(job.model, model) => return Err(key_is_taken(job)),
+            Some(job) if !self.stands_for(model, job.model) => return Err(key_is_taken(job)),
             _ => (None, None),
         };
         if self.drafts.uploads.get(key).is_none_or(|uploads| uploads.model != model) {
@@ -86,7 +86,7 @@ impl Coordinator {
             && same_guess
             && (*options, *member) == (job.options, job.member)
             && rhs.is_of_a_time_step() == job.is_time_step()
-            && (job.model == model.id || self.are_twins(job.model, model.id))
+            && (job.model == model.id || self.stands_for(model.id, job.model))
     }
 
     /// Whoever submits a job again may be able to restore rows that it has lost, so the answer must tell of them.

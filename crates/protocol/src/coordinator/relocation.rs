@@ -32,6 +32,19 @@ impl Coordinator {
             && layouts[&one.id].is_relocation_of(&layouts[&other.id])
     }
 
+    /// Whether a job on the `former` model may be repeated on this one: its twin, or the same equations under the name that
+    /// they get since there are records of derived models.
+    pub(super) fn stands_for(&self, model: ModelId, former: ModelId) -> bool {
+        let Catalog { models, layouts, .. } = &self.ledger.wanted;
+        let (Some(new), Some(old)) = (models.get(&model), models.get(&former)) else { return false };
+        let suffix = new.derivation.as_ref().and_then(|it| old.name.strip_prefix(&it.source));
+        let is_renamed = old.derivation.is_none()
+            && suffix.is_some_and(|suffix| suffix.starts_with(['+', '@']))
+            && (old.rows.hash, old.rhs.hash) == (new.rows.hash, new.rhs.hash)
+            && layouts[&former] == layouts[&model];
+        is_renamed || self.are_twins(former, model)
+    }
+
     /// The twin on which a job can go on, if its own model has blocks at an absent site.
     fn refuge(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
         let catalog = &self.ledger.wanted;
