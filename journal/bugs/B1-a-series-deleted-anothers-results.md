@@ -18,4 +18,6 @@ cleared away.
 
 **Cost.** A series that discards no longer uses the steps that another has solved.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It killed discarding series and simulations some 150 times at random moments, the series beside a kept one of the same
+steps, and ran two alike at once. The kept jobs stayed, and each run left only what it should. It confirmed that the very same batch with `--discard` deletes the results of a run without.
+That is the same series by the documents, and `tests/test_series.py` has always demanded it, so it stays. docs/series.md now says so.

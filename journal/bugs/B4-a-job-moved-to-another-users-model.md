@@ -14,4 +14,5 @@ the job is now paused on its own model, and nothing is gone.
 
 **Cost.** Such a job waits until its site returns or its model is loaded again, as the documents say.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It read every use of twins, and found none by which a job moves to another name. Keys of jobs with edits or a
+conductivity were repeated after a site was away and the model loaded again, and gave their jobs, but for the case on [P11's page](P11-night-repeated-after-a-reload.md).

@@ -17,4 +17,5 @@ fail on `9350df9`. The reproductions of D12, P7, G19 and O12 find the bug gone.
 **Cost.** A few kB of notes and one sync for each step, under `~/.freewheel/series`, which nothing removes. A job has `from_job` in the API, and the list of jobs takes
 `key` and `after`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproductions again on the merged code: gone. It killed `series --discard --out` about 110 times and `simulate --send` about 40 times, at random moments. The values
+were those of an undisturbed run, and only the origin and the kept steps were left. Nightly commands with stresses and with edits gave their jobs again, the first night too.

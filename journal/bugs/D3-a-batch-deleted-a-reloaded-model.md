@@ -15,4 +15,5 @@ tests fail on `9350df9`. In the review's reproduction both models stay, and a ne
 **Cost.** A model's record and the request that begins a load have a new field. Old records are read, and models that an earlier version derived are never deleted
 unasked. Two series with the same edits each have a model and a set-up.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It ran batches of 24 members that share, and do not share, the models that edits to wells in a water table need,
+with `--discard` and with `keep_only_observed`. Every member was certified, and only the loaded model was left.

@@ -15,4 +15,5 @@ only its members. Time steps with a `field` have the hash in their keys. The tes
 **Cost.** Beginning a batch reads each of its stores once more. Each takes its path and 70 bytes of the plan's 768 kB, of which a conductivity's empty fields give back up
 to 52. If one store is changed or mended, all members are solved again, as another batch.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproductions again on the merged code: gone. It found that the same batch after an upgrade gave the answers from before: [N11](N11-a-series-from-before-an-upgrade.md).
+By reading, it found no store that a member can name and that is not hashed.

@@ -15,4 +15,5 @@ is refused.
 **Cost.** A sealed night or field is read once more, and a sealed transient store is read whole whenever `simulate` is run again. A site's workers share that. A first
 load costs no more.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It changed the recharge of a sealed steady store that was already loaded, and ran `load`, `simulate` and
+`simulate --send` on it again. Each was refused, with the file's name.

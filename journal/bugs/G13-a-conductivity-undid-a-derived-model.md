@@ -13,4 +13,5 @@ says to use the loaded model. One that a conductivity made takes another. The fi
 
 **Cost.** A model that an earlier version derived has no record, so it is told by the end of its name, and is refused too.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. On models made by a wall, by `add_diagonal` and by a well switched off in a water table, it tried a conductivity,
+a night and further edits. The conductivity was refused on all three, and the night on the first two. On the third the night replaced the wells, as it should.

@@ -13,4 +13,5 @@ is refused, with the variable's name.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It dropped `active`, `convertible`, `k_vertical`, `fixed_head` and the drains from a whole night in turn.
+Each was refused by name.

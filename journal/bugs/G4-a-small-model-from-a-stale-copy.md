@@ -15,4 +15,5 @@ A third site, which gets no blocks and is not asked, is left out: nothing of its
 
 **Cost.** One more site hashes its copy, if the model has no blocks there.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. The rest it only read. A third site's copy is neither read for blocks nor named by the user, so no answer
+can be of it, and it found no way past the comparison for a load, a night or a field.

@@ -15,4 +15,4 @@ Whoever makes `last` count derived models (P6) must see that interrupted steps d
 
 **Cost.** With `--from-job last` the command lists the batches, and may hash its stores twice.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only read the code and ran the test. It found nothing.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_reloads.py::test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload`
+Tests: `tests/test_reloads.py::test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload`, `tests/test_reloads.py::test_an_edit_to_a_well_in_a_water_table_can_be_repeated_after_a_reload`
 
 **How it showed.** A site is away, the model is loaded again, and the site returns. A night that moved a well in a water table is run again with its key, and is refused: "the model called valley+baeb… has other data, or is cut differently".
 
@@ -13,4 +13,5 @@ and the repeat is compared with its job there. The test was seen to fail before,
 
 **Cost.** The repeat stores that twin, which stays until it is deleted.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It repeated other jobs with models of their own after a reload. A wall and a conductivity gave their jobs, but an
+edit to a well in a water table was refused. That is fixed: the repeat is compared on a twin if the key's job is on a model that edits made from another load.

@@ -15,4 +15,5 @@ on `9350df9`. The review's reproduction ends with status 2, and names the job.
 
 **Cost.** Each step's file is read once more, to hash it. The folder has a hidden file, `.freewheel-receipts`.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again on the merged code: gone. It ran `simulate --discard` again into a new Zarr store, which failed and named the step, and killed
+`simulate --out FOLDER` at random moments, sent and not. Every folder ended with all its steps, and each file had the head of an independent solve.

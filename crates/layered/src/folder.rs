@@ -18,16 +18,25 @@ pub(crate) struct Folder {
     pub variables: BTreeSet<String>,
     /// By variable. Empty if the store is not sealed.
     pub seals: BTreeMap<String, Seal>,
-    /// By variable and file, where there is no seal.
-    read: Mutex<BTreeMap<(String, String), FileRead>>,
+    /// By variable and file, where there is no seal: the hash of each that was read whole, or `None` if it was absent.
+    read: Mutex<BTreeMap<(String, String), Option<Hash>>>,
+    /// The same for those that were read in parts, as shards are.
+    parts: Mutex<BTreeMap<(String, String), BTreeSet<Part>>>,
 }
 
-#[derive(Clone, Copy)]
-struct FileRead {
-    /// Of the whole file, when it was first read. `None` if it was absent.
-    hash: Option<Hash>,
-    /// Parts of it were read afterwards, as of a shard, and a part cannot be held against that hash.
-    is_in_parts: bool,
+/// What was got of a file that then had this size.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Part {
+    size: u64,
+    start: u64,
+    end: u64,
+    hash: Hash,
+}
+
+impl Part {
+    fn is_of(&self, whole: &[u8]) -> bool {
+        whole.len() as u64 == self.size && Hash::of(&whole[self.start as usize..self.end as usize]) == self.hash
+    }
 }
 
 impl Folder {
@@ -40,17 +49,20 @@ impl Folder {
         if is_listed {
             Seal::check_variables(&seals, &variables)?;
         }
-        Ok(Self { location, variables, seals, read: Mutex::default() })
+        Ok(Self { location, variables, seals, read: Mutex::default(), parts: Mutex::default() })
     }
 
     /// By variable and file, the hash of each file that was read and that no seal covers.
     pub fn files_read(&self) -> Result<BTreeMap<String, BTreeMap<String, Option<Hash>>>> {
-        let (read, mut files) =
-            (self.read.lock().expect("no holder panics").clone(), BTreeMap::<_, BTreeMap<_, _>>::new());
-        for ((variable, file), FileRead { hash, is_in_parts }) in read {
-            if is_in_parts {
-                self.note_whole(&variable, &file, self.location.hash(&format!("{variable}/{file}"))?)?;
-            }
+        // A hash is of a whole file, so the parts count as read from one that has them all.
+        let in_parts = self.parts.lock().expect("no holder panics").clone();
+        for ((variable, file), parts) in in_parts {
+            let whole = self.location.read(&format!("{variable}/{file}"))?;
+            let whole = whole.filter(|whole| parts.iter().all(|part| part.is_of(whole)));
+            self.note_whole(&variable, &file, Some(Hash::of(&whole.ok_or_else(|| changed(&variable, &file))?)))?;
+        }
+        let mut files = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for ((variable, file), hash) in self.read.lock().expect("no holder panics").clone() {
             files.entry(variable).or_default().insert(file, hash);
         }
         Ok(files)
@@ -58,18 +70,17 @@ impl Folder {
 
     fn note_whole(&self, variable: &str, file: &str, hash: Option<Hash>) -> Result<()> {
         let mut read = self.read.lock().expect("no holder panics");
-        let first = read.entry((variable.into(), file.into())).or_insert(FileRead { hash, is_in_parts: false });
-        if first.hash == hash { Ok(()) } else { Err(invalid!("{variable}/{file} changed while it was being read")) }
+        let first = read.entry((variable.into(), file.into())).or_insert(hash);
+        if *first == hash { Ok(()) } else { Err(changed(variable, file)) }
     }
 
-    fn note_part(&self, variable: &str, file: &str) -> Result<()> {
-        let name = (variable.to_owned(), file.to_owned());
-        if !self.read.lock().expect("no holder panics").contains_key(&name) {
-            self.note_whole(variable, file, self.location.hash(&format!("{variable}/{file}"))?)?;
-        }
-        self.read.lock().expect("no holder panics").entry(name).and_modify(|read| read.is_in_parts = true);
-        Ok(())
+    fn note_part(&self, variable: &str, file: &str, part: Part) {
+        self.parts.lock().expect("no holder panics").entry((variable.into(), file.into())).or_default().insert(part);
     }
+}
+
+fn changed(variable: &str, file: &str) -> Error {
+    invalid!("{variable}/{file} changed while it was being read")
 }
 
 impl ReadableStorageTraits for Folder {
@@ -84,16 +95,15 @@ impl ReadableStorageTraits for Folder {
         let needs_all = seal.is_some() || ranges == [ByteRange::FromStart(0, None)];
         let whole = if needs_all { self.location.read(path).map_err(failure)? } else { None };
         let hash = whole.as_deref().map(Hash::of);
+        let part_size = if needs_all { None } else { self.size_key(key)? };
         let checked = match seal {
             Some(seal) => seal.check(variable, file, hash),
-            None if variable.is_empty() => Ok(()),
-            None if needs_all => self.note_whole(variable, file, hash),
-            None => self.note_part(variable, file),
+            None if variable.is_empty() || part_size.is_some() => Ok(()),
+            None => self.note_whole(variable, file, hash),
         };
         checked.map_err(failure)?;
         let whole = whole.map(|it| if description::is_description(path) { description::as_json(&it) } else { it });
-        let size = if needs_all { whole.as_ref().map(|whole| whole.len() as u64) } else { self.size_key(key)? };
-        let Some(size) = size else { return Ok(None) };
+        let Some(size) = whole.as_ref().map(|whole| whole.len() as u64).or(part_size) else { return Ok(None) };
         let part = |range: ByteRange| {
             let (start, end) = match range {
                 ByteRange::FromStart(start, None) => (Some(start), Some(size)),
@@ -105,7 +115,10 @@ impl ReadableStorageTraits for Folder {
             match &whole {
                 Some(whole) => Ok(whole.slice(start as usize..end as usize)),
                 None => {
-                    self.location.read_part(path, start..end).map_err(failure)?.ok_or(format!("{path} has gone").into())
+                    let bytes = self.location.read_part(path, start..end).map_err(failure)?;
+                    let bytes = bytes.ok_or_else(|| format!("{path} has gone"))?;
+                    self.note_part(variable, file, Part { size, start, end, hash: Hash::of(&bytes) });
+                    Ok(bytes)
                 }
             }
         };
@@ -124,4 +137,27 @@ impl ReadableStorageTraits for Folder {
 
 fn failure(error: Error) -> StorageError {
     error.to_string().into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_change_to_a_shard_is_seen_though_it_is_undone_before_the_reading_ends() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("k")).unwrap();
+        let write = |text: &str| std::fs::write(root.path().join("k/0"), text).unwrap();
+        let read_with = |meanwhile: &str| {
+            write("abcd");
+            let (folder, key) = (Folder::open(root.path().to_str().unwrap(), None).unwrap(), "k/0".try_into().unwrap());
+            folder.get_partial(&key, ByteRange::Suffix(2)).unwrap();
+            write(meanwhile);
+            folder.get_partial(&key, ByteRange::FromStart(0, Some(2))).unwrap();
+            write("abcd");
+            folder.files_read()
+        };
+        assert_eq!(read_with("abcd").unwrap()["k"]["0"], Some(Hash::of(b"abcd")));
+        assert!(read_with("xbcd").unwrap_err().to_string().contains("k/0 changed while it was being read"));
+    }
 }
