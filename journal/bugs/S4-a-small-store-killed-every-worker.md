@@ -11,6 +11,7 @@ Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_
 **Fix.** Each size that a store claims is held against the process's memory before it is allocated (`layered/src/memory.rs`). Blosc, gzip, zlib and zstd stop at the chunk's declared size (`unpacking.rs`).
 A worker counts on its disk the crashes of each request, and of each recipe for blocks (`node/src/containment/crashes.rs`). After two it refuses that work as a `defect`, which fails the member with the reason.
 A kill for memory gives no signal, so a request that allocates a sixteenth of the memory in one array notes a crash beforehand, and withdraws it afterwards.
+So does one that is refused such an array: in a build with line tables the last test failed, since its workers were killed while they printed a backtrace, and had noted nothing.
 The count is kept by the worker and not in the series, since only the worker can tell its own crash from a fault, and since it then covers a plain `submit` too.
 Two cases of the first test were run on `9350df9`, and fail there. In the review's reproduction no worker dies now. The last test kills by resident size, as a control group would; no real one was used.
 

@@ -116,6 +116,8 @@ fn now_s() -> u64 {
 
 pub fn note_failed_allocation(bytes: usize) {
     FAILED_ALLOCATION_BYTES.store(bytes as u64, Relaxed);
+    // A backtrace may be printed before the abort, and take enough memory to have the process killed first.
+    note_large_allocation(bytes);
 }
 
 /// To be called by the allocator, for anything large.
