@@ -111,3 +111,19 @@ def test_a_block_that_does_not_fit_is_not_stored(cluster, job):
     for block, bad in [(0, patch[:-8]), (0, patch[:64] + b"\xff" * (len(patch) - 64)), (1, patch)]:
         put = f"/v1/datasets/{upload['rhs']}/blocks/{block}/rows?layout={layout['hash']}"
         assert cluster.call("PUT", put, bad, api=home)[0] == 400
+
+
+def test_a_worker_stores_no_block_of_another_site(cluster, job):
+    """Its address may have been that block's home. Such a block would keep it from ever being drained."""
+    upload = cluster.ask("POST", "/v1/uploads", {"model": "basin", "key": "astray"})
+    rows, rows_hash = upload["rows"]["dataset"], upload["rows"]["blocks"][0]
+    here, there = (cluster.ask("GET", f"/v1/datasets/{rows}/sites/site{site}")[0]["copies"][0]["api"] for site in "01")
+    patch = cluster.call("GET", f"/v1/datasets/{rows}/blocks/0?hash={rows_hash}", api=here)[1]
+    layout = cluster.ask("GET", f"/v1/models/{job['model']}/layout")
+    recipe = {"rhs": {"model": job["model"], "edits": []}}
+    making = {"recipe": recipe, "datasets": [upload["rhs"]], "blocks": [[0, None]]}
+    for api, status in [(there, 503), (here, 200)]:
+        offered = cluster.ask("POST", "/v1/layouts", layout, api=api)["hash"]
+        put = f"/v1/datasets/{upload['x0']}/blocks/0/rows?layout={offered}"
+        assert cluster.call("PUT", put, patch, api=api)[0] == status
+        assert cluster.call("POST", "/v1/makings", making, api=api)[0] == status

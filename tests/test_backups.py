@@ -1,5 +1,6 @@
 """etcd is put back from a backup. Nothing that a client was told may be taken back, and no number is given out twice."""
 
+import json
 import os
 import shutil
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from lab import wait_until
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 
 SLOW_JOB = "--method", "gauss-seidel", "--rtol", 1e-11, "--status-share", 0.5
@@ -18,13 +20,13 @@ class BackedUp(OperatedCluster):
         with self.paused("etcd0"):
             shutil.copytree(self.data("etcd0"), self.home / "backup")
 
-    def restore(self):
+    def restore(self, copy="backup"):
         """Touches no worker. The revision is carried past the true one, so that it gives nothing away."""
         command = Path(f"/proc/{self.pid('etcd0')}/cmdline").read_text().split("\0")[:-1]
         revision = self.revision()
         self.stop("etcd0")
-        self.data("etcd0").rename(self.home / "true")
-        (self.home / "backup").rename(self.data("etcd0"))
+        self.data("etcd0").rename(self.home / ("true" if copy == "backup" else "backup"))
+        (self.home / copy).rename(self.data("etcd0"))
         self.spawn("etcd0", command)
         wait_until(self.serves, "etcd to serve")
         self.raise_revision(revision)
@@ -102,6 +104,56 @@ def test_a_client_hears_of_nothing_that_no_workers_disk_has(cluster):
     cluster.stop(*cluster.workers)
     cluster.restore()
     assert all(FORGOTTEN in cluster.refusal(name) for name in cluster.workers)
+
+
+@pytest.mark.xfail(raises=Breach, reason="X9: a client is answered though a worker's disk lacks what it is told")
+@pytest.mark.parametrize(
+    ("sicken", "sick"), [(os.mkfifo, ["worker1"]), (os.mkdir, ["worker0", "worker1"])], ids=["one hangs", "all fail"]
+)
+def test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told(cluster, sicken, sick):
+    cluster.run("load", "basin:side=20").json()
+    job = f"/v1/jobs/{cluster.run('submit', 'basin', '--wait').json()['id']}"
+    cluster.back_up()
+    drafts = [cluster.data(name) / "lineage.part" for name in sick]
+    for draft in drafts:
+        wait_until(lambda draft=draft: not draft.exists(), "the last write to end")
+        sicken(draft)
+    if cluster.call("DELETE", job)[0] == 503:
+        return
+
+    cluster.stop(*cluster.workers)
+    for draft in drafts:
+        draft.rename(cluster.home / draft.parents[1].name)
+    cluster.restore()
+    worker = cluster.start("worker1")
+    wait_until(lambda: worker.poll() or cluster.answer(job, cluster.apis[1]) == 200, "it to stop or to answer")
+    with promised():
+        assert FORGOTTEN in cluster.log("worker1")
+
+
+def test_a_worker_that_was_down_and_ran_on_a_backup_is_told_how_to_return(cluster):
+    cluster.run("load", "basin:side=20").json()
+    kept, deleted = (cluster.run("submit", "basin", "--night", night, "--wait").json()["id"] for night in (1, 2))
+    cluster.stop("worker1")
+    cluster.back_up()
+    cluster.run("delete", "--job", deleted).json()
+    cluster.stop("worker0")
+    cluster.restore()
+    lineage, backed_up = cluster.data("worker1") / "lineage.json", cluster.records()["catalog/lineage"]
+    cluster.start("worker1")
+
+    def remembers_its_own_reign():
+        now = cluster.records()["catalog/lineage"]
+        return now != backed_up and json.loads(lineage.read_text())["lineage"] == json.loads(now)
+
+    wait_until(remembers_its_own_reign, "it to coordinate")
+
+    cluster.stop("worker1")
+    cluster.restore("true")
+    assert "remove only its lineage.json" in cluster.refusal("worker1")
+    lineage.unlink()
+    cluster.up().json()
+    assert cluster.run("verify", kept).json()["verified"] and cluster.answer(f"/v1/jobs/{deleted}", None) == 404
 
 
 def test_workers_that_keep_running_give_no_answer_from_a_backup(cluster):

@@ -83,6 +83,16 @@ def test_the_key_of_a_job_on_a_model_that_an_earlier_build_derived_can_be_repeat
     assert cluster.call("POST", "/v1/jobs", repeat(31))[0] == 409
 
 
+def test_a_result_on_a_model_that_an_earlier_build_derived_from_the_gallery_keeps_its_axes(cluster, tmp_path):
+    said = put_back(cluster, FORMAT_2)
+    cluster.up().json()
+    derived = {model["id"] for model in said["models"] if model["name"].startswith("basin+")}
+    step = max(job["id"] for job in said["jobs"] if job["model"] in derived)
+    cluster.run("fetch", step, "--zone", "row=4,column=3", "--out", tmp_path / "column.npy").json()
+    cluster.run("fetch", step, "--out", tmp_path / "all.npy").json()
+    assert np.array_equal(np.load(tmp_path / "column.npy"), np.load(tmp_path / "all.npy").reshape(8, 8, -1)[4, 3])
+
+
 def test_records_from_before_formats_were_numbered_are_refused_if_they_cannot_be_read(cluster):
     model = put_back(cluster, FORMAT_2)["models"][-1]["id"]
     # Past the first page of records.

@@ -13,4 +13,5 @@ Besides, a lead never releases a worker that holds a live block of another site 
 
 **Cost.** The label has two fields more, in format 3. A machine's folders must be emptied before it moves to another site, even after a drain.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review started a copy of a folder at the other site, with its label and then with the label damaged and no lineage, and the folder itself under `Site0` for `site0`. Each was refused, and the result verified afterwards.
+By reading, a folder without a site on its label that holds results but no model's rows is taken at any site. The lead's rule then keeps it from being drained.

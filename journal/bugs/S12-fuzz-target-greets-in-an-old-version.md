@@ -12,4 +12,4 @@ Tests: `crates/node/src/fuzzing.rs::the_fuzzers_hello_is_welcomed`
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the target and ran the test, and found nothing. It did not run the fuzzer.

@@ -13,4 +13,4 @@ The scene plants such blobs, and fails when that rule is taken out. The review's
 
 **Cost.** A worker's holdings are longer by what it has made. A block whose maker dies before it is pinned is made again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review killed three of six workers at five moments after the start of a gallery's load, since only a living maker's word now counts. Every load ended, with the same hash. It read the other places that take a hash from the census, and found nothing.

@@ -13,4 +13,4 @@ The test fails on `9350df9`, and in the review's reproduction no worker answers 
 
 **Cost.** One small entry more in each read.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review restored etcd under nine running workers, and asked each at once by another door: lists of jobs, models, batches and simulations, one model, a deleted job, its events, a key, and the metrics. None answered from the backup.

@@ -1,8 +1,8 @@
 # X9 A client heard of an end before any worker's disk had it
 
-Status: fixed
+Status: open
 
-Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_it_is_on_every_disk`
+Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_disk_has`, `crates/simulator/src/story/scenes/identity.rs::an_end_is_witnessed_only_once_it_is_on_every_disk`, `tests/test_backups.py::test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told`
 
 **How it showed.** The workers died just after a client had heard `converged`. A backup from before the end was accepted, the result was deleted, and the job converged again with another vector.
 
@@ -13,6 +13,9 @@ accept the backup and delete the result. If that takes over a second, as when a 
 The test of processes fails on `9350df9`, and the review's reproduction finds the bug gone.
 
 **Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, and for a second if a worker has just hung. With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine). Two messages more on the wire, in version 4.
-The limit in docs/guarantees.md stands: a worker that was cut off cannot miss what it never heard of, and nor can one whose disk could not be written then. If no disk at all can be written, clients are still answered, so that they can learn why and delete something.
 
-**Attempt to break it.** Not yet made.
+**What is left.** The fix holds while the disks are well and there is a coordinator. Otherwise a client is answered though some disks lack what it is told, or all if none can be written. If the cluster stops before they have it, those workers accept an older backup, and may delete their copies of a result.
+A disk that could not be written looks like that of a worker which was cut off, so a whole fix must make either that answer or the next start wait. To try: write the lineage in place, so that a full disk can; answer only once all but one machine of each site have it; and have a worker that refuses a backup leave a mark in it, at which the others stop.
+
+**Attempt to break it.** An independent review hung one disk, and then made all fail. Both times a deletion was confirmed, and a worker then served the job from a backup. Those two cases are now expected to fail, and the bug is open again.
+The fix had added a sentence to docs/guarantees.md that counted such a worker as cut off. That weakened the promise, and is taken out.

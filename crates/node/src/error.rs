@@ -37,7 +37,8 @@ pub enum Error {
     TwoStores(SocketAddr, SocketAddr),
     #[error(
         "etcd has forgotten something that it confirmed, as if restored from a backup, so carrying on would delete data \
-         or give out numbers again; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh"
+         or give out numbers again; nothing was deleted. Start etcd from its newer folders, or empty every folder to start afresh. \
+         If etcd has its newest folders again, and this worker ran on the backup meanwhile, remove only its lineage.json"
     )]
     StoreRolledBack,
     #[error(

@@ -99,7 +99,7 @@ fn and_so_do_jobs_side_by_side() {
 fn the_seeds_in_which_a_job_steps_down_or_stalls_are_clean() {
     let crowded = [52703080, 52721040, 72002440, 72012050, 440, 72004260, 52726050, 52733130, 72005150, 71000855];
     let crowded = crowded.into_iter().map(|seed| (seed, simulate_crowd(seed)));
-    for (seed, verdict) in crowded.chain([74010510, 74038560].into_iter().map(|seed| (seed, simulate(seed)))) {
+    for (seed, verdict) in crowded.chain([74010510, 74038560, 38850].into_iter().map(|seed| (seed, simulate(seed)))) {
         verdict.unwrap_or_else(|breach| panic!("an open seed, {seed}: {breach}"));
     }
 }

@@ -75,14 +75,30 @@ pub(super) fn is_of_another_load(model: &Model, original: &Model) -> bool {
     model.derivation.as_ref().is_some_and(|it| it.parent.0 != original.id && it.source == source_of(original))
 }
 
-fn is_edited(model: &Model) -> bool {
-    // Of those that were derived before there were records of it, only the name tells.
+/// Of the models that were derived before there were records of it, only the name tells.
+fn parent_by_name(name: &str) -> Option<&str> {
     let is_hash = |text: &str| text.len() == 16 && text.bytes().all(|digit| digit.is_ascii_hexdigit());
-    let looks_derived = model.name.rsplit_once('+').is_some_and(|(_, end)| is_hash(end));
+    name.rsplit_once('+').filter(|(_, end)| is_hash(end)).map(|(parent, _)| parent)
+}
+
+fn is_edited(model: &Model) -> bool {
+    let looks_derived = parent_by_name(&model.name).is_some();
     model.derivation.as_ref().map_or(looks_derived, |it| it.difference == Difference::Edited)
 }
 
 impl Client {
+    /// The model whose record says what this one's axes are: itself, unless it was derived before records said that.
+    pub(super) async fn source_of_axes(&self, mut model: Model, layout: &Layout) -> Result<Model> {
+        while let Some(name) = parent_by_name(&model.name).filter(|_| model.derivation.is_none()) {
+            let earlier = self.models().await?.into_iter().filter(|it| it.name == name && it.id < model.id);
+            match earlier.max_by_key(|it| it.id) {
+                Some(parent) if self.layout(parent.id).await?.grid == layout.grid => model = parent,
+                _ => break,
+            }
+        }
+        Ok(model)
+    }
+
     pub(super) async fn has_model(&self, name: &str) -> Result<bool> {
         match self.model(name).await {
             Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(false),

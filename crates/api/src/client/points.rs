@@ -37,7 +37,8 @@ impl Reader {
     pub(super) async fn zones_where_active(&self, zones: &[Zone]) -> Result<Vec<Option<f64>>> {
         // A layered model says what its axes are, and of any other only its record tells.
         if self.layout.origin.is_none() && zones.iter().any(Zone::names_cells) {
-            let model = self.values.client.model(&self.job.model.to_string()).await?;
+            let client = &self.values.client;
+            let model = client.source_of_axes(client.model(&self.job.model.to_string()).await?, &self.layout).await?;
             model.check_axes(&self.layout, zones.iter().copied())?;
         }
         let mut unknowns = Vec::new();

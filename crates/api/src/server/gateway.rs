@@ -6,7 +6,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use freewheel_layered::Intake;
-use freewheel_model::{Hash, Layout, Outline, Patch};
+use freewheel_model::{BlockId, Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
     BlobName, Catalog, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
@@ -76,6 +76,17 @@ impl Gateway {
 
     pub(super) async fn request(&self, request: Request) -> Result<Reply> {
         Ok(self.handle.request(request, PATIENCE).await?)
+    }
+
+    /// A client may have this address from before it passed to another site, whose lead would never look after the block.
+    pub(super) fn check_site(&self, layout: &Layout, block: BlockId) -> Result<()> {
+        let (home, here) = (layout.site_of(block), &self.handle.config().site);
+        if home == here {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "block {block} is kept at {home}, and this worker is at {here}; ask for its home again"
+        )))
     }
 
     /// A linearizable read of the keys with this prefix.

@@ -103,6 +103,7 @@ impl Batch<'_> {
             if block.index() >= layout.blocks.len() {
                 return Err(Error::invalid(format!("the model has no block {block}")));
             }
+            self.gateway.check_site(layout, block)?;
             let _turn = self.gateway.makings.acquire().await;
             let made = self.datasets.iter().zip(make(block).await?);
             try_join_all(Vec::from_iter(made.map(|(&dataset, bytes)| self.save(dataset, block, bytes, mirror)))).await

@@ -49,13 +49,14 @@ async fn put_rows(
     let _turn = gateway.turns.acquire().await;
     let bytes = receive(body, MAX_BLOB_BYTES).await?;
     let layout = gateway.offered_layouts.get(&put.layout).ok_or(Error::unavailable("send the layout first"))?;
-    let encoded = bytes.clone();
+    let (encoded, worker) = (bytes.clone(), gateway.clone());
     let (hash, outline) = blocking(move || {
         let patch = Patch::decode(encoded.clone())?;
         patch.fits(&layout)?;
         if patch.block.0 != at.1 {
             return Err(Error::invalid(format!("these are the rows of block {}, not of block {}", patch.block, at.1)));
         }
+        worker.check_site(&layout, patch.block)?;
         Ok((Hash::of(&encoded), Outline::of(&patch)))
     })
     .await?;

@@ -118,7 +118,7 @@ async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbo
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);
-    let transport = Transport::new(id, identity, &credentials, shelf.clone(), inbox.senders.frames.clone());
+    let transport = Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone());
     transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
     Ok((id, Services { shelf, network: Network::Sockets(transport), store: Store::Etcd(Arc::new(etcd)) }, inbox))
 }

@@ -47,8 +47,9 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Ask {
     /// Answered by whether it is wanted. If so the blob follows, and is answered by [`Arrived`] and then by
-    /// whether it was stored.
-    Offer(BlobName),
+    /// whether it was stored. It names the sender's site, since the address may have passed to a worker of another, whose
+    /// lead would never look after the blob.
+    Offer(BlobName, String),
     /// Answered by whether it is held. If so the blob follows.
     Fetch(BlobName),
 }
@@ -119,7 +120,7 @@ impl Transport {
     }
 
     async fn push(&self, to: WorkerId, lane: &Lane, name: BlobName, bytes: Option<Packed>) -> io::Result<()> {
-        let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name)).await?;
+        let (mut stream, wanted) = self.ask(to, lane, Ask::Offer(name, self.site.clone())).await?;
         if wanted {
             match bytes {
                 Some(blob) => self.transfers.fresh.take(blob.bytes.len(), deliver(&mut stream, &blob)).await?,
@@ -173,8 +174,8 @@ impl Transport {
     pub(super) async fn serve_blobs(&self, mut stream: impl AsyncRead + AsyncWrite + Unpin) -> io::Result<()> {
         loop {
             match timeout(2 * IDLE_TIMEOUT, read_message(&mut stream)).await?? {
-                Ask::Offer(name) => {
-                    let wanted = !self.shelf.confirm(name).await;
+                Ask::Offer(name, site) => {
+                    let wanted = site == self.site && !self.shelf.confirm(name).await;
                     write_message(&mut stream, &wanted).await?;
                     if wanted {
                         let (blob, _room) = self.read_blob(&mut stream, name).await?;

@@ -33,6 +33,7 @@ use crate::{Credentials, storage::Shelf};
 
 pub struct Transport {
     me: WorkerId,
+    site: String,
     /// The identity of the cluster's store. Workers with the same credentials and different stores must not mix.
     cluster: Hash,
     connector: TlsConnector,
@@ -45,14 +46,14 @@ pub struct Transport {
 impl Transport {
     pub fn new(
         me: WorkerId,
+        site: &str,
         cluster: Hash,
         credentials: &Credentials,
-
         shelf: Arc<Shelf>,
         worker: mpsc::Sender<Input>,
     ) -> Arc<Self> {
         let (connector, outboxes, transfers) = (credentials.client().into(), Mutex::default(), blobs::Transfers::new());
-        Arc::new(Self { me, cluster, connector, shelf, worker, outboxes, transfers })
+        Arc::new(Self { me, site: site.into(), cluster, connector, shelf, worker, outboxes, transfers })
     }
 
     /// Does not wait for the answer to its hello, which would cost a round trip.

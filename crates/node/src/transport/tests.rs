@@ -42,7 +42,7 @@ impl Peer {
     fn of(credentials: &Credentials, cluster: Hash, address: WorkerId) -> Self {
         let (socket, (worker, frames)) = (bind(address.0).unwrap(), mpsc::channel(8));
         let (id, shelf) = (WorkerId(socket.local_addr().unwrap()), Shelf::in_memory(mpsc::unbounded_channel().0));
-        let transport = Transport::new(id, cluster, credentials, shelf.into(), worker);
+        let transport = Transport::new(id, "north", cluster, credentials, shelf.into(), worker);
         transport.listen(socket, credentials).unwrap();
         Self { id, transport, frames }
     }
@@ -150,7 +150,7 @@ async fn a_length_over_the_limit_ends_the_connection() {
     is_closed(frames).await;
 
     let mut blobs = hostile.transport.connect(peer.id, Purpose::Blobs).await.unwrap();
-    wire::write_message(&mut blobs, &Ask::Offer(blob(0, 1).0)).await.unwrap();
+    wire::write_message(&mut blobs, &Ask::Offer(blob(0, 1).0, "north".into())).await.unwrap();
     blobs.write_u32_le(u32::MAX).await.unwrap();
     is_closed(blobs).await;
     peer.still_hears_peers().await;
@@ -169,6 +169,17 @@ async fn a_blob_is_kept_only_if_it_matches_its_name() {
     let (forged, _) = blob(2, 10);
     receiver.transport.shelf.save(forged, Bytes::from_static(b"forged")).await.unwrap();
     assert_eq!(sender.transport.fetch(receiver.id, forged).await, Err(Refusal::Unavailable));
+}
+
+#[tokio::test]
+async fn a_copy_for_an_address_that_has_passed_to_another_site_is_declined() {
+    let (receiver, (name, bytes)) = (Peer::new(), blob(0, 1000));
+    for (site, is_kept) in [("south", false), ("north", true)] {
+        let (id, shelf) = (WorkerId(([127, 0, 0, 1], 1).into()), Shelf::in_memory(mpsc::unbounded_channel().0));
+        let sender = Transport::new(id, site, CLUSTER, &OURS.0, shelf.into(), mpsc::channel(1).0);
+        sender.offer(receiver.id, name, Some(bytes.clone().into())).await;
+        assert_eq!(receiver.transport.shelf.holds(&name), is_kept);
+    }
 }
 
 #[tokio::test]

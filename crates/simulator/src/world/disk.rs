@@ -163,6 +163,6 @@ impl World {
     /// A client sends a blob.
     pub fn upload(&mut self, node: Node, name: BlobName, bytes: Bytes, mirror: Option<Node>) {
         let delay = self.dice.seconds(0.001, 0.03);
-        self.schedule(delay, node, None, Happening::Offered { name, bytes, mirror });
+        self.schedule(delay, node, None, Happening::Offered { name, bytes, mirror, site: self[node].site });
     }
 }

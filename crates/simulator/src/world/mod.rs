@@ -70,6 +70,8 @@ pub(crate) struct World {
 
 pub(crate) struct Slot {
     pub site: usize,
+    /// Where its address was before, if it has moved. Workers there may still send it copies.
+    pub former_site: Option<usize>,
     pub machine: usize,
     pub disk: Disk,
     pub slowdown: f64,
@@ -120,7 +122,7 @@ type Life = u64;
 enum Happening {
     Wake,
     Input(Input),
-    Offered { name: BlobName, bytes: Bytes, mirror: Option<Node> },
+    Offered { name: BlobName, bytes: Bytes, mirror: Option<Node>, site: usize },
     Synced(BlobName),
     Read(BlobName),
     Check(BlobName),
@@ -158,8 +160,18 @@ impl World {
     pub fn add_machine(&mut self, site: usize, workers: usize, slowdown: f64) {
         let machine = self.slots.last().map_or(0, |slot| slot.machine + 1);
         for _ in 0..workers {
-            let (disk, retired, refuses, process) = Default::default();
-            self.slots.push(Slot { site, machine, disk, slowdown, throttle: 1.0, retired, refuses, process });
+            let (former_site, disk, retired, refuses, process) = Default::default();
+            self.slots.push(Slot {
+                site,
+                former_site,
+                machine,
+                disk,
+                slowdown,
+                throttle: 1.0,
+                retired,
+                refuses,
+                process,
+            });
             self.start(Node(self.slots.len() as u16 - 1));
         }
     }

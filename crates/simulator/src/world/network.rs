@@ -54,10 +54,11 @@ impl World {
     }
 
     pub(super) fn send_blob(&mut self, from: Node, to: Node, name: BlobName, bytes: Bytes) {
-        assert_eq!(self[from].site, self[to].site, "bulk data never crosses sites");
+        let site = self[from].site;
+        assert!(site == self[to].site || Some(site) == self[to].former_site, "bulk data never crosses sites");
         if let Some(delay) = self.travel(from, to, bytes.len()).filter(|_| !self.network.is_cut(to, from)) {
             let delay = delay + self.dice.seconds(0.001, 0.03);
-            self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None });
+            self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None, site });
         }
     }
 

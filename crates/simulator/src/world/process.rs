@@ -162,7 +162,7 @@ impl World {
     }
 
     pub(super) fn happen(&mut self, node: Node, life: Option<Life>, happening: Happening) {
-        let now = self.now;
+        let (now, here) = (self.now, self[node].site);
         let Some(process) = self[node].process.as_mut().filter(|it| life.is_none_or(|life| life == it.life)) else {
             return;
         };
@@ -171,7 +171,9 @@ impl World {
             Happening::Wake => return,
             happening if process.pauses > 0 => return process.backlog.push(happening),
             Happening::Input(input) => input,
-            Happening::Offered { name, bytes, mirror } => return self.save(node, name, bytes, mirror),
+            // As a real worker declines what is meant for another site.
+            Happening::Offered { site, .. } if site != here => return,
+            Happening::Offered { name, bytes, mirror, .. } => return self.save(node, name, bytes, mirror),
             Happening::Synced(name) => self.finish_saving(node, name),
             Happening::Read(name) => self.finish_reading(node, name),
             Happening::Check(name) => match self.finish_reading(node, name) {

@@ -16,11 +16,11 @@ fn an_address_that_passes_to_another_site_belongs_to_that_site_alone() {
         // A lead or not, and from the site with the later term or the other.
         let mover = Node(dice.count(0..=5) as u16);
         simulation.world().crash(mover, Death::Killed);
-        simulation.sleep(dice.seconds(0.5, 3.0)).await;
         let site = {
             let world = &mut *simulation.world();
             let now = world.now;
             world[mover].disk.restore(now, Default::default());
+            world[mover].former_site = Some(world[mover].site);
             world[mover].site = 1 - world[mover].site;
             world.start(mover);
             world[mover].site
