@@ -12,4 +12,6 @@ Tests: `tests/test_writing.py::test_a_command_that_fails_leaves_the_last_file_as
 
 **Cost.** A new worker needs an empty folder, but for `lost+found`.
 
-**Attempt to break it.** An independent review gave `authority` a folder whose `token` was a link to nothing, which was refused with nothing written, and wrote tables through a link and to a pipe. `worker --data` it tried only by the reproduction.
+**Attempt to break it.** An independent review gave `authority` a folder whose `token` was a link to nothing, which was refused with nothing written, and wrote tables through a link and to a pipe.
+Another gave `worker --data` the folder of `cluster up`, and folders with only a `lock`, a `crashes`, a hidden file, or files under `blobs/` or `lost+found`. Each was refused or used, and no file of the user's changed.
+`a_damaged_label_does_not_keep_a_worker_out` now has `blobs/` and `lock` beside the label, as every worker's folder has. It still damages every byte, and is as strict.

@@ -19,3 +19,4 @@ A disk that could not be written looks like that of a worker which was cut off, 
 
 **Attempt to break it.** An independent review hung one disk, and then made all fail. Both times a deletion was confirmed, and a worker then served the job from a backup. Those two cases are now expected to fail, and the bug is open again.
 The fix had added a sentence to docs/guarantees.md that counted such a worker as cut off. That weakened the promise, and is taken out.
+The new messages moved which play of `a_job_that_has_lost_a_block_of_the_vector_to_be_polished_goes_back_to_its_method` reaches its case, so it goes on to further seeds until one does. It judges the same twelve plays and every further one, and fails if none reaches the case, so it asks as much of the system.
