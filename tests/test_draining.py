@@ -50,6 +50,19 @@ def test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_w
         assert leaver.process.wait(60) == 0 and site.verifies(job)
 
 
+def test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        leaver, *_ = site.closest_pair(site.solve())
+        leaver.kill()
+        (leaver.data / "lock").unlink()
+        with site.paused("etcd0"):
+            leaver.start("--drain-limit", 1)
+            wait_until(lambda: (leaver.data / "lock").exists(), "it to open its folder")
+            leaver.data.rename(leaver.data.with_name("away"))
+            leaver.process.terminate()
+            assert leaver.process.wait(60) == 1
+
+
 def test_a_machine_is_not_drained_while_one_of_its_workers_is_down(tmp_path):
     with OneSite(tmp_path, "aabbcc") as site:
         job = site.solve()
@@ -87,10 +100,10 @@ def test_a_worker_that_fails_while_it_drains_does_not_say_that_it_has_drained(tm
         shutil.rmtree(site.folder / "etcd0/data")
         with subprocess.Popen(command, stderr=subprocess.DEVNULL) as emptied:
             try:
+                wait_until(lambda: any("no longer holds" in worker.log() for worker in site.workers), "the failures")
                 gone = [worker for worker, drain in zip(site.workers, drains) if drain.result().status == 0]
             finally:
                 emptied.kill()
-        assert "no longer holds" in "".join(worker.log() for worker in site.workers)
         assert all(site.fewest_copies(worker.blobs(), without=gone) >= 2 for worker in gone if worker.blobs())
 
 

@@ -6,6 +6,7 @@ import pytest
 
 from lab import wait_until
 from one_site import OneSite
+from open_bugs import Breach, promised
 
 
 def complains(site, worker):
@@ -46,3 +47,55 @@ def test_all_that_is_on_a_failed_disk_is_copied_again_though_nobody_reads_it(tmp
         sick.sicken_disk(ailment)
         wait_until(lambda: site.fewest_copies(held, without=[sick]) == 2, "the copies to be made again")
         assert held <= sick.blobs()
+
+
+def test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        keeper, loser, last = site.closest_pair(job)
+        loser.process.send_signal(signal.SIGSTOP)
+        keeper.sicken_disk("unreadable")
+        loser.wipe(), site.start(loser)
+        wait_until(lambda: complains(site, keeper), "the errors")
+        wait_until(
+            lambda: all(f"block {blob.split('-')[1]} of dataset {job['snapshot']}," in keeper.log() for blob in last),
+            "the reads",
+        )
+        keeper.sicken_disk("aborted")
+        wait_until(lambda: site.fewest_copies(last, without=[keeper]), "the copies to be made again")
+        assert site.verifies(job)
+
+
+def start_without_its_disk(site, job):
+    """Gives a worker that has made a new folder, the place of its real one, and the blocks that are only there."""
+    keeper, loser, last = site.closest_pair(job)
+    loser.process.send_signal(signal.SIGSTOP)
+    keeper.kill(), loser.wipe()
+    away = keeper.data.rename(keeper.data.with_name("away"))
+    site.start(keeper, loser)
+    return keeper, away, last
+
+
+def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        keeper, away, last = start_without_its_disk(site, job)
+        keeper.data.rename(keeper.data.with_name("covered")), away.rename(keeper.data)
+        keeper.process.terminate()
+        assert keeper.process.wait(90) == 1 and "another folder has taken the place" in keeper.log()
+        site.start(keeper)
+        wait_until(lambda: site.fewest_copies(last) >= 2, "the copies to be made again")
+        assert site.verifies(job)
+
+        keeper.data.rename(away), keeper.data.with_name("covered").rename(keeper.data)
+        assert keeper.process.wait(60) == 1
+
+
+@pytest.mark.xfail(
+    raises=Breach, reason="N8: a folder made in the place of a disk that is away is taken for a new disk"
+)
+def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        keeper, *_ = start_without_its_disk(site, site.solve())
+        with promised():
+            assert site.run("drain", keeper.machine, "--patience", 10).status != 0

@@ -2,8 +2,11 @@
 
 import json
 import shutil
+import signal
 import ssl
+import time
 import urllib.request
+from collections import Counter
 
 import pytest
 
@@ -35,22 +38,27 @@ def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_pa
             assert any(f"job {job}" in problem for problem in problems(cluster))
 
 
-@pytest.mark.xfail(raises=Breach, reason="O13: `short_of_copies` leaves out the blocks that have no copy")
 def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path):
     with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
         result = solved(cluster, blocks=8)["snapshot"]
         name = next(cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")).name
-        for copy in cluster.folder.glob(f"worker*/data/blobs/{name}"):
-            cluster.kill(copy.parts[-4])
+        killed = [copy.parts[-4] for copy in cluster.folder.glob(f"worker*/data/blobs/{name}")]
+        for worker in killed:
+            cluster.kill(worker)
         wait_until(lambda: any("no copy" in problem for problem in problems(cluster)), "the doctor to miss a block")
-        wait_until(lambda: not cluster.run("workers").json()["sites"][0]["short_of_copies"], "the other repairs")
-        said = freewheel("workers", FREEWHEEL_HOME=str(cluster.home))
-        assert said.status == 0
-        with promised():
-            assert "every copy in place" not in said.stdout
+
+        def have_the_others_two_copies():
+            files = cluster.folder.glob(f"worker*/data/blobs/{result}-[0-9]-*")
+            return set(Counter(it.name for it in files if it.parts[-4] not in killed).values()) <= {2}
+
+        wait_until(have_the_others_two_copies, "the other repairs")
+        # The lead hears of those a little later.
+        for _ in range(10):
+            said = freewheel("workers", FREEWHEEL_HOME=str(cluster.home))
+            assert said.status == 0 and "short of a copy" in said.stdout and "every copy in place" not in said.stdout
+            time.sleep(0.3)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="O13: a drained worker stays listed as not alive")
 def test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics(tmp_path):
     with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
         view = cluster.run("workers").json()
@@ -68,8 +76,18 @@ def test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics(tmp_path):
 
         assert is_listed()
         cluster.run("drain", name).json()
-        with promised():
-            wait_until(lambda: cluster.run("forget", name) and not is_listed(), "the worker to go", 6, pause=0.5)
+        wait_until(lambda: not is_listed(), "the worker to go", pause=0.5)
+
+
+def test_the_doctor_tells_of_a_worker_that_died_before_it_had_drained(tmp_path):
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
+        solved(cluster, blocks=4)
+        view = cluster.run("workers").json()
+        name = next(it["machine"] for it in view["workers"] if it["id"] != view["sites"][0]["lead"])
+        cluster.kill(name, signal.SIGTERM)
+        wait_until(lambda: any(it["draining"] for it in cluster.run("workers").json()["workers"]), "the drain")
+        cluster.kill(name)
+        wait_until(lambda: any(name in it and "is silent" in it for it in problems(cluster)), "the doctor to tell", 20)
 
 
 def ask_etcd(cluster, path, **body):

@@ -1,6 +1,7 @@
 // Preloaded into a worker, this makes its disk sick at a moment's notice.
 //
 // $SICK_DISK names a symbolic link, which says what is wrong for as long as it exists: "hung", "full" or "read-only".
+// An "aborted" file system is read-only, and syncs nothing either.
 // Or it is of the blobs alone: "unreadable", or "dead" if they cannot be written either.
 
 #define _GNU_SOURCE
@@ -19,6 +20,10 @@ static int is(const char *ailment) {
 
 int fsync(int file) {
     while (is("hung")) usleep(10000);
+    if (is("aborted")) {
+        errno = EROFS;
+        return -1;
+    }
     return ((int (*)(int))dlsym(RTLD_NEXT, "fsync"))(file);
 }
 
@@ -33,7 +38,7 @@ int open64(const char *path, int flags, ...) {
             return -1;
         }
     }
-    if ((flags & O_ACCMODE) != O_RDONLY && (is("full") || is("read-only"))) {
+    if ((flags & O_ACCMODE) != O_RDONLY && (is("full") || is("read-only") || is("aborted"))) {
         errno = is("full") ? ENOSPC : EROFS;
         return -1;
     }

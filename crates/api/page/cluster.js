@@ -18,8 +18,8 @@ export function showCluster({ sites, workers, links, coordinator, coordinator_ma
   show(byId("links"), links.length ? html("table", {}, heading, links.map(linkRow)) : faint("No site is talking to another."));
 }
 
-function ailment({ alive, draining, set_aside, trouble, detours }) {
-  if (!alive) return draining ? null : "silent";
+function ailment({ alive, set_aside, trouble, detours }) {
+  if (!alive) return "silent";
   if (set_aside) return `set aside, since ${set_aside}`;
   return trouble ?? (detours.length ? `reaches ${detours[0]} only by a detour` : null);
 }

@@ -14,6 +14,11 @@ pub enum Error {
     Failed { action: String, cause: String },
     #[error("another worker is using {}; give each worker a data folder of its own", .0.display())]
     FolderInUse(PathBuf),
+    #[error(
+        "another folder has taken the place of {}, as when its disk is mounted late; start the worker again to use it",
+        .0.display()
+    )]
+    FolderReplaced(PathBuf),
     #[error("{} belongs to a cluster with other credentials; use those, or an empty folder", .0.display())]
     ForeignFolder(PathBuf),
     #[error("{} has other files in it, and is no worker's data folder; give a worker an empty folder of its own", .0.display())]

@@ -21,5 +21,5 @@ pub use error::{Error, Result};
 pub use runtime::{
     Handle, NodeOptions, memory_limit, start, start_embedded, try_huge_pages, tune_allocator, wake_promptly,
 };
-pub use storage::{MAX_BLOB_BYTES, blobs_in};
+pub use storage::{MAX_BLOB_BYTES, is_seen_to_be_empty};
 pub use transport::Strangers;

@@ -35,7 +35,7 @@ pub struct Site {
     pub machines: u32,
     /// The sum of its workers' speeds.
     pub speed: f64,
-    /// Blobs that are on fewer machines than they should be.
+    /// Blobs that are on fewer machines than they should be, or on none in reach.
     pub short_of_copies: u32,
     /// The memory that its workers can give to a job, together.
     pub memory_bytes: Option<u64>,
@@ -157,7 +157,7 @@ impl Cluster {
     /// on the roster are added as silent. What is silent and off the roster has been retired, and is left out.
     pub(crate) fn compare_with(&mut self, roster: Vec<Registration>) {
         let registered = BTreeSet::from_iter(roster.iter().map(|worker| worker.id.to_string()));
-        self.workers.retain(|worker| worker.alive || worker.draining || registered.contains(&worker.id));
+        self.workers.retain(|worker| worker.alive || registered.contains(&worker.id));
         self.sites.retain(|site| !site.absent || roster.iter().any(|worker| worker.site == site.name));
         self.links.retain(|link| self.sites.iter().any(|site| site.name == link.to));
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use freewheel_api::Server;
-use freewheel_node::{Credentials, Error, NodeOptions, blobs_in};
+use freewheel_node::{Credentials, Error, NodeOptions, is_seen_to_be_empty};
 use futures::FutureExt;
 use serde_json::json;
 use tokio::{
@@ -180,13 +180,17 @@ impl Worker {
         // One that has not joined may still have the last copy of something, and must then go on starting.
         let has_nothing_to_hand_over = async {
             terminated.clone().await;
-            matches!(spawn_blocking(move || blobs_in(&folder)).await, Ok(Ok(blobs)) if blobs.is_empty())
+            // A new folder may not have been made yet.
+            let look = |folder: PathBuf| spawn_blocking(move || is_seen_to_be_empty(&folder));
+            while !look(folder.clone()).await.unwrap_or(false) {
+                sleep(Duration::from_millis(100)).await;
+            }
         };
         // Dropping either would wait for the disk.
         let mut starting = ManuallyDrop::new(Box::pin(freewheel_node::start(options.clone())));
         let worker = tokio::select! {
             worker = starting.as_mut() => ManuallyDrop::new(worker?),
-            true = has_nothing_to_hand_over => return Ok(Exit::Done),
+            () = has_nothing_to_hand_over => return Ok(Exit::Done),
             () = out_of_time.clone() => return Err(too_late()),
         };
 

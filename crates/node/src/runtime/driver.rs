@@ -87,7 +87,8 @@ pub fn launch(
     };
     thread.runtime.spawn(driver.run());
     thread.runtime.spawn(services.shelf.clone().keep_history());
-    thread.runtime.spawn(services.shelf.clone().probe());
+    let (probe, alarm) = (services.shelf.clone().probe(), commands.0.clone());
+    thread.runtime.spawn(async move { probe.await.map_err(|error| alarm.send(Command::Fail(error)).is_ok()) });
     Handle(Arc::new(Running { config, services, commands: commands.0, life: life.1, thread, witnessed: 0.into() }))
 }
 

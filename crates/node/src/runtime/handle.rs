@@ -12,7 +12,10 @@ use freewheel_protocol::{
     BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, SeriesRecord, Transaction, WorkerId,
     keys,
 };
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::{
+    sync::{mpsc, oneshot, watch},
+    time::timeout,
+};
 
 use super::{
     driver::{Command, Life},
@@ -26,6 +29,9 @@ const SPARE_THREADS: usize = 4;
 
 /// Waiting for the mirror keeps a client from filling memory with offers. One that is paused must not hold it up.
 const MIRROR_PATIENCE: Duration = Duration::from_millis(500);
+
+/// For a last look at the data folder. A worker whose disk hangs must still be able to leave.
+const FOLDER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A running worker. It can be used from any async runtime, and the worker stops when the last clone is dropped.
 #[derive(Clone)]
@@ -142,7 +148,7 @@ impl Handle {
             let offer = mirror.map(|to| tokio::spawn(async move { sender.network.offer(to, name, offered).await }));
             services.shelf.save(name, bytes).await?;
             if let Some(offer) = offer {
-                tokio::time::timeout(MIRROR_PATIENCE, offer).await.ok();
+                timeout(MIRROR_PATIENCE, offer).await.ok();
             }
             Ok(())
         })
@@ -170,6 +176,12 @@ impl Handle {
             matches!(life.wait_for(|life| !matches!(life, Life::Working)).await.as_deref(), Ok(Life::Drained));
         if !is_drained {
             return Err(Error::NotDrained(self.failed().await.to_string()));
+        }
+        let shelf = self.0.services.shelf.clone();
+        if let Ok(Ok(checked)) =
+            timeout(FOLDER_PATIENCE, self.0.thread.runtime.spawn(async move { shelf.check_folder().await })).await
+        {
+            checked.map_err(|error| Error::NotDrained(error.to_string()))?;
         }
         self.forget(self.config().id).await.ok();
         Ok(())

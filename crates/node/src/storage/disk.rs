@@ -147,6 +147,12 @@ pub fn blobs_in(folder: &Path) -> Result<Vec<BlobName>> {
     names.trying_to(format_args!("list {}", blobs.display()))
 }
 
+/// Whether a data folder is there to be seen, and has no blobs. One that is not there may be on a disk that is away.
+pub fn is_seen_to_be_empty(folder: &Path) -> bool {
+    let is_no_blob = |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| name_of(&it.path()).is_none());
+    fs::read_dir(folder.join(BLOBS)).is_ok_and(|mut entries| entries.all(is_no_blob))
+}
+
 fn name_of(path: &Path) -> Option<BlobName> {
     let mut parts = path.file_name()?.to_str()?.splitn(3, '-');
     let (dataset, block) = (DatasetId(parts.next()?.parse().ok()?), BlockId(parts.next()?.parse().ok()?));

@@ -18,7 +18,7 @@ pub mod tests;
 mod writer;
 
 use std::{
-    collections::BTreeSet,
+    collections::BTreeMap,
     sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -26,7 +26,7 @@ use std::{
 use bytes::Bytes;
 use contents::Contents;
 use disk::Disk;
-pub use disk::blobs_in;
+pub use disk::{blobs_in, is_seen_to_be_empty};
 pub use folder::Folder;
 use freewheel_model::Packed;
 pub use freewheel_protocol::MAX_BLOB_BYTES;
@@ -37,14 +37,14 @@ use reading::{Reading, Trust};
 use tokio::sync::{Mutex as Turn, mpsc::UnboundedSender};
 use writer::Writer;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// How soon a disk that dies or hangs is found out, even if nobody has any use for it.
 const PROBE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Shelf {
     held: Mutex<Contents<Place>>,
-    unreadable: Mutex<BTreeSet<BlobName>>,
+    unreadable: Mutex<BTreeMap<BlobName, Trust>>,
     disk: Option<Arc<Disk>>,
     writer: Writer,
     history: History,
@@ -79,7 +79,7 @@ impl Shelf {
         let (sound, unreadable) = disk.scrub()?;
         let held = Mutex::new(sound.into_iter().map(|name| (name, Place::Disk(disk.clone()))).collect());
         let shelf = Self { held, disk: Some(disk), history, ..Self::in_memory(worker) };
-        unreadable.into_iter().for_each(|name| shelf.doubt(name));
+        unreadable.into_iter().for_each(|name| shelf.doubt(name, Trust::None));
         Ok(shelf)
     }
 
@@ -155,19 +155,19 @@ impl Shelf {
         self.held.lock().unwrap().insert(name, place);
     }
 
-    fn doubt(&self, name: BlobName) {
+    fn doubt(&self, name: BlobName, trust: Trust) {
         self.held.lock().unwrap().remove(&name);
-        self.unreadable.lock().unwrap().insert(name);
+        self.unreadable.lock().unwrap().insert(name, trust);
         self.tell(Input::Unreadable(name));
     }
 
     fn is_unreadable(&self, name: &BlobName) -> bool {
-        self.unreadable.lock().unwrap().contains(name)
+        self.unreadable.lock().unwrap().contains_key(name)
     }
 
     /// Returns whether it had a file or a place in memory.
     fn forget(&self, name: &BlobName) -> bool {
-        self.held.lock().unwrap().remove(name).is_some() | self.unreadable.lock().unwrap().remove(name)
+        self.held.lock().unwrap().remove(name).is_some() | self.unreadable.lock().unwrap().remove(name).is_some()
     }
 
     fn refuse(&self, reason: String) -> Refusal {
@@ -204,11 +204,13 @@ impl Shelf {
         }
     }
 
-    /// Asks the disk for a little of one blob, over and over. Returns only if there is no disk.
-    pub async fn probe(self: Arc<Self>) {
-        let Some(disk) = &self.disk else { return };
+    /// Asks the disk for a little of one blob, over and over. Returns only if there is no disk, or with an error if another
+    /// folder has taken its place: the worker knows nothing of what is in that, and could be drained without it.
+    pub async fn probe(self: Arc<Self>) -> Result<()> {
+        let Some(disk) = &self.disk else { return Ok(()) };
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
+            self.check_folder().await?;
             let Some(name) = self.held.lock().unwrap().names().next() else { continue };
             if !disk.run(move |disk| disk.answers(name)).await {
                 self.recheck(name).await;
@@ -216,11 +218,19 @@ impl Shelf {
         }
     }
 
+    pub async fn check_folder(&self) -> Result<()> {
+        let Some(disk) = &self.disk else { return Ok(()) };
+        match disk.run(|disk| disk.is_in_place()).await {
+            Some(false) => Err(Error::FolderReplaced(disk.folder.path().into())),
+            Some(true) | None => Ok(()),
+        }
+    }
+
     /// Tells the worker if there is no sound copy, or if there is one again.
     async fn read(&self, name: BlobName, trust: Trust) -> Option<Packed> {
-        let (place, was_unreadable) = (self.held.lock().unwrap().get(&name).cloned(), self.is_unreadable(&name));
-        let trust = if was_unreadable { Trust::None } else { trust };
-        let place = place.or(self.disk.clone().filter(|_| was_unreadable).map(Place::Disk));
+        let place = self.held.lock().unwrap().get(&name).cloned();
+        let doubt = self.unreadable.lock().unwrap().get(&name).copied();
+        let (place, trust) = (place.or(doubt.and(self.disk.clone()).map(Place::Disk)), doubt.unwrap_or(trust));
         let reading = match place.clone() {
             Some(Place::Memory(bytes)) => Reading::Sound(bytes),
             Some(Place::Disk(disk)) => disk.run(move |disk| disk.examine(name, trust)).await,
@@ -241,9 +251,9 @@ impl Shelf {
                     name.block,
                     name.dataset
                 );
-                self.doubt(name);
+                self.doubt(name, Trust::Failed);
             }
-            Reading::Failed(_) if self.is_unreadable(&name) => self.doubt(name),
+            Reading::Failed(_) if self.is_unreadable(&name) => self.doubt(name, trust),
             Reading::Failed(_) | Reading::Gone => {
                 self.forget(&name);
                 self.tell(Input::Lost(name));

@@ -22,14 +22,16 @@ pub enum Reading {
     Failed(io::Error),
 }
 
-/// How far a file is taken on trust.
-#[derive(Clone, Copy, PartialEq)]
+/// How far a file is taken on trust, from the most to the least.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Trust {
     /// It is synced, and the cache is as good as the disk.
     Cache,
     /// It is synced, but the disk must be asked.
     Synced,
-    /// A worker that was killed may have left it unsynced, or its last read failed.
+    /// It is synced, but its last read failed. It is not synced again, which a disk that has turned read-only would refuse.
+    Failed,
+    /// A worker that was killed may have left it unsynced.
     None,
 }
 
@@ -49,7 +51,7 @@ impl Disk {
                 Reading::Gone
             }
             // The first time it is an error like any other, and so has the rest of the disk looked at.
-            Err(error) if error.kind() == ErrorKind::NotFound && trust == Trust::None && self.lacks(&path) => {
+            Err(error) if error.kind() == ErrorKind::NotFound && trust >= Trust::Failed && self.lacks(&path) => {
                 Reading::Gone
             }
             Err(error) => Reading::Failed(error),
@@ -81,14 +83,18 @@ impl Disk {
         }
     }
 
-    /// Whether the folder that was opened at the start is still in its place, and has no such file.
-    fn lacks(&self, path: &Path) -> bool {
+    /// Whether the folder at its path is the one that was opened at the start. `None` if there is none to be seen.
+    pub fn is_in_place(&self) -> Option<bool> {
         let identity = |folder: io::Result<fs::Metadata>| folder.map(|it| (it.dev(), it.ino())).ok();
-        let (opened, found) = (identity(self.directory.metadata()), identity(fs::metadata(&self.blobs)));
+        Some(identity(self.directory.metadata())? == identity(fs::metadata(&self.blobs))?)
+    }
+
+    /// Whether the folder is in its place, and has no such file.
+    fn lacks(&self, path: &Path) -> bool {
         let entry = path
             .file_name()
             .map(|name| rustix::fs::statat(&self.directory, name, rustix::fs::AtFlags::SYMLINK_NOFOLLOW));
-        opened.is_some() && opened == found && matches!(entry, Some(Err(rustix::io::Errno::NOENT)))
+        self.is_in_place() == Some(true) && matches!(entry, Some(Err(rustix::io::Errno::NOENT)))
     }
 }
 

@@ -172,7 +172,9 @@ impl Sites {
         let view = |(name, site): (&String, &Site)| {
             let state = site.state.clone().unwrap_or_default();
             let SiteState { workers, machines, speed, .. } = *state;
-            let (lead, reachable, short_of_copies) = (site.lead, site.reachable, state.storage.short_of_copies);
+            let without_a_copy: usize = state.storage.missing.values().map(Vec::len).sum();
+            let short_of_copies = state.storage.short_of_copies.saturating_add(without_a_copy as u32);
+            let (lead, reachable) = (site.lead, site.reachable);
             let limit = |bytes: u64| Some(bytes).filter(|&bytes| bytes < u64::MAX / 2);
             SiteView {
                 memory_bytes: limit(state.room.total_memory()),

@@ -67,7 +67,6 @@ fn ailing_workers(cluster: &Cluster) -> Vec<String> {
     let is_in_reach = |worker: &&Worker| cluster.sites.iter().all(|site| site.name != worker.site || site.reachable);
     let ailment = |worker: &Worker| {
         let what = match worker {
-            Worker { alive: false, draining: true, .. } => return None,
             Worker { alive: false, .. } => {
                 format!("is silent; restart it, or if it is gone for good, `freewheel forget {}`", worker.machine)
             }
@@ -170,7 +169,9 @@ pub fn copies(cluster: &Cluster, losses: freewheel_api::Result<Vec<Loss>>) -> Fi
     let problems = cluster.sites.iter().filter(|site| site.reachable).filter_map(|site| match site.short_of_copies {
         _ if site.machines < 2 => Some(format!("{} cannot keep two copies; start another machine there", site.name)),
         0 => None,
-        short => Some(format!("{} has {} on one machine only; they are being copied", site.name, many(short, "blob"))),
+        short => {
+            Some(format!("{} has {} short of a copy; those in reach are being copied", site.name, many(short, "blob")))
+        }
     });
     let losses = losses.map_or_else(|error| vec![error.message], |all| all.into_iter().map(|it| it.message).collect());
     let problems: Vec<_> = problems.chain(losses).collect();
