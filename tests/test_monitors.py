@@ -76,7 +76,7 @@ def test_a_worker_that_is_drained_and_forgotten_leaves_the_metrics(tmp_path):
 
         assert is_listed()
         cluster.run("drain", name).json()
-        wait_until(lambda: not is_listed(), "the worker to go", pause=0.5)
+        wait_until(lambda: cluster.run("forget", name) and not is_listed(), "the worker to go", 6, pause=0.5)
 
 
 def test_the_doctor_tells_of_a_worker_that_died_before_it_had_drained(tmp_path):

@@ -38,8 +38,9 @@ impl Lead {
         let pulses: Vec<_> = self.members.usable().filter_map(pulse_of).collect();
         let (sightings, mut ailments) = (self.sightings(&pulses, post.me()), sick_disks(&pulses));
         let some_are_stranded = self.members.aside.keys().any(|&worker| self.is_stranded(worker, post));
-        let hung = pulses.iter().filter(|(.., pulse)| pulse.vitals.disk_wait_s > HUNG_FOR_GOOD_S);
-        let hung = hung.map(|&(worker, ..)| worker).collect();
+        // Leavers too, or they would be asked for the very copies that they are waiting for.
+        let disk_wait_s = |worker| Some(post.heard(worker)?.pulse.as_ref()?.vitals.disk_wait_s);
+        let hung = self.members.alive.keys().copied().filter(|&it| disk_wait_s(it) > Some(HUNG_FOR_GOOD_S)).collect();
         let former_hung_disks = std::mem::replace(&mut self.members.hung, hung);
 
         let former_stragglers = std::mem::take(&mut self.lateness.stragglers);

@@ -129,10 +129,13 @@ impl Lead {
         self.members.machines(present).len() >= self.copies
     }
 
-    /// The holders of a blob, those that are well first.
+    /// The holders of a blob, those that are well first. Those whose disks hang get no turn, unless there are no others.
     pub(super) fn sources(&self, name: BlobName) -> Vec<WorkerId> {
         let mut holders = Vec::from_iter(self.census.holders(name));
-        holders.sort_by_key(|holder| (self.members.hung.contains(holder), self.members.aside.contains_key(holder)));
+        if holders.iter().any(|holder| !self.members.hung.contains(holder)) {
+            holders.retain(|holder| !self.members.hung.contains(holder));
+        }
+        holders.sort_by_key(|holder| self.members.aside.contains_key(holder));
         holders
     }
 

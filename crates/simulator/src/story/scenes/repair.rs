@@ -151,6 +151,22 @@ fn the_archive_on_a_disk_that_hangs_is_copied_again() {
 }
 
 #[test]
+fn a_worker_whose_disk_hangs_is_drained_by_way_of_the_other_copies() {
+    play(0..2, &[3], async |simulation, client, _| {
+        client.load(&problem(simulation, "basin:side=40", 96)).await?;
+        let lead = simulation.world().seated("lead/")[0];
+        // Of two holders that seem well, the one with the lower number is asked first.
+        let victim = Node(u16::from(lead == Node(0)));
+        simulation.world()[victim].disk.reads_hang = true;
+        simulation.world()[victim].disk.stalled_until = Duration::from_secs(1000);
+        simulation.world().drain(victim);
+        simulation.sleep(HANG + BOUND).await;
+        assert!(simulation.world()[victim].retired);
+        Ok(())
+    });
+}
+
+#[test]
 fn all_that_is_on_a_disk_that_fails_is_copied_again() {
     play(0..4, &[3], async |simulation, client, dice| {
         let stage = Stage::set(simulation, client, dice, 7).await?;
