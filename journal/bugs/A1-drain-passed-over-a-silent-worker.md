@@ -17,4 +17,5 @@ The first three tests fail on `9350df9`. The reproductions of A1, with both case
 
 **Cost.** `drain` needs a majority of etcd, and waits out its patience for a worker that is down. At a site of two machines, one worker of several can no longer be drained into its neighbour.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproductions of A1 and B3 again, drained two leads at once, and read every way in which the command or a worker can end with 0.
+It found that the doctor said nothing of a worker that died in mid-drain ([O13](O13-monitors-say-what-is-not-so.md)), and it showed [N8](N8-worker-started-without-its-disk.md).

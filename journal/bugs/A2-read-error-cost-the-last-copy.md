@@ -5,7 +5,8 @@ Status: fixed
 Tests: `tests/test_failing_disks.py::test_last_copies_outlive_errors_of_reading`,
 `crates/node/src/storage/tests.rs::a_file_that_cannot_be_read_is_kept_until_it_is_read_replaced_or_deleted`,
 `crates/simulator/src/story/scenes/repair.rs::last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_until_they_can`,
-`crates/simulator/tests/seeds.rs::and_so_do_storms_with_disks_that_give_errors`
+`crates/simulator/tests/seeds.rs::and_so_do_storms_with_disks_that_give_errors`,
+`tests/test_failing_disks.py::test_last_copies_are_read_from_a_file_system_that_an_error_has_made_read_only`
 
 **How it showed.** Three seconds of `EIO` made a worker delete its last copies, whether it was running or starting. With its folder away it forgot them, so they were called lost and it could be drained.
 
@@ -19,4 +20,5 @@ The first test's three cases fail on `9350df9`. The review's reproduction says t
 **Cost.** A worker's holdings and profile have new fields. A start reads each file past the cache, which was not timed.
 A file that can be read but never synced stays unreadable after a restart, so the operator must move that folder to a sound disk.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again, and found a hole. An unreadable file had to be synced before it was read again, so if the error also made the file system read-only,
+last copies that could be read were never copied. A file that is known to be synced is no longer synced again. The test of that fails without the change.

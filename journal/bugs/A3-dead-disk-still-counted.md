@@ -16,4 +16,5 @@ The first test fails on `9350df9`. The review's reproduction says that the bug i
 **Cost.** One small read every 2 s. One error costs a read of the whole disk, and spare copies of what is repaired meanwhile. Failed writes alone do that at most every five minutes.
 A disk that has died still counts until the next of those reads.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction and both cases of the first test again, and read the code. It found no copy that counts wrongly.
+On a machine at four times its load that test once took 44 s instead of 12, and the cause was not found.

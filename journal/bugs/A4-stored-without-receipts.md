@@ -14,4 +14,5 @@ The test fails on `9350df9`. The review's reproduction says that both cases are 
 
 **Cost.** If the coordinator changes between admitting a model and saying so, the client sends the blocks again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again, and loaded one stored model 16 times, eight at once, beside a disk that hung. All were confirmed.
+It read the orders in which two clients' loads can meet. An answer is always of a load that was admitted after the asker began, and other data is still refused by its hashes, so numbers would add nothing.

@@ -13,4 +13,5 @@ The test failed on `9350df9`, though the bug is a race. The review's reproductio
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction six times more, with no false answer, and read the other ways to status 0.
+The test itself failed once under load, since it stopped the emptied etcd as soon as the drains had given up, before any worker had seen it. It now waits for that, and asserts the same.

@@ -13,4 +13,5 @@ Datasets that are newer than any that it holds do not matter. The test fails wit
 
 **Cost.** A worker's holdings name its newest dataset.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again. At two sites, with witnesses, extracts, a nonlinear model and data of `9350df9`, it drained both leads under a batch in under 3 s, three times.
+A drain did stall on a disk that hung: see [K10](K10-archive-on-a-hung-disk.md).

@@ -21,4 +21,5 @@ The simulator checks the bound in these scenes, and not in every story.
 
 **Cost.** Deletions and repairs in the archive now take plans and messages while jobs run, and any lost blob starts a round of the whole archive. Neither was timed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran both reproductions again, and the outside check's `archive` scenario on seed 27010817, which lost results before, and on two new seeds. All were clean.
+It also drained both leads of two sites under a running batch, with an archive that `9350df9` had begun, and found every result on two other machines. It read the curator for a dataset that could go unseen, and found none.

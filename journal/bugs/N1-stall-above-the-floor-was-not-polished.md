@@ -13,4 +13,5 @@ Then none of the 40 seeds stepped down. The test fails without the change.
 
 **Cost.** A job that polishing cannot help spends up to three polishings first, and then steps down to `gauss-seidel`, as any other that stays rough does.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change, and solved seven models of the gallery at five tolerances near the floor, with this build and with `9350df9`. Each of the 35 polished and stepped down as often as before.
+One ended differently, but in ten more runs on each build it failed on both, three times before and twice now. None of them was seen to take the new path.

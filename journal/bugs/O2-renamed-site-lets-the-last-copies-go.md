@@ -15,3 +15,4 @@ Besides, a lead never releases a worker that holds a live block of another site 
 
 **Attempt to break it.** An independent review started a copy of a folder at the other site, with its label and then with the label damaged and no lineage, and the folder itself under `Site0` for `site0`. Each was refused, and the result verified afterwards.
 By reading, a folder without a site on its label that holds results but no model's rows is taken at any site. The lead's rule then keeps it from being drained.
+Another ran the reproduction again and read the release. It looked for sound blobs that would be taken for another site's: at two sites, with manifests, witnesses and extracts, both leads were drained at once.

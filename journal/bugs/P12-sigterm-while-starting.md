@@ -3,7 +3,8 @@
 Status: fixed
 
 Tests: `tests/test_draining.py::test_a_worker_that_is_terminated_while_it_starts_hands_over_before_it_ends_with_0`,
-`tests/test_draining.py::test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them`
+`tests/test_draining.py::test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them`,
+`tests/test_draining.py::test_a_folder_that_goes_away_while_its_worker_starts_is_not_taken_for_empty`
 
 **How it showed.** A worker with the last copies of some blocks was terminated before it had joined. It ended with 0, its disk was given up, and models and results were lost.
 
@@ -14,4 +15,5 @@ If that passes, it ends with 1 and says to keep the folder. The first test fails
 
 **Cost.** Such a worker takes until it has drained, or up to `--drain-limit`, to stop. SIGINT still stops it at once.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review ran the reproduction again, and found a hole: a folder that went away while its worker started was taken for empty, and SIGTERM gave 0.
+Now the folder must be listed to count as empty. The third test fails without that. A folder that is away from the very start is [N8](N8-worker-started-without-its-disk.md).
