@@ -10,6 +10,7 @@ from scipy import ndimage, sparse
 from scipy.sparse.linalg import spsolve
 
 from basin import LAYERS, RIVER_BED_CONDUCTANCE, Window
+from open_bugs import Breach, promised
 from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
@@ -67,6 +68,16 @@ class Valley:
         }
         return xr.Dataset(variables, {"y": centres, "x": centres, "layer": [0]})
 
+    def in_two_layers(self, is_confined):
+        """The wells are in the lower, which is thin confined rock, or else the aquifer itself under a dry layer."""
+        model = self.dataset().reindex(layer=[0, 1], method="nearest").copy(deep=True).assign(well_layer=1)
+        model["general_head"][..., int(is_confined)] = np.nan
+        if is_confined:
+            model["bottom"][..., 1], model["k"][..., 1], model["convertible"] = -10.0, 0.1, ("layer", [True, False])
+        else:
+            model["bottom"][..., 0] = 25.0
+        return model
+
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
@@ -105,13 +116,7 @@ def test_nor_does_a_guess_decide_where_a_cell_could_be_wet_only_with_those_above
     tmp_path, method, is_confined
 ):
     valley, guess = Valley(21, demand=0.5), tmp_path / "guess.npy"
-    model = valley.dataset().reindex(layer=[0, 1], method="nearest").copy(deep=True).assign(well_layer=1)
-    model["general_head"][..., int(is_confined)] = np.nan
-    if is_confined:
-        model["bottom"][..., 1], model["k"][..., 1], model["convertible"] = -10.0, 0.1, ("layer", [True, False])
-    else:
-        model["bottom"][..., 0] = 25.0
-    model.to_zarr(tmp_path / "tonight.zarr", consolidated=False)
+    valley.in_two_layers(is_confined).to_zarr(tmp_path / "tonight.zarr", consolidated=False)
     _, wet = solve(tmp_path / "tonight.zarr", "--method", "grid-tiers")
     heads = wet.reshape(SIDE, SIDE, 2).copy()
     assert (heads[..., 0] - valley.bottom).min() > 1
@@ -143,6 +148,13 @@ def never_stands_still(store, blocks):
 def test_blocks_agree_on_which_wells_fail_when_some_must(tmp_path, demand):
     Valley(2, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
     assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (4, 9, 12) * 2)
+
+
+@pytest.mark.xfail(raises=Breach, reason="N13: wells fail and recover by turns, in most runs", strict=False)
+def test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer(tmp_path):
+    Valley(102, demand=0.97).in_two_layers(is_confined=False).to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    with promised():
+        assert never_stands_still(tmp_path / "valley.zarr", 5)
 
 
 def coast(store, night):

@@ -16,3 +16,4 @@ If any face of a pair has a term, `Balance::cross_all` gives the others one too,
 
 **Attempt to break it.** Of the widths, an independent review tried single precision at a map's coordinates, a negative `dy`, one column and rounded centres, against `9350df9`. Centres rounded to one decimal, in cells of 3.33 m, were newly refused, and are now taken.
 Centres 4 m apart with widths of 5 m passed for rounding. Rounding does not add up, so the two ends of an axis are now held against the widths too.
+For the dropped face, an independent review read the code, and ran the reproduction, which is gone. The added term's resistance is `1 / conductance` from both sides, its reach is unbounded, and a fixed neighbour needs none. It found nothing.

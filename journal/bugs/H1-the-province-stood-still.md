@@ -18,4 +18,6 @@ The restart from the best vector stays, since nothing proves that the method con
 **Cost.** Three more channels between blocks, which are silent while no cell is dry. One look at every cell when a run starts. A block at rest on a busy worker may take four seconds to notice a dispute.
 How soon a standstill of any other cause is judged has not changed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the exchange, and ran three new valleys at 0.97 and 2.5 of the most, in 5, 7 and 16 blocks. With one layer none of 18 runs stood still. With a dry layer above, 6 of 18 did not settle,
+for 10 on 9350df9. At 2.5 that happens in one block too. It is [N13](N13-wells-under-a-dry-layer-do-not-settle.md). Windows of the province and wetlands took 30 to 48 sweeps with no guess, for 32 to 57 before.
+The reproduction again had 0 of 54, and 500 new seeds of the simulator's `--switches` were clean. No existing test was changed.

@@ -18,4 +18,6 @@ If not, `reach` stops short of `top`, as before. Every branch compares given num
 
 **Cost.** The term's last number is now minus the lower cell's thickness where it was 0. A stored model with 0 there lifts as before, until it is loaded again.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review checked each branch of `fall.rs` against the argument above, and `reach` at `top`, and found no gap. On 800 new seeds, exact arithmetic found none of 3,605 bounds false, of which 264 were fences round a water table.
+The checkers that changed state the new formula on the same dice and limits, so they are as strict. Of 100 random perched models, 41 matched MODFLOW 6.7 to 2e-3 m, two were not certified at first (one is in [G9](G9-a-night-kept-yesterdays-dry-wells.md), one needed more time),
+and in 57 MODFLOW took out cells that are wet here. Started from our heads in 24 of those, it stayed there in 20. In the other four water falls through a dry cell, which MODFLOW takes out, and `modflow.solve` warned.
