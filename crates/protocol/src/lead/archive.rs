@@ -64,9 +64,7 @@ impl Lead {
                 (flaws.short_of_copies, repairs) = (flaws.short_of_copies + short, repairs + asked);
                 if block != Dataset::MANIFEST && self.census.versions(dataset, block).is_empty() {
                     flaws.missing.push(block);
-                    flaws
-                        .lost
-                        .extend(self.losses.is_lost((dataset, block, None), &self.members, post).then_some(block));
+                    flaws.lost.extend(self.is_lost((dataset, block, None), post).then_some(block));
                 }
             }
             repairs += self.hand_over(dataset, model, post, plan, &mut flaws.handover);

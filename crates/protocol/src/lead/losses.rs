@@ -9,8 +9,8 @@ use std::collections::BTreeSet;
 
 use freewheel_model::{BlockId, Hash};
 
-use super::{Lead, members::Members};
-use crate::{DatasetId, Entry, Registration, WorkerId, keys, notice::Storage, post::Post};
+use super::Lead;
+use crate::{DatasetId, Entry, Registration, WorkerId, keys, post::Post};
 
 #[derive(Default)]
 pub(super) struct Losses {
@@ -22,25 +22,27 @@ pub(super) struct Losses {
 /// A block of a dataset: with this hash, or with any.
 type Sought = (DatasetId, BlockId, Option<Hash>);
 
-impl Losses {
+impl Lead {
     /// Which of the missing blocks are lost.
-    pub fn judge(&self, storage: &Storage, members: &Members, post: &Post) -> BTreeSet<(DatasetId, BlockId)> {
+    pub(super) fn lost_blocks(&self, post: &Post) -> BTreeSet<(DatasetId, BlockId)> {
         let is_lost = |&(dataset, block): &(DatasetId, BlockId)| {
             let hash = post.library.manifests.get(&dataset).and_then(|manifest| manifest.get(block.index()));
-            self.is_lost((dataset, block, hash.copied()), members, post)
+            self.is_lost((dataset, block, hash.copied()), post)
         };
-        let missing = storage.missing.iter().flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it)));
-        missing.filter(is_lost).collect()
+        let missing = self.storage.missing.iter();
+        missing.flat_map(|(&dataset, blocks)| blocks.iter().map(move |&it| (dataset, it))).filter(is_lost).collect()
     }
 
-    /// Whether every worker, alive or not, last said that it lacks this block.
-    pub fn is_lost(&self, (dataset, block, hash): Sought, members: &Members, post: &Post) -> bool {
-        let lacks = |&id| post.holdings_of(id).is_some_and(|holdings| holdings.lacks(dataset, block, hash));
-        self.roster.as_ref().is_some_and(|roster| roster.union(&members.known).all(lacks))
+    /// Whether every worker, alive or not, last said in this term that it lacks this block. What it said in an earlier
+    /// one leaves out all that it has stored under other leads since.
+    pub(super) fn is_lost(&self, (dataset, block, hash): Sought, post: &Post) -> bool {
+        let told = |id| post.holdings_of(id).filter(|holdings| holdings.term == self.term);
+        let lacks = |&id| told(id).is_some_and(|holdings| holdings.lacks(dataset, block, hash));
+        // One that is off the roster, and has said nothing in this term, has retired or been written off.
+        let followers = self.members.known.iter().filter(|&&id| told(id).is_some());
+        self.losses.roster.as_ref().is_some_and(|roster| roster.iter().chain(followers).all(lacks))
     }
-}
 
-impl Lead {
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
     pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
         if self.storage.missing.is_empty() {

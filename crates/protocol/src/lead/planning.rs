@@ -28,7 +28,7 @@ impl Lead {
         self.planned = Some(orders.clone());
         self.reduce(post);
         self.storage = self.repair(now, &orders, post, &mut plan);
-        self.storage.lost = self.losses.judge(&self.storage, &self.members, post);
+        self.storage.lost = self.lost_blocks(post);
         self.note_leavers(now);
         self.handover = self.hand_over_working_set(&orders, post, &mut plan);
         self.tend_archive(now, &orders, post, &mut plan);

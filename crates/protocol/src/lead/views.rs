@@ -54,7 +54,7 @@ impl Lead {
         }
         let is_lost = |block| match working {
             Some(_) => self.storage.lost.contains(&(dataset, block)),
-            None => self.losses.is_lost((dataset, block, None), &self.members, post),
+            None => self.is_lost((dataset, block, None), post),
         };
         let blocks = self.placements.get(&model)?.units.iter().filter_map(|(unit, it)| Some((unit.block()?, *it)));
         let is_filed = working.is_none() || !self.census.versions(dataset, Dataset::MANIFEST).is_empty();

@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
-use freewheel_protocol::{BlobName, JobOptions, JobRecord, Reply, Request};
+use freewheel_protocol::{BlobName, JobOptions, JobRecord, Reply, Request, Transaction, keys};
 
 use super::{order, play, problem, see_certified, submit};
 use crate::{
@@ -247,8 +247,6 @@ fn a_worker_that_holds_a_block_of_another_site_is_not_released() {
 
 /// The result is certified between its two terms, and the workers that have it are down when the second begins.
 #[test]
-// O6: a lead goes by what the others told it in an earlier term.
-#[should_panic(expected = "an intact result is called lost")]
 fn nothing_is_called_lost_by_a_worker_that_leads_again() {
     play(0..4, &[4], async |simulation, client, _| {
         let basin = problem(simulation, "cube:side=4,seed=1", 4);
@@ -299,6 +297,32 @@ fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
         }
         simulation.sleep(BOUND).await;
         assert_eq!(is_lost().await?, Some(true));
+        Ok(())
+    });
+}
+
+#[test]
+fn a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back() {
+    play(0..2, &[4], async |simulation, client, _| {
+        let basin = problem(simulation, "cube:side=4,seed=1", 4);
+        let job = see_certified(client, submit(client, &order("lost", &basin)).await?).await?;
+        let lead = simulation.world().seated("lead/")[0];
+        simulation.world().crash(lead, Death::Killed);
+        let forget = Transaction { writes: vec![(keys::worker(lead.id()), None)], ..Transaction::default() };
+        simulation.world().store.contents.transact(forget);
+        simulation.sleep(BOUND).await;
+        let others = Vec::from_iter((0..4).map(Node).filter(|&node| node != lead));
+        let name = simulation.auditor().names(job.result.expect("it is certified").id)[0];
+        let holders = others.into_iter().filter(|&node| simulation.world()[node].disk.synced.contains_key(&name));
+        for node in Vec::from_iter(holders) {
+            let now = simulation.now();
+            simulation.world().crash(node, Death::Killed);
+            simulation.world()[node].disk.restore(now, Image::default());
+            simulation.world().start(node);
+        }
+        simulation.sleep(2 * BOUND).await;
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("no losses were listed") };
+        assert!(losses.iter().any(|it| it.job == Some(job.id) && it.is_for_good), "{losses:?}");
         Ok(())
     });
 }
