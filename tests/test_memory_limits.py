@@ -149,7 +149,6 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
         assert most <= 1.1 * told or not any(jobs)
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="N5: a submission is judged by the workers that are up just then")
 def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path, monkeypatch):
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
@@ -171,5 +170,15 @@ def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path
         cluster.kill("worker2")
         wait_for_memory(2 * mb)
         answer = cluster.run("submit", "basin", "--patience", 5)
-        with promised():
-            assert "too-large" not in answer.stdout
+        assert "too-large" not in answer.stdout and "while workers of site0 are down" in answer.stdout
+        with ThreadPoolExecutor() as threads:
+            submission = threads.submit(cluster.run, "submit", "basin", "--night", 1, "--wait")
+            cluster.run("cluster", "up").json()
+            assert submission.result().json()["certified"]
+
+        # Once the worker is written off, waiting cannot help.
+        cluster.kill("worker2")
+        wait_for_memory(2 * mb)
+        (dead,) = [worker["id"] for worker in cluster.run("workers").json()["workers"] if not worker["alive"]]
+        cluster.run("forget", dead).json()
+        assert cluster.run("submit", "basin", "--night", 2).json(1)["error"]["kind"] == "too-large"

@@ -1,8 +1,8 @@
 # O6 After a restart an intact result was called lost
 
-Status: open
+Status: fixed
 
-Tests: `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start`, `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_by_a_worker_that_leads_again`
+Tests: `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start`, `crates/simulator/src/story/scenes/repair.rs::nothing_is_called_lost_by_a_worker_that_leads_again`, `crates/simulator/src/story/scenes/repair.rs::a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back`
 
 **How it showed.** A site was restarted, and two workers came over 15 s late. `status`, `doctor` and `fetch` said that a result was lost, and told the user to delete it.
 
@@ -13,5 +13,9 @@ The test fails with the lead of `9350df9` put back. The review's reproduction sa
 
 **Cost.** While a block is missing, its site's lead reads the roster every 3 s. A dead worker that a lead has never heard keeps a loss from being called final until it is forgotten.
 
-**What is left.** [The outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`bounds`, seed 27010911) saw at least four intact results called lost for good, as a former lead took the seat again while two workers of its site were down.
-They were fetched later. The second test stages that, and is expected to fail. By reading, `Losses::is_lost` takes the holdings that a worker told this one in an earlier term for its present ones, and those lack every later result. It should believe only holdings of its own term.
+**A second way.** [The outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`bounds`, seed 27010911) saw at least four intact results called lost for good, as a former lead took the seat again while two workers of its site were down.
+They were fetched later. The lead took what a worker had told it in an earlier term for its present holdings, and those lack every later result.
+`Lead::is_lost` now believes only what was said in its own term. The second test stages this, and failed before.
+So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. The outside check has not been run again.
+
+**Attempt to break it.** Nobody else has yet tried to break this last part, the fix for the second way.

@@ -225,7 +225,7 @@ pub enum Refusal {
     /// The guess is in the archive. Read its [manifest](Dataset::manifest_blob) from a worker, and ask again with that.
     #[error("the manifest of dataset {} must be sent along", .0.id)]
     ManifestWanted(Dataset),
-    /// Nothing was done, and nothing can be until a site is heard from again.
+    /// Nothing was done, and nothing can be until a site, or some of its workers, are heard from again.
     #[error("{0}")]
     OutOfReach(String),
     /// The request may have taken effect, or may yet.

@@ -1,7 +1,7 @@
 //! Whether a model or a job fits in the cluster's memory and on its disks, and what is done when it does not.
 //!
-//! What does not fit is refused. A job that no longer fits, because workers are down, waits for them. It is ended only
-//! when waiting cannot help.
+//! What does not fit is refused: for good only if no worker is down that might make it fit. A job that no longer fits,
+//! because workers are down, waits for them. It is ended only when waiting cannot help.
 
 use std::time::Duration;
 
@@ -44,6 +44,7 @@ impl Sites {
         on_disk: impl Fn(BlockId) -> u64,
     ) -> Result<(), Refusal> {
         let (mut accounts, mut lacks_memory, mut lacks_disk) = (Vec::new(), false, false);
+        let (mut is_final, mut short_handed) = (false, Vec::new());
         // The upper tiers count too, or a job whose top fits on no worker would wait for ever.
         let roles = method.roles(layout);
         // A site that has too few machines, or has not reported, is waited for or refused on those grounds.
@@ -53,8 +54,12 @@ impl Sites {
             let disk = layout.blocks_at(site).map(&on_disk).fold(0, u64::saturating_add);
             let [needed, free] = [disk, room.disk].map(|bytes| name_bytes(bytes.saturating_mul(copies as u64)));
             accounts.push(format!("{}; on disk it needs {needed} and has {free} free", account(site, &blocks, room)));
-            lacks_memory |= !room.can_hold(blocks);
-            lacks_disk |= disk > room.disk;
+            let (of_memory, of_disk) = (!room.can_hold(blocks), disk > room.disk);
+            (lacks_memory, lacks_disk) = (lacks_memory || of_memory, lacks_disk || of_disk);
+            if of_memory || of_disk {
+                is_final |= room.is_everybody_here;
+                short_handed.extend((!room.is_everybody_here).then_some(site));
+            }
         }
         let (place, remedy) = match (lacks_memory, lacks_disk) {
             (false, false) => return Ok(()),
@@ -65,6 +70,13 @@ impl Sites {
             (true, true) => ("in memory or on the disks", "Add machines, or make it smaller"),
         };
         let accounts = accounts.join(". At ");
+        if !is_final {
+            return Err(Refusal::OutOfReach(format!(
+                "the {what} does not fit {place} while workers of {} are down. At {accounts}. Start them, or write them \
+                 off with `freewheel forget`",
+                short_handed.join(" and ")
+            )));
+        }
         Err(Refusal::TooLarge(format!("the {what} does not fit {place}. At {accounts}. {remedy}")))
     }
 

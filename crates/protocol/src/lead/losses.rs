@@ -45,11 +45,12 @@ impl Lead {
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
     pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
+        let is_for_attendance = self.attendance.wants_the_roster(is_read, &self.members);
         if self.storage.missing.is_empty() {
             self.losses = Losses::default();
-            return false;
+            return is_for_attendance;
         }
-        !std::mem::replace(&mut self.losses.has_asked, true) || is_read
+        !std::mem::replace(&mut self.losses.has_asked, true) || is_read || is_for_attendance
     }
 
     /// Takes the roster from what was read of the store, if it is among that.
@@ -59,8 +60,9 @@ impl Lead {
             return;
         }
         let workers = entries.iter().filter_map(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
-        let roster = Some(workers.filter(|worker| worker.site == self.site).map(|worker| worker.id).collect());
-        if std::mem::replace(&mut self.losses.roster, roster) != self.losses.roster {
+        let roster = workers.filter(|worker| worker.site == self.site).map(|worker| worker.id).collect();
+        self.plan_is_stale |= self.attendance.handle_roster(&roster);
+        if self.losses.has_asked && self.losses.roster.replace(roster) != self.losses.roster {
             self.curator.look_again_at_gaps();
             self.plan_is_stale = true;
         }

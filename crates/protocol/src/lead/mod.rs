@@ -6,6 +6,7 @@
 
 mod abdication;
 mod archive;
+mod attendance;
 mod awaiting;
 mod cast;
 mod census;
@@ -37,6 +38,7 @@ use std::{
 };
 
 use abdication::Abdication;
+use attendance::Attendance;
 use cast::Cast;
 use census::Census;
 use curator::Curator;
@@ -97,6 +99,7 @@ pub(crate) struct Lead {
     routes: Option<Arc<BTreeMap<TrackId, Routes>>>,
     storage: Storage,
     room: SiteRoom,
+    attendance: Attendance,
     losses: Losses,
     curator: Curator,
     /// When it first saw the horizon that its receipts answer, and whether one is withheld until a holder has answered.
@@ -144,6 +147,7 @@ impl Lead {
             routes: None,
             storage: Storage::default(),
             room: SiteRoom::default(),
+            attendance: Attendance::default(),
             losses: Losses::default(),
             curator: Curator::default(),
             roll_called_at: now,

@@ -44,7 +44,7 @@ impl Lead {
             machines: disk_by_machine.len(),
             disk: disk.try_into().unwrap_or(u64::MAX),
             is_cramped: self.casts.values().any(|cast| cast.work.running && leaves_some_out(cast)),
-            is_everybody_here: self.members.alive.len() == self.members.known.len(),
+            is_everybody_here: self.attendance.is_full(&self.members),
             ..room
         }
     }

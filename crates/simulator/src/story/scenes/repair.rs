@@ -303,7 +303,7 @@ fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
 
 #[test]
 fn a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back() {
-    play(0..2, &[4], async |simulation, client, _| {
+    play(0..12, &[4], async |simulation, client, _| {
         let basin = problem(simulation, "cube:side=4,seed=1", 4);
         let job = see_certified(client, submit(client, &order("lost", &basin)).await?).await?;
         let lead = simulation.world().seated("lead/")[0];
