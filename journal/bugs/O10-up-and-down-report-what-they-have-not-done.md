@@ -14,3 +14,4 @@ Tests: `tests/test_up_and_down.py::test_down_in_a_renamed_folder_stops_the_clust
 
 **Attempt to break it.** An independent review went through a link to the folder, rotated the logs, and copied the folder by hard links. **The last was a new bug:** the copy had the very same log, so `up` called it moved and `down` stopped the original.
 A process is now known by the name of its open log, which follows a rename. The last test fails without that.
+Later `up` once refused the port of a member that had just been killed, in a test on a loaded machine. By reading, a process loses its name before its ports, so `up` now waits up to 2 s for those. No test stages that race.

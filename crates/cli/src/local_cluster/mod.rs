@@ -25,6 +25,7 @@ use crate::{
 };
 
 const START_LIMIT: Duration = Duration::from_secs(90);
+const PORT_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -115,6 +116,11 @@ async fn check_is_the_only_one(folder: &Path, plan: &Plan) -> Result<()> {
         } else if !process.is_running() {
             // One that has just been killed may still hold its ports.
             process.ended().await?;
+            // Its last thread closes them only after it has lost its name.
+            let deadline = Instant::now() + PORT_PATIENCE;
+            while TcpListener::bind(address).is_err() && Instant::now() < deadline {
+                sleep(Duration::from_millis(20)).await;
+            }
             let advice = "if this folder is a copy, stop the original";
             TcpListener::bind(address).trying_to(format_args!("start {name}, whose port is {address} ({advice})"))?;
         }
