@@ -18,4 +18,5 @@ They were fetched later. The lead took what a worker had told it in an earlier t
 `Lead::is_lost` now believes only what was said in its own term. The second test stages this, and failed before.
 So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. The outside check has not been run again.
 
-**Attempt to break it.** Nobody else has yet tried to break this last part, the fix for the second way.
+**Attempt to break it.** An independent review ran the reproduction four times with each of the two fixes, and it was gone each time. It only read the second fix, and staged nothing against it.
+By reading, a worker that comes back without its disk still has an intact result called lost: that is [N8](N8-worker-started-without-its-disk.md).
