@@ -15,6 +15,7 @@ import subprocess
 import threading
 import zlib
 from pathlib import Path
+from subprocess import PIPE
 
 import numcodecs
 import numpy as np
@@ -24,8 +25,9 @@ from zarr.codecs import BloscCodec, GzipCodec, ZstdCodec
 
 from freewheel import layered
 from lab import wait_until
-from lab.build import ROOT
+from lab.build import ROOT, program
 from local_cluster import LocalCluster
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import freewheel
 from test_zarr import plain, write
@@ -89,8 +91,8 @@ def defective():
     """The command with a kind that fails where it is told to."""
     build = ["cargo", "build", "--release", "--example", "defective", "--message-format", "json"]
     built = subprocess.run(build, cwd=ROOT, check=True, capture_output=True, text=True).stdout.splitlines()
-    (program,) = filter(None, (json.loads(line).get("executable") for line in built))
-    return program
+    (executable,) = filter(None, (json.loads(line).get("executable") for line in built))
+    return executable
 
 
 @pytest.fixture
@@ -122,6 +124,42 @@ def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster
     deaths = cluster.deaths
     assert cluster.end_of(model="sound", key="beside")["certified"]
     assert 2 <= cluster.deaths == deaths <= 2 * WORKERS
+
+
+def test_a_panic_ends_a_job_that_has_waited_while_many_later_ones_failed(cluster):
+    """It is kept waiting by slow jobs, which take every place."""
+    for number in range(3):
+        cluster.run("load", "basin:side=160", "--name", f"slow-{number}", "--blocks", 24).json()
+    (cluster.home / "defect").write_text("panic slopes")
+    slow = ({"model": f"slow-{number % 3}", "key": f"slow-{number}", "method": "plain"} for number in range(24))
+    ahead = [cluster.ask("POST", "/v1/jobs", submission) for submission in slow]
+    job = cluster.ask("POST", "/v1/jobs", {"model": "chain", "key": "waits", "priority": "low"})
+    for number in range(17):
+        assert "planted" in cluster.end_of(model="chain", key=f"later-{number}", priority="high")["message"]
+    assert cluster.ask("GET", f"/v1/jobs/{job['id']}")["state"] == "queued"
+    for slow in ahead:
+        cluster.ask("POST", f"/v1/jobs/{slow['id']}/cancel")
+    wait_until(lambda: "planted" in str(cluster.ask("GET", f"/v1/jobs/{job['id']}")["message"]), "its end", 30)
+
+
+@pytest.mark.parametrize(("how", "reason"), [("panic", "panicked"), ("abort", "by SIGABRT")])
+def test_an_export_whose_writing_fails_ends_with_the_reason_and_leaves_no_store_that_opens(tmp_path, how, reason):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "write.so", ROOT / "tests/failing_write.c"], check=True)
+    with WatchedCluster(tmp_path, "env", f"LD_PRELOAD={tmp_path / 'write.so'}") as cluster:
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", 4).json()
+        job = cluster.end_of(model="plain", key="first")
+
+        def export(name):
+            fetch = [program("freewheel"), "fetch", str(job["id"]), "--out", tmp_path / f"{name}.zarr", "--json"]
+            with subprocess.Popen(fetch, env=os.environ | {"FREEWHEEL_HOME": str(tmp_path)}, stdout=PIPE) as command:
+                wait_until(lambda: cluster.revive() or command.poll() is not None, "the export to end", 120)
+                return json.load(command.stdout)
+
+        error = export(how)["error"]
+        assert error["kind"] == "defect" and reason in error["message"]
+        assert not (tmp_path / f"{how}.zarr/zarr.json").exists()
+        assert "error" not in export("sound") and (tmp_path / "sound.zarr/zarr.json").exists()
+        assert (cluster.deaths > 0) == (how == "abort") and cluster.deaths <= 4 * WORKERS
 
 
 @pytest.mark.parametrize(("how", "reason"), [("panic", "planted in check"), ("abort", "by SIGABRT")])
@@ -219,6 +257,13 @@ def bomb(compressor, spoil, version=3):
     return make
 
 
+def bomb_that_is_read_in_part(path):
+    """Its chunk is too large to be kept, and one byte of its header is damaged."""
+    night(path, encoding={"recharge": {"compressors": [BloscCodec()], "chunks": (2048, 2048)}})
+    packed = (chunk := path / "recharge/c/0/0").read_bytes()
+    chunk.write_bytes(packed[:7] + b"\x7e" + packed[8:])
+
+
 def endless_deflation(header):
     """2 GB of zeros, with no end."""
     packer = zlib.compressobj(1, wbits=-15)
@@ -235,6 +280,7 @@ GREEDY_NIGHTS = {
     "gzip": (bomb(GzipCodec(), endless_deflation(gzip.compress(b"")[:10])), "that it should have"),
     "zlib": (bomb(numcodecs.Zlib(), endless_deflation(zlib.compress(b"")[:2]), version=2), "that it should have"),
     "blosc": (bomb(BloscCodec(), lambda chunk: chunk[:7] + b"\x7e" + chunk[8:]), "that it should have"),
+    "blosc in part": (bomb_that_is_read_in_part, "that it should have"),
     "file": (sparse_chunk, "would take 4295 MB"),
 }
 
@@ -258,6 +304,19 @@ def test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_mem
     assert [member["outcome"] for member in batch["members"]] == ["not-certified", "converged"]
     assert reason in cluster.ask("GET", f"/v1/batches/{batch['id']}/extracts/0")["refusal"]["message"]
     assert cluster.deaths == deaths
+
+
+def night_of_one_large_chunk(path, mib):
+    store = claim(night(path), "recharge", [16, 16], [16 * mib, 8192])
+    (store / "recharge/c/0").mkdir(parents=True)
+    (store / "recharge/c/0/0").write_bytes(numcodecs.Zstd().encode(bytes(64 << 20)) * (mib // 64))
+    return store
+
+
+def test_a_chunk_of_a_sixth_of_the_memory_is_read_and_kills_nobody(small_workers, tmp_path):
+    store, deaths = night_of_one_large_chunk(tmp_path / "night.zarr", 256), small_workers.deaths
+    assert small_workers.end_of_batch("plain", {"stresses": str(store)})["members"][0]["outcome"] == "converged"
+    assert small_workers.deaths == deaths
 
 
 @contextlib.contextmanager
@@ -296,6 +355,18 @@ def test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_death
             assert refusal["kind"] == "defect" and "does not fit in memory" in refusal["message"]
             assert cluster.end_of(model="plain", key="beside")["certified"]
         assert 2 <= cluster.deaths <= 4 * WORKERS
+
+
+@pytest.mark.xfail(raises=Breach, reason="N10: a kill from outside is taken for a kill for memory")
+def test_a_night_that_fits_is_solved_once_its_workers_are_no_longer_killed(tmp_path):
+    """The kills come while its chunk is being unpacked."""
+    store = night_of_one_large_chunk(tmp_path / "night.zarr", 256)
+    with WatchedCluster(tmp_path, "--data=1500000000") as cluster:
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", 1).json()
+        with killing_over(cluster, 150):
+            cluster.end_of_batch("plain", {"stresses": str(store)})
+        with promised():
+            assert cluster.end_of(model="plain", key="after", stresses=str(store))["certified"]
 
 
 def square(side):

@@ -4,6 +4,7 @@ import base64
 import contextlib
 import json
 import os
+import time
 import urllib.error
 from concurrent.futures import ThreadPoolExecutor
 
@@ -122,3 +123,25 @@ def test_a_new_coordinator_reads_no_plan_and_large_batches_that_come_together_de
         assert len(cluster.ask("GET", "/v1/batches")) == len(batches)
         cluster.ask("DELETE", f"/v1/batches/{last}")
         assert cluster.run("submit", "basin", "--wait").json()["certified"]
+
+
+def test_refusals_for_want_of_room_do_not_compact_away_the_revision_of_a_long_read(tmp_path, monkeypatch):
+    """A list is read in pages at one revision, and whoever is told to delete must be able to list."""
+    monkeypatch.setenv("ETCD_QUOTA_BACKEND_BYTES", str(40 << 20))
+    with OperatedCluster(tmp_path, *SMALL) as cluster:
+        cluster.run("load", "basin:side=8", "--name", "basin").json()
+        for number in range(22):
+            cluster.etcd("kv/put", key=encoded(f"ballast{number}"), value=encoded(os.urandom(1 << 20)))
+
+        def is_refused():
+            return cluster.call("POST", "/v1/jobs", {"model": "basin", "key": os.urandom(8).hex()})[0] == 507
+
+        def a_revision_outlasts_refusals():
+            revision, until = cluster.revision(), time.monotonic() + 4
+            while time.monotonic() < until:
+                assert is_refused()
+            with contextlib.suppress(urllib.error.HTTPError):
+                return cluster.etcd("kv/range", key="AA==", revision=revision)
+
+        wait_until(is_refused, "a refusal", pause=0.2)
+        wait_until(a_revision_outlasts_refusals, "a revision to last four seconds", 30)

@@ -13,4 +13,4 @@ a defect in making a member fails that member, and any other fails the series. T
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the reproduction, and all six workers lived. It read the feeder for other places that believe the store's length, and for a panic that would be met again by each coordinator, and found none.

@@ -15,4 +15,4 @@ The first test fails on `9350df9`, and the review's reproduction finds that none
 
 **Cost.** `POST /v1/models` asks the coordinator one more question.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review reran the five requests, and no worker died. It planted a panic and an abort in an export (see [H2](H2-a-panic-crashed-every-worker.md)), and read the new checks for a sound request that they would refuse, and found none.

@@ -12,7 +12,7 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use zarrs::array::{Array, ArrayBytes, ArraySubset, CodecOptions};
+use zarrs::array::{Array, ArrayBytes, ArrayShardedExt, ArraySubset, CodecOptions};
 
 use crate::{folder::Folder, memory};
 
@@ -42,7 +42,9 @@ impl RecentChunks {
         for indices in chunks {
             let whole = array.chunk_subset(&indices)?;
             let part = whole.overlap(window)?;
-            let bytes = if whole.num_elements_usize().saturating_mul(size) > KEPT_BYTES {
+            let whole_bytes = whole.num_elements_usize().saturating_mul(size);
+            let bytes = if whole_bytes > KEPT_BYTES {
+                let _turn = if array.is_sharded() { None } else { memory::turn_for(whole_bytes as u64) };
                 // Such as a shard, of which only the parts that are needed are decoded.
                 array.retrieve_array_subset_opt::<ArrayBytes>(&part, &options)?
             } else {

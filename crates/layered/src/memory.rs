@@ -4,7 +4,10 @@
 
 use std::{
     fmt::Display,
-    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    sync::{
+        Mutex, MutexGuard, PoisonError,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use freewheel_model::Result;
@@ -24,6 +27,13 @@ pub fn limit_memory(bytes: u64) {
 /// The most for one array, chunk or file. It is seldom alone: a chunk lies beside its file, and beside what is read from it.
 pub(crate) fn most_for_one() -> u64 {
     LIMIT_BYTES.load(Relaxed) / 2
+}
+
+/// To be held while a chunk is unpacked. Several blocks are made at once, so those who need much memory take turns.
+pub(crate) fn turn_for(bytes: u64) -> Option<MutexGuard<'static, ()>> {
+    const MOST_AT_ONCE: u64 = 8;
+    static TURN: Mutex<()> = Mutex::new(());
+    (bytes > most_for_one() / MOST_AT_ONCE).then(|| TURN.lock().unwrap_or_else(PoisonError::into_inner))
 }
 
 pub(crate) fn check_one(what: impl Display, bytes: u64) -> Result<()> {

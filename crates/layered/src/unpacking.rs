@@ -17,11 +17,15 @@ use zarrs::{
         CodecMetadataOptions, CodecOptions, CodecTraits, CodecTraitsV2, CodecTraitsV3, RecommendedConcurrency,
         codec::{
             BloscCodec, GzipCodec, ZlibCodec, ZstdCodec,
-            api::{self, CodecPartialDefault, PartialDecoderCapability, PartialEncoderCapability},
+            api::{self, PartialDecoderCapability, PartialEncoderCapability},
         },
     },
     metadata::Configuration,
     plugin::{ExtensionAliasesV2, ExtensionAliasesV3, ExtensionName, RuntimePlugin, ZarrVersion},
+    storage::{
+        StorageError,
+        byte_range::{ByteRange, ByteRangeIterator, extract_byte_ranges},
+    },
 };
 
 use crate::memory;
@@ -101,13 +105,9 @@ impl BytesToBytesCodecTraits for Bounded {
         self: Arc<Self>,
         packed: Arc<dyn BytesPartialDecoderTraits>,
         unpacked: &BytesRepresentation,
-        options: &CodecOptions,
+        _: &CodecOptions,
     ) -> Result<Arc<dyn BytesPartialDecoderTraits>, CodecError> {
-        match self.format {
-            // It alone can unpack just the part that is asked for.
-            Format::Blosc => self.plain.clone().partial_decoder(packed, unpacked, options),
-            _ => Ok(Arc::new(CodecPartialDefault::new_bytes(packed, *unpacked, self.into_dyn()))),
-        }
+        Ok(Arc::new(Whole { codec: self, packed, unpacked: *unpacked }))
     }
 
     fn into_dyn(self: Arc<Self>) -> Arc<dyn BytesToBytesCodecTraits> {
@@ -124,6 +124,41 @@ impl BytesToBytesCodecTraits for Bounded {
 
     fn encode<'a>(&self, bytes: ArrayBytesRaw<'a>, options: &CodecOptions) -> Result<ArrayBytesRaw<'a>, CodecError> {
         self.plain.encode(bytes, options)
+    }
+}
+
+/// Gives parts of a chunk by unpacking all of it. `zarrs` asks once for everything anyway, and keeps that.
+struct Whole {
+    codec: Arc<Bounded>,
+    packed: Arc<dyn BytesPartialDecoderTraits>,
+    unpacked: BytesRepresentation,
+}
+
+impl BytesPartialDecoderTraits for Whole {
+    fn partial_decode_many(
+        &self,
+        parts: ByteRangeIterator,
+        options: &CodecOptions,
+    ) -> Result<Option<Vec<ArrayBytesRaw<'_>>>, CodecError> {
+        let Some(packed) = self.packed.decode(options)? else { return Ok(None) };
+        let (bytes, parts) = (self.codec.decode(packed, &self.unpacked, options)?, Vec::from_iter(parts));
+        Ok(Some(match parts[..] {
+            // A chunk may take half of the memory, so there is no room for a copy.
+            [ByteRange::FromStart(0, None)] => vec![bytes],
+            _ => extract_byte_ranges(&bytes, parts.into_iter())?.into_iter().map(Cow::Owned).collect(),
+        }))
+    }
+
+    fn exists(&self) -> Result<bool, StorageError> {
+        self.packed.exists()
+    }
+
+    fn size_held(&self) -> usize {
+        self.packed.size_held()
+    }
+
+    fn supports_partial_decode(&self) -> bool {
+        false
     }
 }
 

@@ -37,7 +37,6 @@ struct Defect {
     why: String,
 }
 
-/// Those of the newest culprits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Defects(BTreeMap<Culprit, Defect>);
 
@@ -57,6 +56,13 @@ impl Defects {
         sum
     }
 
+    /// Keeps a report short by forgetting the oldest culprits, but none whose work is still wanted: it would be begun again.
+    pub fn trimmed(mut self, is_wanted: impl Fn(Culprit) -> bool) -> Self {
+        let surplus = self.0.len().saturating_sub(MOST_KEPT);
+        self.0.extract_if(.., |&culprit, _| !is_wanted(culprit)).take(surplus).for_each(drop);
+        self
+    }
+
     /// Why this work is given up, if it is.
     pub fn verdict(&self, culprit: impl Into<Culprit>) -> Option<&str> {
         self.0.get(&culprit.into()).filter(|defect| defect.strikes >= MOST_DEATHS).map(|defect| &*defect.why)
@@ -66,8 +72,5 @@ impl Defects {
         let why = why[..why.floor_char_boundary(MOST_REASON_BYTES)].into();
         let defect = self.0.entry(culprit).or_insert(Defect { strikes: 0, why });
         defect.strikes = defect.strikes.saturating_add(strikes);
-        if self.0.len() > MOST_KEPT {
-            self.0.pop_first();
-        }
     }
 }

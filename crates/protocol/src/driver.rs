@@ -173,12 +173,16 @@ pub struct Outcome {
 pub struct StoreSpace {
     pub used_bytes: u64,
     pub quota_bytes: u64,
+    /// At the measurement before.
+    pub was_short: bool,
 }
 
 impl StoreSpace {
     /// The other half is for work that is under way, for old versions of entries, and for gaps in the store's file.
     pub fn is_short(&self) -> bool {
-        self.used_bytes > self.quota_bytes / 2
+        // The figure wavers by the pages that are being rewritten, and a refusal should not come and go with that.
+        let margin = if self.was_short { (self.quota_bytes / 6).min(32 << 20) } else { 0 };
+        self.used_bytes > self.quota_bytes / 2 - margin
     }
 }
 

@@ -115,8 +115,7 @@ impl Etcd {
         // Only the coordinator makes this write, so two sites never pull for long.
         if held && transaction.writes.iter().any(|(key, _)| key == keys::RESERVATION) {
             self.leadership.attract(&self.gateway);
-            let sizes = transaction.writes.iter().map(|(_, value)| value.as_ref().map_or(0, |value| value.len()));
-            self.upkeep.note_write(&self.gateway, revision, sizes);
+            self.upkeep.note_write(&self.gateway, revision, &transaction.writes);
             self.upkeep.confirm_shortage(&self.gateway).await;
         }
         Ok(Some(Outcome { held, revision, entries: entries.collect(), space: self.upkeep.space() }))

@@ -13,7 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{StoreSpace, name_bytes};
+use bytes::Bytes;
+use freewheel_protocol::{StoreSpace, keys, name_bytes};
 use serde::de::IgnoredAny;
 use serde_json::json;
 use tokio::time::sleep;
@@ -32,6 +33,8 @@ const HISTORY_PARTS: u64 = 16;
 const BYTES_PER_ENTRY: u64 = 128;
 /// Between a write and the upkeep that it calls for. A read in pages has this long before its revision may be gone.
 const DELAY: Duration = Duration::from_secs(1);
+/// Between compactions while space is short and nothing is deleted. Each breaks off the long reads that are under way.
+const RESPITE: Duration = Duration::from_secs(60);
 const USUAL_QUOTA_BYTES: u64 = 2 << 30;
 pub const ALARM: &str = "NOSPACE";
 
@@ -44,6 +47,9 @@ pub struct Upkeep {
     written_bytes: AtomicU64,
     /// That of the last write, until upkeep has begun for it.
     untended_revision: AtomicU64,
+    /// That of the last write that deleted something, until it has been compacted.
+    deleting_revision: AtomicU64,
+    compacted_at: Mutex<Option<Instant>>,
     is_running: AtomicBool,
     space: Mutex<Option<StoreSpace>>,
 }
@@ -53,9 +59,14 @@ impl Upkeep {
         *self.space.lock().unwrap()
     }
 
-    /// To be called for each of the coordinator's writes, with the sizes of its values, on the worker's one thread.
-    pub fn note_write(self: &Arc<Self>, gateway: &Arc<Gateway>, revision: u64, sizes: impl Iterator<Item = usize>) {
-        self.written_bytes.fetch_add(sizes.map(|size| size as u64 + BYTES_PER_ENTRY).sum(), Relaxed);
+    /// To be called for each of the coordinator's writes, on the worker's one thread.
+    pub fn note_write(self: &Arc<Self>, gateway: &Arc<Gateway>, revision: u64, writes: &[(String, Option<Bytes>)]) {
+        let sizes = writes.iter().map(|(_, value)| value.as_ref().map_or(0, Bytes::len) as u64 + BYTES_PER_ENTRY);
+        self.written_bytes.fetch_add(sizes.sum(), Relaxed);
+        // A running job drops a manifest at every checkpoint.
+        if writes.iter().any(|(key, value)| value.is_none() && !key.starts_with(keys::MANIFESTS)) {
+            self.deleting_revision.store(revision, Relaxed);
+        }
         self.untended_revision.store(revision, Relaxed);
         if !self.is_running.swap(true, Relaxed) {
             tokio::spawn(self.clone().run(gateway.clone()));
@@ -67,7 +78,7 @@ impl Upkeep {
         if let Some(space) = self.space().filter(StoreSpace::is_short)
             && let Ok(Status { used_bytes, .. }) = status(gateway.best()).await
         {
-            *self.space.lock().unwrap() = Some(StoreSpace { used_bytes, ..space });
+            *self.space.lock().unwrap() = Some(StoreSpace { used_bytes, was_short: true, ..space });
         }
     }
 
@@ -88,15 +99,22 @@ impl Upkeep {
             Some(space) => space.quota_bytes,
             None => quota(gateway.best()).await?,
         };
-        let measure = async || Ok(StoreSpace { used_bytes: status(gateway.best()).await?.used_bytes, quota_bytes });
+        let was_short = self.space().is_some_and(|space| space.is_short());
+        let measure =
+            async || Ok(StoreSpace { used_bytes: status(gateway.best()).await?.used_bytes, quota_bytes, was_short });
         let mut space = measure().await?;
         // What has been deleted takes space until it is compacted, and an earlier coordinator's writes were not counted.
-        if space.is_short()
+        let may_gain = !was_short
+            || self.deleting_revision.load(Relaxed) > 0
+            || self.compacted_at.lock().unwrap().is_none_or(|at| at.elapsed() > RESPITE);
+        if space.is_short() && may_gain
             || self.space().is_none() && space.used_bytes > MOST_HISTORY_BYTES
             || written_bytes >= MOST_HISTORY_BYTES.min(quota_bytes / HISTORY_PARTS)
         {
             if compact(gateway.best(), revision, 10 * DELAY).await.is_ok() {
                 self.written_bytes.fetch_sub(written_bytes, Relaxed);
+                self.deleting_revision.fetch_update(Relaxed, Relaxed, |it| (it <= revision).then_some(0)).ok();
+                *self.compacted_at.lock().unwrap() = Some(Instant::now());
             }
             space = measure().await?;
         }
@@ -152,7 +170,11 @@ async fn shrink(member: &Endpoint) -> Result<()> {
     const TRIES: u32 = 4;
     let rewrite = async || {
         member.call_within::<IgnoredAny>("maintenance/defragment", &json!({}), REWRITING_LIMIT).await?;
-        Ok::<_, Failure>(StoreSpace { used_bytes: status(member).await?.file_bytes, quota_bytes: quota(member).await? })
+        Ok::<_, Failure>(StoreSpace {
+            used_bytes: status(member).await?.file_bytes,
+            quota_bytes: quota(member).await?,
+            was_short: false,
+        })
     };
     let mut space = rewrite().await;
     // Each member compacts at its own pace, and one may have yet to start.
@@ -163,7 +185,7 @@ async fn shrink(member: &Endpoint) -> Result<()> {
         sleep(DELAY * pause).await;
         space = rewrite().await;
     }
-    let StoreSpace { used_bytes, quota_bytes } = space.trying_to("shrink etcd's file")?;
+    let StoreSpace { used_bytes, quota_bytes, .. } = space.trying_to("shrink etcd's file")?;
     if used_bytes > quota_bytes / 10 * 9 {
         return Err(Error::Invalid(format!(
             "etcd's current entries take {} of its quota of {}; restart every member with ETCD_QUOTA_BACKEND_BYTES={} \

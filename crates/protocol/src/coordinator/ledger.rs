@@ -147,8 +147,8 @@ impl Ledger {
         let Some(space) = self.space.filter(StoreSpace::is_short) else { return Ok(()) };
         let [used, quota] = [space.used_bytes, space.quota_bytes].map(name_bytes);
         Err(Refusal::Storage(format!(
-            "etcd holds {used}, which is over half of its quota of {quota}, so no new work is taken; delete old batches, \
-             jobs and models"
+            "etcd has filled over half of its quota of {quota}, and holds {used}, so no new work is taken; delete old \
+             batches, jobs and models"
         )))
     }
 

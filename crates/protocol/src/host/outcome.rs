@@ -47,6 +47,7 @@ impl Host {
             Done::Checked(name, patch) => drop(self.shelf.patches.insert(name, patch)),
             Done::Panicked(why) => {
                 self.defects.note_panic(culprit, &format!("on machine {}, {why}", self.machine));
+                self.defects = std::mem::take(&mut self.defects).trimmed(|it| self.briefing.has_work_for(it));
                 self.changed = true;
                 // Its unit is gone with the task, so any later run must begin it from nothing.
                 let residents = track.and_then(|track| self.troupes.get_mut(&track)).map(|it| &mut it.residents);

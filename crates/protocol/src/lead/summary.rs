@@ -71,7 +71,8 @@ impl Lead {
             latest_upset: self.latest_upset.clone(),
             silent_sites: self.silent_sites.clone(),
             trouble: self.members.fit().find_map(troubled),
-            defects: Defects::sum(self.members.usable().map(|(_, profile)| &profile.defects)),
+            defects: Defects::sum(self.members.usable().map(|(_, profile)| &profile.defects))
+                .trimmed(|culprit| self.planned.as_ref().is_some_and(|orders| orders.have_work_for(culprit))),
             awaited: self.lasting_waits(now),
             tallied: self.tallies().cloned().collect(),
             storage: self.storage.clone(),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Review;
 use crate::{
-    BlobName, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, Priority, RunId, SetupId,
+    BlobName, Culprit, Dataset, DatasetId, Incarnation, JobId, Lineage, Manifest, ModelId, Priority, RunId, SetupId,
     SnapshotNumber, Term, TrackId, WorkerId, lead::Ailment,
 };
 
@@ -33,6 +33,10 @@ pub(crate) struct Orders {
 impl Orders {
     pub fn works(&self) -> impl Iterator<Item = &Work> + Clone {
         self.tracks.values().map(|track| &track.work)
+    }
+
+    pub fn have_work_for(&self, culprit: Culprit) -> bool {
+        self.works().any(|work| culprit == work.run.job.into()) || self.datasets.contains_key(&DatasetId(culprit.0))
     }
 }
 
@@ -230,6 +234,14 @@ pub(crate) struct Briefing {
     pub review: Arc<Review>,
     /// It is draining, and nothing depends on it any more.
     pub released: bool,
+}
+
+impl Briefing {
+    pub fn has_work_for(&self, culprit: Culprit) -> bool {
+        let jobs = self.tracks.values().map(|it| it.work.run.job.into());
+        let datasets = self.makes.iter().map(|it| it.dataset).chain(self.warm.iter().map(|it| it.datasets.rows));
+        jobs.chain(datasets.map(Culprit::from)).any(|it| it == culprit)
+    }
 }
 
 /// One worker's part of one track.
