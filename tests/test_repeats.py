@@ -28,7 +28,6 @@ def with_a_new_well(model, night):
     return model.assign(well_x=("well", [400, 900 + 300 * night]), well_rate=("well", [-300, -20.0 - night]))
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="P6: nothing records which model a night's own was made from")
 def test_nights_on_models_of_their_own_count_as_their_parents(cluster, tmp_path):
     cluster.run("load", write(model := varied("table"), tmp_path / "valley.zarr")).json()
     jobs = []
@@ -38,9 +37,24 @@ def test_nights_on_models_of_their_own_count_as_their_parents(cluster, tmp_path)
         jobs.append(cluster.run("submit", "valley", *nightly).json())
     assert len({job["model"] for job in jobs}) == 3
     kept = {job["id"] for job in jobs[1:]}
-    with promised():
-        wait_until(lambda: {job["id"] for job in cluster.run("jobs").json()} == kept, "the first night to go", 4)
-        assert jobs[2]["from_job"] == jobs[1]["id"]
+    wait_until(lambda: {job["id"] for job in cluster.run("jobs").json()} == kept, "the first night to go")
+    assert jobs[2]["from_job"] == jobs[1]["id"]
+
+
+def test_edited_wells_count_as_their_parents_and_no_other_job_or_model_goes(cluster, tmp_path):
+    store = write(varied("table"), tmp_path / "valley.zarr")
+    parents = {cluster.run("load", store, "--name", name).json()["id"] for name in ("valley", "theirs")}
+
+    def pump(name, rate, *options):
+        (edits := tmp_path / "edits.json").write_text(json.dumps([{"row": 30, "column": 30, "layer": 0, "add": -rate}]))
+        return cluster.run("submit", name, "--edits", edits, "--from-job", "last", "--wait", *options).json()
+
+    kept = [pump("theirs", 50, "--keep-last", 1), pump("valley", 50)]
+    shared, own, last = (pump("valley", rate, "--keep-last", 1) for rate in (50, 60, 70))
+    assert shared["model"] == kept[1]["model"] and last["from_job"] == own["id"]
+    kept.append(last)
+    wait_until(lambda: {it["id"] for it in cluster.run("jobs").json()} == {it["id"] for it in kept}, "two jobs to go")
+    assert {it["id"] for it in cluster.run("models").json()} == parents | {it["model"] for it in kept}
 
 
 @pytest.mark.xfail(raises=Breach, reason="D8: each member looks the origin up anew, and nothing holds it")

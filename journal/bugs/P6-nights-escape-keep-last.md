@@ -1,13 +1,15 @@
 # P6 Nights on models of their own escape `--keep-last` and `--from-job last`
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_repeats.py::test_nights_on_models_of_their_own_count_as_their_parents`
+Tests: `tests/test_repeats.py::test_nights_on_models_of_their_own_count_as_their_parents`, `tests/test_repeats.py::test_edited_wells_count_as_their_parents_and_no_other_job_or_model_goes`
 
 **How it showed.** The nightly command runs on a valley whose wells pump from a water table and change each night. With `--keep-last 2`, five of five results stay, each with a whole model, and every night is told that there is no last job to start from.
 
 **Cause.** `coordinator/expiry.rs` and `api/src/client/mod.rs` compare the job's own model, and nothing records which model that was made from.
 
-**Proposed fix.** Record the parent, and count by that. Delete a night's model with its job.
+**Fix.** A model that was made for other wells, by a night or by edits and outside any series, [stands in for](../../crates/protocol/src/catalog/derivation.rs) its parent under both options, and is deleted with its last expired job. The fix of G7 had brought edited wells under this bug too. Jobs with other coefficients still count on their own model, which they share: the document could be read either way, and this reading deletes nothing that was kept before.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** `--from-job last` lists the models. Nights that an earlier build ran have no record of their parent, and stay until they are deleted.
+
+**Attempt to break it.** Not yet made.

@@ -57,7 +57,7 @@ impl Client {
         let rhs = has_own_rhs.then_some(Recipe::Rhs { model, gallery, edits: of_rhs, step: after });
         let on = |model: String| self.submit_with(Submission { model, ..submission.clone() }, &layout, rhs.as_ref());
         if of_matrix.is_empty() && step.is_none() {
-            let label = Label::derived(original, &submission, Difference::Edited, &json!(repumped));
+            let label = Label::derived(original, &submission, Difference::Wells, &json!(repumped));
             let key = submission.key.as_deref().unwrap_or_default();
             let may_be_twin =
                 |_: &Job, model: &Model| layout.nonlinear.is_some() && is_of_another_load(model, original);

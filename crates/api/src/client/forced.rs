@@ -79,7 +79,7 @@ impl Client {
             job.model != model.id && (job.stresses_hash, job.time_step) == (stresses_hash, submission.time_step)
         };
         let inputs = json!([key, stresses_hash, submission.time_step, edits]);
-        let label = Label::derived(&model, &submission, Difference::Edited, &inputs);
+        let label = Label::derived(&model, &submission, Difference::Wells, &inputs);
         match job {
             Err(error) if error == Recipe::needs_repumping() => {}
             // The key's job cannot be looked up until it is acknowledged, but the model that was made for it can.

@@ -176,12 +176,15 @@ impl Client {
         Ok(self.ask::<Vec<Job>>(Call::get("/v1/jobs").query([("key", key)])).await?.pop())
     }
 
-    /// The number of the newest certified job on a model.
+    /// The number of the newest certified job on a model, or on one that stands in for it.
     pub async fn last_certified(&self, model: &str) -> Result<Option<u64>> {
-        let (model, mut before) = (self.model(model).await?.id, None);
+        let ((model, all), mut before) = (tokio::try_join!(self.model(model), self.models())?, None);
+        let parent_of = |other: &Model| Some(other.derivation.as_ref()?.stands_in_for()?.0);
+        let stand_ins = all.iter().filter(|other| parent_of(other) == Some(model.id));
+        let models = Vec::from_iter(stand_ins.chain([&model]).map(|model| model.id));
         loop {
             let page = self.jobs(JobPage { before, ..JobPage::default() }).await?;
-            let last = page.iter().rfind(|job| job.certified && job.model == model).map(|job| job.id);
+            let last = page.iter().rfind(|job| job.certified && models.contains(&job.model)).map(|job| job.id);
             before = page.first().map(|job| job.id);
             if last.is_some() || before.is_none() {
                 return Ok(last);

@@ -104,9 +104,9 @@ impl Scenario {
         self.conductivity == other.conductivity
             && match difference {
                 Difference::Conductivity | Difference::Step(_) => true,
-                Difference::Edited if self.edits.iter().any(Edit::changes_matrix) => own.eq(theirs),
+                Difference::Edited => own.eq(theirs),
                 // It has other wells in a water table. Those of a night make a model for one job alone.
-                Difference::Edited => self.stresses.is_none() && other.stresses.is_none() && self.edits == other.edits,
+                Difference::Wells => self.stresses.is_none() && other.stresses.is_none() && self.edits == other.edits,
             }
     }
 

@@ -29,4 +29,16 @@ pub enum Difference {
     Conductivity,
     /// It was assembled from the store, for this time step.
     Step(u32),
+    /// Its stored rows were given other withdrawals from a water table, by a night or by edits.
+    Wells,
+}
+
+impl Derivation {
+    /// The model as whose its jobs count, for `keep_last` and for a start from the last job, if that is not itself.
+    ///
+    /// Other wells are only another right-hand side to the user, who cannot tell when they need rows of their own.
+    /// A series looks after its own jobs.
+    pub fn stands_in_for(&self) -> Option<ModelId> {
+        (self.difference == Difference::Wells && self.owner.is_none()).then_some(self.parent)
+    }
 }
