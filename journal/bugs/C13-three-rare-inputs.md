@@ -10,6 +10,6 @@ Tests: `tests/test_bad_input.py::test_a_vector_from_a_complex_petsc_is_refused`,
 
 **Fix.** Vectors get the same check, the last number must be followed by white space, and SciPy is asked afresh. The tests fail on `9350df9`, and the review's reproduction now passes.
 
-**Cost.** A whole Matrix Market file with no final newline cannot be told from a cut one, and is refused with that cure. `update` passes over the indices once more.
+**Cost.** A whole Matrix Market file with no final newline cannot be told from a cut one, and is refused with that cure. The test `matrix_market_may_be_untidy` read such a file. It now demands the refusal, and the same matrix once the line is ended. `update` passes over the indices once more.
 
 **Attempt to break it.** An independent review tried Matrix Market files with CRLF, a last comment, trailing blanks and gzip, which are read, and a cut vector and a cut gzip, which are refused. The other two inputs it only reran and read.

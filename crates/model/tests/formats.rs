@@ -71,7 +71,9 @@ fn a_symmetric_file_is_mirrored() {
 
 #[test]
 fn matrix_market_may_be_untidy() {
-    let text = "%%MatrixMarket MATRIX coordinate real general\r\n%\r\n\r\n 4 4 5\r\n1 1 1D0\r\n% a remark\r\n2\t2 +2.\r\n3 3 .3e1\r\n4 4 1\r\n4 4 3";
+    let text = "%%MatrixMarket MATRIX coordinate real general\r\n%\r\n\r\n 4 4 5\r\n1 1 1D0\r\n% a remark\r\n2\t2 +2.\r\n3 3 .3e1\r\n4 4 1\r\n4 4 3\r\n";
+    // Without the line's end, the 3 may be what is left of 30.
+    assert_refused(read(text.trim_end()), "end it with a newline");
     assert_eq!(dense(&read(text).unwrap()), [[1., 0., 0., 0.], [0., 2., 0., 0.], [0., 0., 3., 0.], [0., 0., 0., 4.]]);
     let pattern = "%%MatrixMarket matrix coordinate pattern symmetric\n4 4 5\n1 1\n2 2\n3 3\n4 4\n4 1\n";
     assert_eq!(dense(&read(pattern).unwrap())[0], [1., 0., 0., 1.]);
