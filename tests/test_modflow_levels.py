@@ -104,6 +104,21 @@ def test_a_lake_whose_rounding_outweighs_the_flows_is_not_certified(libmf6, tmp_
         modflow.run(lake(tmp_path, conductivity, convertible=convertible))
 
 
+@pytest.mark.parametrize(
+    ("conductivity", "newton", "datum", "complexity"),
+    [(1e14, False, 0.0, "simple"), (1e15, False, 1500.0, "complex"), (1e12, True, 1500.0, "moderate")],
+)
+def test_a_lake_that_was_lost_in_an_earlier_solve_is_not_certified(
+    libmf6, tmp_path, conductivity, newton, datum, complexity
+):
+    """MODFLOW's own solver drains it, and the step's last solve then passes."""
+    k = np.full((2, 8, 8), 0.03)
+    k[0, 4:7, 4:7] = conductivity
+    case = dict(datum=datum, wells=[((1, 2, 2), -0.2)], newton=newton, convertible=1, complexity=complexity)
+    with pytest.raises(NotCertified):
+        modflow.run(aquifer(tmp_path, k, **case))
+
+
 @pytest.mark.parametrize("rate", [0.0, -2.0])
 def test_a_floor_that_leaves_the_heads_in_no_doubt_still_counts(libmf6, tmp_path, rate):
     (solves,) = modflow.run(lake(tmp_path, 1e3, wells=[((1, 9, 9), rate)], rcloserecord=1e-12)).solutions

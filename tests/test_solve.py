@@ -77,6 +77,17 @@ def test_a_closed_part_whose_flows_balance_ends_near_its_guess(tmp_path, method,
     assert np.load(tmp_path / "x.npy")[:rows] == pytest.approx(20, abs=0.5)
 
 
+@pytest.mark.parametrize("method", [None, "krylov"])
+def test_a_closed_part_ends_near_its_guess_though_a_link_elsewhere_acts_one_way(tmp_path, method):
+    (a, _), (beside, b) = aquifer(4), aquifer()
+    beside = beside + sparse.coo_matrix(([-0.01, 0.01], ([3, 3], [90, 3])), beside.shape)
+    a = sparse.block_diag([a - sparse.diags(np.ravel(a.sum(axis=1))), beside])
+    np.save(tmp_path / "x0.npy", np.full(a.shape[0], 20.0))
+    options = ["--x0", tmp_path / "x0.npy", "--blocks", 6, *(["--method", method] if method else [])]
+    solve(save_system(tmp_path, a, np.r_[0.01, np.zeros(14), -0.01, b]), tmp_path / "x.npy", *options).json()
+    assert np.load(tmp_path / "x.npy")[:16] == pytest.approx(20, abs=0.5)
+
+
 def test_a_system_without_a_solution_is_not_certified_and_writes_nothing(tmp_path):
     a, b = aquifer()
     closed = a - sparse.diags(np.ravel(a.sum(axis=1)))

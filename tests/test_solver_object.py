@@ -184,6 +184,15 @@ def test_a_right_hand_side_of_zeros_sets_the_guess_aside():
     assert not freewheel.Solver(poisson(7)).solve(np.zeros(49), x0=np.arange(49) / 7).x.any()
 
 
+def test_a_right_hand_side_of_zeros_does_not_empty_a_closed_part():
+    """Only `atol` can certify an aquifer at rest. Without it, 0 would pass, but is not near the guess."""
+    a = poisson(7)
+    solver, b, guess = freewheel.Solver(a - sparse.diags(np.ravel(a.sum(axis=1)))), np.zeros(49), np.full(49, 20.0)
+    with pytest.raises(freewheel.NotCertified):
+        solver.solve(b, x0=guess)
+    assert solver.solve(b, x0=guess, atol=1e-9).x == pytest.approx(20)
+
+
 def test_a_thread_may_solve_after_the_main_one_has_ended():
     script = """
 import threading, numpy, freewheel, scipy.sparse

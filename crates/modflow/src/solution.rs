@@ -37,6 +37,9 @@ pub(crate) struct Solution {
     /// How many unknowns there were when a solve of this time step was first lost in rounding. Cells that dry on the strength
     /// of such a solve stay dry, and no later certificate makes up for that.
     unknowns_when_lost: Option<usize>,
+    /// Whether a system of this time step was too stiff to solve. A later one may pass only because that solve has drained the
+    /// stiff cells, or because pseudo-transient continuation holds them where it left them.
+    was_too_stiff: bool,
 }
 
 impl Solution {
@@ -66,7 +69,8 @@ impl Solution {
             inner_dvclose: variables.value(&path("IMSLINEAR/DVCLOSE"))?,
         };
         let (b, x, solves) = (vec![0.0; unknowns], vec![0.0; unknowns], Solves::new(name, unknowns, closure));
-        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt: false, unknowns_when_lost: None })
+        let (is_in_doubt, unknowns_when_lost, was_too_stiff) = (false, None, false);
+        Ok(Self { arrays, matrix, b, x, solver: None, solves, is_in_doubt, unknowns_when_lost, was_too_stiff })
     }
 
     /// Solves the system that MODFLOW has assembled, and returns true. Or returns false and leaves its unknowns alone.
@@ -93,6 +97,8 @@ impl Solution {
         if let Some(residual) = residual {
             self.record(residual);
             self.write();
+        } else {
+            self.was_too_stiff |= self.is_too_stiff();
         }
         self.solves.solve_s += started.elapsed().as_secs_f64();
         residual.is_some()
@@ -114,7 +120,8 @@ impl Solution {
 
     pub fn end_time_step(&mut self) {
         let has_dried = self.unknowns_when_lost.take().is_some_and(|then| self.unknowns() < then);
-        self.solves.uncertified_steps += u64::from(std::mem::take(&mut self.is_in_doubt) || has_dried);
+        let is_in_doubt = std::mem::take(&mut self.is_in_doubt) | std::mem::take(&mut self.was_too_stiff);
+        self.solves.uncertified_steps += u64::from(is_in_doubt || has_dried);
     }
 
     fn certify(&mut self, elsewhere: Option<Correct>) -> std::result::Result<freewheel_solver::Solved, Error> {
@@ -132,13 +139,33 @@ impl Solution {
     /// Whether a floor that the residual has reached is low enough to mean that the unknowns are right.
     fn is_resolved(&mut self, residual: Residual, elsewhere: Option<Correct>) -> bool {
         let (slack, closure) = (self.tolerance().absolute, self.solves.closure.inner_dvclose);
-        let is_fine = residual.scaled.rounding <= closure.max(COARSEST_FLOOR);
+        let is_fine = self.is_fine(residual);
         let Some(solver) = self.solver.as_mut().filter(|_| is_fine) else { return false };
         let is_resolved = solver.drift(&self.b, &self.x, slack, elsewhere) <= closure.max(GREATEST_DRIFT);
         if !is_resolved && self.unknowns_when_lost.is_none() {
             self.unknowns_when_lost = Some(self.unknowns());
         }
         is_resolved
+    }
+
+    fn is_fine(&self, residual: Residual) -> bool {
+        residual.scaled.rounding <= self.solves.closure.inner_dvclose.max(COARSEST_FLOOR)
+    }
+
+    /// Whether one row's rounding would move the head of an ordinary cell, at the heads with which this solve began. Heads
+    /// that have run away say nothing of the model, and MODFLOW often comes back from them.
+    fn is_too_stiff(&mut self) -> bool {
+        self.read();
+        let residual = self.solver.as_mut().and_then(|solver| solver.residual(&self.b, &self.x).ok());
+        let Some(residual) = residual.filter(|&it| self.is_fine(it)) else { return false };
+        let a = self.matrix.view();
+        let joined = (0..a.width).filter(|&i| a.entries(i).any(|(j, value)| j != i && value != 0.0));
+        let mut diagonals =
+            Vec::from_iter(joined.flat_map(|i| a.entries(i).find(|&(j, _)| j == i)).map(|it| it.1.abs()));
+        diagonals.sort_unstable_by(f64::total_cmp);
+        let Closure { inner_rclose, inner_dvclose, .. } = self.solves.closure;
+        let allowed = |ordinary: &f64| inner_rclose.max(ordinary * inner_dvclose.max(GREATEST_DRIFT));
+        diagonals.get(diagonals.len() / 2).is_some_and(|median| residual.largest_rounding > allowed(median))
     }
 
     fn unknowns(&self) -> usize {

@@ -155,6 +155,11 @@ impl ClosedParts {
         self.singular().filter(|part| part.conserves).any(is_unbalanced)
     }
 
+    /// Whether `x` puts some part that leaks nothing at a level other than 0, which only `x` can tell.
+    pub fn has_a_level(&self, x: &[f64]) -> bool {
+        self.singular().flat_map(|part| &part.rows).any(|&(i, _)| x[i] != 0.0)
+    }
+
     fn singular(&self) -> impl Iterator<Item = &Part> {
         self.0.iter().filter(|part| !part.seeps)
     }

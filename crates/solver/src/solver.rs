@@ -110,7 +110,8 @@ impl Solver {
         let amplification = if wants_bound { self.amplification() } else { None };
         // Such a tolerance allows no residual at all, and a search from a guess would approach 0 for ever.
         let Tolerance { relative, absolute, reduction, .. } = aim.tolerance;
-        if relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0) {
+        let needs_zero = relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0);
+        if needs_zero && !self.closed.has_a_level(x) {
             x.fill(0.0);
         }
         let mut search = Search::new(&self.matrix, &mut self.closed, b, x, aim, &mut self.workspace);

@@ -50,7 +50,7 @@ impl Prescription {
     /// Most matrices need nothing, and a sample of their rows shows it.
     pub fn of(matrix: &Matrix, survey: &Survey) -> Self {
         let scales = Scales::of(matrix, survey);
-        let pins = if survey.symmetric_pattern { pins::of(matrix) } else { pins::Pins::default() };
+        let pins = pins::of(matrix);
         Self { symmetric: scales.as_ref().map_or(survey.symmetric, |scales| scales.symmetric), scales, pins }
     }
 
