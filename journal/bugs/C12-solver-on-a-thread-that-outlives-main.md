@@ -12,4 +12,4 @@ Tests: `tests/test_solver_object.py::test_a_thread_may_solve_after_the_main_one_
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only ran the reproduction again, which is gone.

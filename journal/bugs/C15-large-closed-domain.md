@@ -12,4 +12,4 @@ Tests: `tests/test_solver_object.py::test_multigrid_alone_solves_a_large_closed_
 
 **Cost.** A copy of the values during the set-up, if some part is closed.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fix. With `Solver`, a small closed part beside an open one stayed at its guess when the rows were scaled or the matrix negated, also after an update. It staged no larger domain.

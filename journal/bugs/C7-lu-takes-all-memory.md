@@ -13,4 +13,4 @@ LU took 20 bytes for each entry counted, so the limit of 2 GB is 1e8 entries. Th
 
 **Cost.** One more ordering, the first time that LU is considered. An LU of over 2 GB, which the old guess could let through, is no longer made. A factorisation within the limit still cannot be interrupted.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only ran the reproduction again, which is gone, and read the test. That is as strict as the expected failure that it was.

@@ -15,4 +15,4 @@ reproduction says that no file changed, with 6.2.1 and with 6.7.
 
 **Cost.** Input that sends output outside the folder is refused, and so is a model's name file given by its full path, since the listing is named after it. Intel's builds and those with NetCDF were not tried.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review sent output outside through a link, a hard link, a dangling link, links to a folder and to `..`, and paths under `/proc`, with 6.2.1 and 6.7. Each was kept in the copy or refused, and no file outside changed or appeared. Input named by its full path is still read.

@@ -13,4 +13,4 @@ A copy or a draft that is being made is waited for, and removed. Both tests fail
 
 **Cost.** An interrupt takes up to a second, or as long as the draft of a store takes to finish.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read how the thread is stopped, and ran the reproduction's interrupts again with 6.7. It found nothing, and staged no case of its own.

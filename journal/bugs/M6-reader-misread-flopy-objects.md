@@ -15,4 +15,4 @@ differs by the same 0.015356920707 m, on 9350df9 too, and both differ by 1e-9 m 
 
 **Cost.** The simulation is copied and written once for each solve. What FloPy misread as it *loaded* a simulation is part of that simulation, and only some of it is noticed, as before.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review checked the 0.0154 m without any of our code: on the files that FloPy writes, `mf6` 6.2.1 and 6.7 differ from each other by 0.01535692 m. `modflow.solve` is within 1e-9 m of 6.7. So it is not the reader.

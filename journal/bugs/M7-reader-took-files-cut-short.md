@@ -12,4 +12,4 @@ Tests: `tests/test_modflow_reader.py::test_a_file_that_is_cut_short_anywhere_wit
 
 **Cost.** None. A file that is cut between two blocks, or a list in a file of its own, may still be valid, for MODFLOW too.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the parser, and ran the reproduction again. Its [new mutations](M5-reader-misread-valid-files.md) include files cut at random places. None hung.

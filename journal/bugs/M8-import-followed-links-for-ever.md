@@ -13,4 +13,4 @@ The test fails on 9350df9, and the review's reproduction ends.
 
 **Cost.** Output that is named through a link to a folder above is refused.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review imported a folder with two links to each other, links to `.`, `..` and `/`, and a named pipe. Each import ended at once.

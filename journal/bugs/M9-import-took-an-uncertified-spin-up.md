@@ -13,4 +13,4 @@ The review's reproduction, with 6.7, says that the two commands agree.
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change, and ran the reproduction again with 6.7. By reading, the import also refuses the steps that [M4](M4-rounding-excused-any-imbalance.md) was since found to let through, since both ask one question.

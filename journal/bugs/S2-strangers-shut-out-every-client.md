@@ -14,3 +14,4 @@ Tests: `tests/test_containment.py::test_strangers_who_hold_connections_cannot_ke
 
 **Attempt to break it.** An independent review made 1,100 connections within a client's handshake, which displaced it; on a slow link a flood would do so every time. Now the oldest of the address that has most makes way, at the peers' port too (`transport/strangers.rs`).
 A flood from the client's own address, or from over a thousand, still displaces it. Strangers also took all the files of a worker that may open only 1,024. They now get a quarter at each port.
+A second review read that change, and held 1,500 connections from 200 addresses. A client at another was answered.

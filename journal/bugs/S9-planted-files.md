@@ -14,3 +14,4 @@ Tests: `tests/test_cluster_folder.py::test_credentials_that_another_user_may_hav
 
 **Attempt to break it.** An independent review planted a cluster's folder whose `pid` and `log` named a process of the victim's. `cluster down --dir` killed it. `down` now refuses a folder, plan or lock that is another user's, so root must stop another user's cluster as that user.
 By reading, a folder that its owner has opened to a group is still trusted between one check and the next.
+A second review read that change, and gave a live cluster's lock, and then its plan, to another user, once reaching the folder by a link. `down` refused both.

@@ -15,3 +15,4 @@ An export also asks for `zarr.json` by name, and [claims its place](G8-export-he
 
 **Attempt to break it.** An independent review had the server list a chunk, and then answer `NoSuchKey` for it. The model was certified without it and with no warning, and `seal` recorded it as left out. The same came of `ENOENT` in a folder, injected with `strace`.
 A load and a seal now refuse a chunk that is listed and not found. The marks of folders, which some tools leave at an object store, are still passed over.
+A second review read that change, and had a listed chunk denied in stores of Zarr 2 and 3. `solve` and `seal` refused each.

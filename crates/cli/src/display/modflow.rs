@@ -50,7 +50,7 @@ fn solves(solves: &Solves) -> String {
         unless_none(
             *uncertified_steps,
             "uncertified steps",
-            "their last solve, or one that dried cells, did not meet INNER_RCLOSE".into(),
+            "their last solve, or one that dried cells or was too stiff, did not meet INNER_RCLOSE".into(),
         ),
     ];
     facts(lines.into_iter().flatten())

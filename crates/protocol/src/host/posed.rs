@@ -50,12 +50,9 @@ impl Posed {
         Ok(Self { patch, start: Start { rhs: Some(rhs), guess, late }, aside })
     }
 
-    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the guess instead.
-    pub fn pin_at_guess(&mut self) {
-        let (Some(remedy), Some(rhs), Some(guess)) = (&self.patch.remedy, &mut self.start.rhs, &self.start.guess)
-        else {
-            return;
-        };
+    /// A pinned row is drawn to 0, and its closed part with it. This draws the block's own pins to the run's guess instead.
+    pub fn pin_at(&mut self, guess: &[f64]) {
+        let (Some(remedy), Some(rhs)) = (&self.patch.remedy, &mut self.start.rhs) else { return };
         let mut values = rhs.to_vec();
         for (row, diagonal) in self.patch.diagonals().enumerate().take(guess.len()) {
             if remedy.pins.binary_search(&(row as u32)).is_ok() {

@@ -113,10 +113,11 @@ impl Host {
             let (rows, rhs) = (fetch(run.rows, duty.rows), fetch(run.rhs, duty.rhs.or(own_rhs)));
             let past = run.past.map(|past| fetch(past, duty.past.map(|name| name.hash)));
             let guess = duty.guess.map(|name| self.shelf.fetch(name, out));
-            let centre = run.aim.centre().map(|_| self.shelf.fetch(duty.centre?, out));
+            let has_centre = run.aim.centre().is_some() || duty.centre.is_some();
+            let centre = has_centre.then(|| self.shelf.fetch(duty.centre?, out));
             let blobs = || {
                 let (past, guess, centre) = (if_wanted(past)?, if_wanted(guess)?, if_wanted(centre)?);
-                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre })
+                Some(BlockBlobs { rows: rows?, rhs: rhs?, past, guess, centre, began_at_zero: run.guess.is_none() })
             };
             ready = ready.or(blobs().map(|blobs| (id, Some(blobs))));
         }

@@ -36,7 +36,14 @@ impl Troupe {
                 }
                 None => resident.seek_accord(snapshot.number).then_some(None)?,
             };
-            duties.push(Duty { late: false, rhs: resident.duty.next_rhs, past, guess: past, ..resident.duty });
+            duties.push(Duty {
+                late: false,
+                rhs: resident.duty.next_rhs,
+                past,
+                guess: past,
+                centre: None,
+                ..resident.duty
+            });
         }
         let mut pulse = self.pulse(now);
         pulse.progress.is_abandoned = true;

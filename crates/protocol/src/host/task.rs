@@ -67,6 +67,8 @@ pub(super) struct BlockBlobs {
     pub past: Option<(Hash, Bytes)>,
     pub guess: Option<Bytes>,
     pub centre: Option<Bytes>,
+    /// Whether the run had no guess, though a successor may have a checkpoint for one.
+    pub began_at_zero: bool,
 }
 
 pub(super) struct Freezing {
@@ -159,7 +161,9 @@ fn generate(&Make { dataset, block, ref recipe, .. }: &Make, layout: &Layout) ->
 impl Beginning {
     fn begin(self) -> Result<Begun, String> {
         let Self { run, id, method, aim, layout, unit, patch, blobs, last_step, late } = self;
-        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre }) = blobs else {
+        let Some(BlockBlobs { rows: (patch_hash, rows), rhs: (rhs_hash, rhs), past, guess, centre, began_at_zero }) =
+            blobs
+        else {
             if !method.roles(&layout).iter().any(|role| role.unit == id) {
                 return Err(format!("the {method} method has no such unit"));
             }
@@ -185,11 +189,12 @@ impl Beginning {
             guess = prediction.map(|(last, heads)| last.predict(heads)).or(guess);
             equations = equations.after(&rows, heads, hash).ok_or("the heads before this step do not fit its rows")?;
         }
+        let levels = centre.clone().or(guess.clone()).filter(|_| !began_at_zero);
         let mut posed = Posed::new(aim, &equations, guess, centre, late)?;
         // All blocks have a remedy or none does, so they agree on whether to tell each other of their pins' levels.
         let may_have_pins = aim == Aim::Solution && method.takes_remedy(&layout) && posed.patch.remedy.is_some();
-        if may_have_pins {
-            posed.pin_at_guess();
+        if let Some(levels) = levels.filter(|_| may_have_pins) {
+            posed.pin_at(&levels);
         }
         let Posed { patch, start, aside } = posed;
 

@@ -123,7 +123,8 @@ impl Troupe {
             return false;
         };
         let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);
-        let wanted_guess = resident.duty.guess == Some(*name) && (is_measured || !resident.has_begun(run.run));
+        let is_a_guess = [resident.duty.guess, resident.duty.centre].contains(&Some(*name));
+        let wanted_guess = is_a_guess && (is_measured || !resident.has_begun(run.run));
         let frozen = snapshot.map(|order| order.number.into());
         let next_rhs = snapshot.and_then(|order| Some(order.sequel?.rhs));
         [Some(run.rows), Some(run.rhs), run.past, run.centre(), frozen, next_rhs].contains(&Some(name.dataset))

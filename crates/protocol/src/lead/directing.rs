@@ -103,7 +103,9 @@ impl Lead {
             // Until it is pinned, the right-hand side is whichever has been made.
             let made = |block| Some(BlobName { dataset: run.rhs, block, hash: self.census.made_hash(run.rhs, block)? });
             let rhs = rhs.or_else(|| made(unit.block()?));
-            let (centre, past) = (run.centre().and_then(blob), run.past.and_then(blob));
+            let is_held = |&name: &_| self.census.holders(name).next().is_some();
+            let levels = run.guess.and_then(blob).filter(|&name| late && Some(name) != guess).filter(is_held);
+            let (centre, past) = (run.centre().map_or(levels, blob), run.past.and_then(blob));
             let next_rhs = snapshot.and_then(|snapshot| blob(snapshot.sequel?.rhs));
             let vectors = [past, guess, centre, next_rhs].map(|vector| (host, vector.filter(|_| running)));
             for (worker, name) in [(home, rows), (host, rows), (host, rhs)].into_iter().chain(vectors) {

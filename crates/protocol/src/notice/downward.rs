@@ -283,6 +283,8 @@ pub(crate) struct Duty {
     pub next_rhs: Option<Hash>,
     pub past: Option<BlobName>,
     pub guess: Option<BlobName>,
+    /// Of the aim, if that has one. Otherwise the run's own guess, for a successor that starts from a checkpoint: it must pin
+    /// closed parts at the levels that its neighbours have heard of.
     pub centre: Option<BlobName>,
     pub mirror: Option<WorkerId>,
 }

@@ -67,8 +67,6 @@ impl Run {
     pub fn guessing(&self) -> Guessing {
         match self.is_linearised() {
             true => Guessing::Strict { gaps: self.gaps.clone().unwrap_or_default() },
-            // A successor must pin a closed system at the level that its neighbours have heard of, which is the guess's.
-            false if self.layout.closed => Guessing::Loose { checkpoint: None },
             false => Guessing::Loose { checkpoint: self.job.strategy.origin().map(|origin| origin.vector.id) },
         }
     }

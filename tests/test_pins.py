@@ -1,0 +1,50 @@
+"""A cluster holds each closed part of a matrix at its guess, whoever comes to host its blocks."""
+
+import numpy as np
+import pytest
+from scipy import sparse
+
+from freewheel import series
+from lab import wait_until
+from open_bugs import Breach, promised
+from operated_cluster import OperatedCluster
+from support import aquifer, save_system
+
+
+def test_a_successor_that_starts_from_a_checkpoint_pins_closed_parts_where_they_were(tmp_path):
+    """Each pin lies in several blocks' overlaps, which keep the level that they first heard of."""
+    a, b = aquifer(30)
+    closed, wells = a - sparse.diags(np.ravel(a.sum(axis=1))), np.r_[0.1, np.zeros(b.size - 2), -0.1]
+    a, b = sparse.block_diag([*[closed] * 12, a]), np.r_[np.tile(wells, 12), b]
+    np.save(tmp_path / "x0.npy", 20 + np.random.default_rng(0).uniform(-0.2, 0.2, b.size))
+    with OperatedCluster(tmp_path / "home", "--sites=1", "--workers=5") as cluster:
+        cluster.stop(*cluster.workers)
+        for name in cluster.workers:
+            cluster.start(name, **{"checkpoint-interval": 0.1})
+
+        def are_all_up():
+            outcome = cluster.run("workers")
+            return outcome.status == 0 and len(outcome.json()["workers"]) == 5
+
+        wait_until(are_all_up, "the workers", seconds=60)
+        cluster.run("load", save_system(tmp_path / "islands", a, b), "--blocks", 200, "--overlap", 4).json()
+        options = ["--x0", tmp_path / "x0.npy", "--method", "plain", "--status-share", 0.3, "--rtol", 1e-7]
+        job = cluster.run("submit", "islands", *options, "--time-limit", 300).json()["id"]
+        wait_until(lambda: (cluster.run("status", job).json()["best_relative_residual"] or 1) < 1e-3, "progress", 90)
+        cluster.stop(max(cluster.run("workers").json()["workers"], key=lambda it: len(it["blocks"]))["machine"])
+        ended = cluster.run("watch", job).json()
+        assert ended["certified"] and not [it for it in ended["events"] if "reached its floor" in it["text"]]
+        cluster.run("fetch", job, "--out", tmp_path / "x.npy").json()
+    assert np.load(tmp_path / "x.npy")[: -wells.size] == pytest.approx(20, abs=1)
+
+
+@pytest.mark.xfail(raises=Breach, strict=True, reason="N14: an edit of any diagonal takes out every pin")
+def test_a_closed_part_keeps_its_level_when_a_diagonal_elsewhere_is_edited(connected):
+    (a, _), (beside, b) = aquifer(6), aquifer()
+    a = sparse.block_diag([a - sparse.diags(np.ravel(a.sum(axis=1))), beside])
+    model = connected.load("island", a, np.r_[0.01, np.zeros(34), -0.01, b], blocks=6)
+    start = connected.submit(model, x0=np.full(a.shape[0], 20.0))
+    edits = {"lake": [{"unknown": (105, 109), "add_diagonal": 3}]}
+    outcomes = series.scenarios(model, edits, cluster=connected, start=start, fetch=True)
+    with promised():
+        assert outcomes["lake"].x[:36] == pytest.approx(20, abs=0.5)
