@@ -16,4 +16,5 @@ Of 2,500 random mutations of small models, none hung or raised anything but our 
 
 **Cost.** Some odd input that MODFLOW takes is refused, such as blocks out of order or DISV's vertices out of order. `Solution.model` is now loaded when it is first asked for, so the folder must still be there.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the parser, and ran 250 new mutations against both versions: 105 matched, 142 were refused, none of them sound, and three that neither version takes were solved. It did not look into the 21 refusals above.
+The change to `AWKWARD_REFUSALS` is stricter: the three cases that left it must now match MODFLOW to 1e-6, and the fourth must be refused in more exact words.
