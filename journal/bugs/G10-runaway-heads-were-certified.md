@@ -21,3 +21,5 @@ That first refused a sound model, whose lake has a conductance of 1e15 at 1,000 
 **Attempt to break it.** An independent review tried islands with a water table that are filled at 0.01 a day, at 1,500 and 5,000 m. 9350df9 certified heads of 1e14 m, and now none is certified, though one took 14 s to say so.
 It found one sound model newly refused: hills of 36 m beside a sea at 1 m with a conductance of 1e13 were taken to have run away. Hence the 1,000, and its test.
 The same coast at 1,520 m was still refused before the 1% was allowed: one rounding of a shore cell's head moves 2 of its 400 a day.
+A second review tried to pass under that 1%, at 1,500 m. Fifteen confined islands, pumped at 1 to 30 a day beside lakes of 1e10 to 1e15, were all called inconsistent. Of twelve with a water table none was certified, but they had only 3 s; two of them were given 25 s, and one was then still running.
+A sound valley with a boundary of 1e11 to 1e13 was within 4e-9 m of its heads under a fixed one. At 1e14 and 1e15 it was not certified.

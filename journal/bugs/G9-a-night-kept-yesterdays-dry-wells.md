@@ -22,6 +22,8 @@ So where water stands beside a dry cell, a guess now costs time, and does not ca
 
 **Attempt to break it.** An independent review broke it with a second layer. The trial holds the cells above and beneath still, so it found no higher root, and both methods certified
 the dry night: 23 to 28 m low under a dry layer, and 200 m low where the wells were in thin confined rock. Now a failed well beside higher water counts as a higher root. And any dry cell beside higher water
-sets a *guess* aside (`HigherRoot::Possible`), so the job goes on as one that had none. The two tests of that fail without it. Nobody else has tried to break this second part.
+sets a *guess* aside (`HigherRoot::Possible`), so the job goes on as one that had none. The two tests of that fail without it.
 It also found a perched model that 9350df9 solved and the fix did not: the job had stepped down to `gauss-seidel`, and started again by that. It now starts again with Newton's steps, and with its chances renewed.
 The existing tests gained only a field.
+A third review gave two other valleys under a dry layer, in four blocks, guesses that were far too low or noisy. With no method named, and by `grid-tiers`, all eight runs ended within 1e-9 m of the wet solution. On the one valley that was tried on 9350df9, both guesses were certified 27.7 m out.
+With `--method nonlinear-tiers` all four ended as not certified, as did the one that was tried on 9350df9: see [N13](N13-wells-under-a-dry-layer-do-not-settle.md). The start after a step down it only read.

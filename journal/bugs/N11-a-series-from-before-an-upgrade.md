@@ -13,4 +13,4 @@ same 17.46 m, where 25.22 m is right, though the changelog says to solve it agai
 
 **Cost.** Every batch, and all time steps that are given as edits, are solved once more when they are run again after the upgrade. An earlier batch still goes on, and `freewheel batches ID` collects it.
 
-**Attempt to break it.** Nobody but its author has tried yet.
+**Attempt to break it.** An independent review read the fix and reran both cases of its test, and found nothing. It staged no upgrade of its own.

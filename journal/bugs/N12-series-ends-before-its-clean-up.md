@@ -12,4 +12,4 @@ Tests: `tests/test_simulations.py::test_steps_with_other_rows_agree_with_those_t
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review only read the fix. The feeder looks again every 50 ms, and a clean-up that has failed is not under way, so the wait ends when the clean-up does. It found nothing beyond the leftover model that is named above.

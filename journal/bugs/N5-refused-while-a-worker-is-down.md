@@ -16,4 +16,5 @@ The test sees the job certified once the worker is back, and refused as too larg
 **Cost.** While a site has a dead worker that is not forgotten, work that would never fit there is refused only when the client's patience ends, and as `unavailable`; a batch goes on trying.
 A lead reads the roster when it takes the seat, and every 3 s while a worker is down. No format changes.
 
-**Attempt to break it.** Nobody else has yet tried to break this fix.
+**Attempt to break it.** An independent review read the fix and reran its test, and staged nothing else. The test keeps its condition, and adds three, so it is stricter.
+By reading, a lead that has yet to read the roster says `unavailable`, which errs on the side of trying again. Loads and disks remain untried.

@@ -13,4 +13,5 @@ Its repeat was refused: "the key job76 belongs to job 13111, which asks for some
 
 **Cost.** None.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the fix and reran its test, and staged no other fault. It also repeated three acknowledged nights with `--from-job last`, and got the same jobs.
+By reading, the model's name only decides where the repeat is compared, so a key that asks for something else is still refused.

@@ -14,4 +14,5 @@ The tests fail without these changes, and the review's reproduction says that th
 
 **Cost.** A site stays short of copies until what it has lost is loaded again or deleted.
 
-**Attempt to break it.** Nobody but its author has tried yet.
+**Attempt to break it.** An independent review read the fixes, and reran the tests but that of the alarm. It staged nothing else, and found nothing.
+The changed first test is as strict: it still fails on `9350df9`, where it sees "every copy in place", and it now looks ten times and demands the opposite words too.

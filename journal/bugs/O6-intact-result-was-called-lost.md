@@ -20,3 +20,4 @@ So that this costs no true verdict, a worker that is off the roster and has said
 
 **Attempt to break it.** An independent review ran the reproduction four times with each of the two fixes, and it was gone each time. It only read the second fix, and staged nothing against it.
 By reading, a worker that comes back without its disk still has an intact result called lost: that is [N8](N8-worker-started-without-its-disk.md).
+A second review read the last parts, the term and the workers that are off the roster, and staged nothing. Every worker on the roster must still say in this term that it lacks the block, and it found no way round that.

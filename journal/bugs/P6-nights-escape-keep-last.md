@@ -12,4 +12,7 @@ Tests: `tests/test_repeats.py::test_nights_on_models_of_their_own_count_as_their
 
 **Cost.** `--from-job last` lists the models. Nights that an earlier build ran have no record of their parent, and stay until they are deleted.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review found nothing deleted that should stay. With `--keep-last 1` it repeated each night's command and got the same job. A night without the option kept its result and model, and was fetched and verified after a restart.
+A plain night started from a stand-in, and replaced it. Two queued jobs whose origin expired, model and all, were still certified, also with `--reduction`, which needs the guess.
+By reading only: jobs with the same edited wells share a model, so one that is submitted just as that expires may be told that there is no such model. Nothing is lost, and a repeat makes it again.
+The first test has the same conditions as when it was expected to fail. Its wait is now the usual 60 s, for 4 s, and no document promises a time.

@@ -22,3 +22,4 @@ A kill for memory that was taken in many small arrays is not counted.
 **Attempt to break it.** An independent review solved sound stores in twelve layouts (shards, stacked compressors, checksums, Zarr 2) under a limit of 1 GB, and none was refused. It found three ways past the bounds, now closed:
 a Blosc chunk that is read in part was not checked, so one damaged byte still aborted workers; a large chunk was copied once more; and several were unpacked at once, so a sound one of a sixth of the memory aborted workers too. Chunks of over a sixteenth now take turns.
 Under `ulimit -d` the allocator's reserve of 1 GB counts too: with 1.5 GB, a chunk of 600 MB is let through, and its member fails only after a few deaths. That faults can get a sound request refused is [N10](N10-kills-are-taken-for-want-of-memory.md).
+A second review read the pledge for an allocation that fails, and reran the test of kills for memory. The pledge takes no lock and allocates nothing, and is withdrawn like any other if the request survives. It staged nothing new.
