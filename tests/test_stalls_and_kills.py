@@ -167,14 +167,15 @@ def test_transport_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
         cluster = Cluster(lab)
         client = cluster.client
         client("load", model, "--name", "gyre", "--blocks", 18)
-        doomed = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
+        coordinator = cluster.coordinator()
         job = client("submit", "gyre", "--method", "flow-tiers")
 
-        def has_swept():
-            return any(it["machine"] == doomed.name and it["sweeps"] > 5 for it in client("workers")["workers"])
+        def one_that_has_swept():
+            """Blocks go by measured speed, and on crowded cores a worker may get none."""
+            names = {it["machine"] for it in client("workers")["workers"] if it["sweeps"] > 5}
+            return next((it for it in lab.workers[2:] if it is not coordinator and it.name in names), None)
 
-        wait_until(has_swept, f"{doomed.name} to sweep", seconds=60)
-        doomed.kill()
+        wait_until(one_that_has_swept, "a worker to sweep", seconds=60).kill()
         assert client("status", job["id"])["state"] == "running"
         assert client("watch", job["id"])["certified"]
         client("fetch", job["id"], "--out", tmp_path / "x.npy")

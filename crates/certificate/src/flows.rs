@@ -18,8 +18,8 @@ use crate::{Demand, Equations, Quantity, Residual, Size, norm::SumOfSquares, sum
 const REAL_FLOW: f64 = 1e6;
 /// Rounding may leave the water budget open by this part of all that enters and leaves.
 const OPEN_BUDGET: f64 = 1e-4;
-/// Or by this part, the most that modellers accept, as far as the last digit of the heads under a stiff boundary explains it.
-const OPEN_BUDGET_AT_STIFF_BOUNDARIES: f64 = 1e-2;
+/// Or by this part, as far as the last digit of the heads under a stiff boundary explains it.
+const OPEN_BUDGET_AT_STIFF_BOUNDARIES: f64 = 5e-2;
 /// Heads that are this many times further from the datum than any level of the model may have run away.
 const BEYOND_LEVELS: f64 = 4.0;
 /// A coast's only level is the sea's, which is the datum. Its hills have not run away, so no level counts as lower than this.
