@@ -48,6 +48,28 @@ def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(
         wait_until(lambda: state() == "running", "the job to resume", 6)
 
 
+@pytest.mark.xfail(raises=Breach, reason="N16: a moved job's own vectors are counted at a site that never had them")
+def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(cluster, tmp_path):
+    a, b = aquifer(60)
+    load = ["load", save_system(tmp_path / "aquifer", a, b), "--blocks", 6]
+    model = cluster.run(*load).json()["id"]
+    np.save(tmp_path / "b.npy", 2 * b)
+    endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
+    job = cluster.run("submit", "aquifer", "--rhs", tmp_path / "b.npy", *endless).json()["id"]
+
+    def is_whole():
+        sites = cluster.ask("GET", "/v1/cluster")["sites"]
+        return all(site["reachable"] and not site["short_of_copies"] for site in sites)
+
+    switch_off_a_site(cluster)
+    assert cluster.run(*load).json()["id"] != model
+    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["model"] != model, "the job to move")
+    cluster.run("cluster", "up").json()
+    cluster.run("cancel", job).json()
+    with promised():
+        wait_until(is_whole, "every copy to be in place", 6)
+
+
 @pytest.mark.xfail(raises=Breach, reason="D9: a plan holds the old model's number")
 def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
     load = ["load", "basin:side=24", "--name", "valley", "--blocks", 6]

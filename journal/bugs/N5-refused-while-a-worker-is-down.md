@@ -11,7 +11,7 @@ The site had room for each before the kill and after it. That breaks promises O7
 
 **Fix.** `check_room`, which judges jobs and loads, memory and disks, says `too-large` only of a site that is whole. Otherwise it says `unavailable`, with the same account and the site whose workers are down, and clients try again.
 A site is whole when all on its roster are alive (`lead/attendance.rs`). The lead's own list would not do: it keeps retired workers for ever, and lacks those that have yet to start.
-The test sees the job certified once the worker is back, and refused as too large once the worker is forgotten. It tries only a job and memory. The outside check has not been run again.
+The test sees the job certified once the worker is back, and refused as too large once the worker is forgotten. It tries only a job and memory. It did not recur in the outside check at `8e4aaeb`.
 
 **Cost.** While a site has a dead worker that is not forgotten, work that would never fit there is refused only when the client's patience ends, and as `unavailable`; a batch goes on trying.
 A lead reads the roster when it takes the seat, and every 3 s while a worker is down. No format changes.

@@ -16,7 +16,7 @@ The test fails with the lead of `9350df9` put back. The review's reproduction sa
 **A second way.** [The outside check](../../docs/promises.md#the-outside-check) at `c6999fa` (`bounds`, seed 27010911) saw at least four intact results called lost for good, as a former lead took the seat again while two workers of its site were down.
 They were fetched later. The lead took what a worker had told it in an earlier term for its present holdings, and those lack every later result.
 `Lead::is_lost` now believes only what was said in its own term. The second test stages this, and failed before.
-So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. The outside check has not been run again.
+So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. It did not recur in the outside check at `8e4aaeb`.
 
 **Attempt to break it.** An independent review ran the reproduction four times with each of the two fixes, and it was gone each time. It only read the second fix, and staged nothing against it.
 By reading, a worker that comes back without its disk still has an intact result called lost: that is [N8](N8-worker-started-without-its-disk.md).
