@@ -19,3 +19,16 @@ The letter of an ID says which review found the bug. The list of promises has ID
 | H | Hangs and crashes | X | Object stores, and a restored etcd |
 | K | Failures that were already known | N | Bugs found since |
 | M | MODFLOW | | |
+
+## What the fixes cost the main job
+
+`bench/nightly --seed 27010501`, the basin of 24 million unknowns in the lab, on a quiet machine of 32 cores. The two builds ran in turns, three times each, and every answer was checked.
+The figures are seconds: the median, and the range.
+
+| | `9350df9` | `d5e3a1f` |
+| --- | --- | --- |
+| From submit to a certified, stored result | 2.48 (2.28 to 2.84) | 2.39 (2.36 to 2.55) |
+| The next night | 1.93 (1.88 to 1.97) | 1.87 (1.86 to 1.94) |
+| The load | 2.26 (2.04 to 2.48) | 2.50 (2.08 to 2.56) |
+
+No difference stands out from the spread. The province has not been timed yet. It will show more: [G9](G9-a-night-kept-yesterdays-dry-wells.md) nearly triples the sweeps of a warm start on its coast.
