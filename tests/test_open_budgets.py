@@ -39,6 +39,12 @@ def test_a_pumped_island_is_not_certified_at_any_datum(datum, rate, lake):
         solve(pumped_island(datum, rate, lake))
 
 
+def test_a_stiff_lake_does_not_excuse_a_small_well_on_an_island():
+    """The well takes a fiftieth of all the flows, which is less than the lake's rounding may leave the budget open by."""
+    with pytest.raises(NotCertified):
+        solve(pumped_island(1500, -0.05, 1e10, recharge=5e-7))
+
+
 @pytest.mark.parametrize("conductance", [1e18, 1e20])
 def test_a_boundary_too_stiff_for_the_budget_to_close_is_not_certified(conductance):
     with pytest.raises(NotCertified, match="rounding"):

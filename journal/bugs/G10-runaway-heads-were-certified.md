@@ -14,7 +14,7 @@ so a linear island is called singular and inconsistent at every datum. It only a
 
 That first refused a sound model, whose lake has a conductance of 1e15 at 1,000 m, and an existing test showed it. So the budget may also be open by what one rounding of the heads moves at the boundaries, up to 5% of the flows. At 1% that test still failed now and then: its budget is open by about 0.5%, either way.
 
-**Limits.** Like any tolerance on a residual, it cannot see a source that is smaller than itself: here, under 1e-4 of all flows *and* within the floor, on an island whose heads have not run away.
+**Limits.** Like any tolerance on a residual, it cannot see a source that is smaller than itself: here, under 1e-4 of all flows (or 5% beside so stiff a boundary) *and* within the floor, on an island whose heads have not run away.
 
 **Cost.** A tally has three more numbers on the wire, and no record changes. A model too stiff for its budget to close now ends as not certified, once its methods have stalled.
 
@@ -23,3 +23,5 @@ It found one sound model newly refused: hills of 36 m beside a sea at 1 m with a
 The same coast at 1,520 m was still refused before that was allowed: one rounding of a shore cell's head moves 2 of its 400 a day.
 A second review tried to pass under that 1%, at 1,500 m. Fifteen confined islands, pumped at 1 to 30 a day beside lakes of 1e10 to 1e15, were all called inconsistent. Of twelve with a water table none was certified, but they had only 3 s; two of them were given 25 s, and one was then still running.
 A sound valley with a boundary of 1e11 to 1e13 was within 4e-9 m of its heads under a fixed one. At 1e14 and 1e15 it was not certified.
+A third review, by reading, saw that the 5% is of the whole model, so that only the solver's own path keeps a small well on an island from passing under it. Of 48 such islands, given 4 s each, none was certified, and one is now a test.
+A budget for each connected part would close that gap by proof.
