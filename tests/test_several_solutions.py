@@ -15,6 +15,7 @@ from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
 SIDE, CELL, TOP, RECHARGE, RIVER_BED = 48, 250.0, 35.0, 1e-4, 2000.0
+FROM_ABOVE = "some dry cells could be wet, so the job started again from above, by grid-tiers"
 
 
 class Valley:
@@ -79,20 +80,24 @@ class Valley:
         return model
 
 
+def solve(store, *options):
+    """The job, and its heads."""
+    out = store.with_suffix(".npy")
+    return freewheel("solve", store, "--out", out, "--json", *options).json(), np.load(out).ravel()
+
+
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_wells_that_can_just_be_fed_do_not_fail(tmp_path, seed):
     valley, store = Valley(seed, demand=0.98), tmp_path / "valley.zarr"
     valley.dataset().to_zarr(store, consolidated=False)
     for blocks in (1, 4, 9):
-        job = freewheel("solve", store, "--blocks", blocks, "--out", tmp_path / "x.npy", "--json").json()
-        assert job["method"] == "nonlinear-tiers"
-        assert abs(np.load(tmp_path / "x.npy").ravel() - valley.picard(valley.rates)).max() < 1e-2
-
-
-def solve(store, *options):
-    """The job, and its heads."""
-    out = store.with_suffix(".npy")
-    return freewheel("solve", store, "--out", out, "--json", *options).json(), np.load(out).ravel()
+        job, heads = solve(store, "--blocks", blocks)
+        assert abs(heads - valley.picard(valley.rates)).max() < 1e-2
+        events = [event["text"] for event in job["events"]]
+        assert not any("stepped down" in it or "went back to nonlinear-tiers" in it for it in events), events
+        # A block that lags may spend a cell's chances to be wet again, and the job must then start again. One block cannot lag.
+        has_started_again = blocks > 1 and FROM_ABOVE in events
+        assert job["method"] == ("grid-tiers" if has_started_again else "nonlinear-tiers"), (blocks, events)
 
 
 @pytest.mark.parametrize(
