@@ -28,6 +28,5 @@ The existing tests gained only a field.
 A third review gave two other valleys under a dry layer, in four blocks, guesses that were far too low or noisy. With no method named, and by `grid-tiers`, all eight runs ended within 1e-9 m of the wet solution. On the one valley that was tried on 9350df9, both guesses were certified 27.7 m out.
 With `--method nonlinear-tiers` all four ended as not certified, as did the one that was tried on 9350df9: see [N13](N13-wells-under-a-dry-layer-do-not-settle.md). The start after a step down it only read.
 
-
 **A test that was replaced.** `test_wells_that_can_just_be_fed_do_not_fail` demanded that the job end by `nonlinear-tiers`, and failed once in CI. On a loaded machine 2 of 696 such jobs in several blocks
 started again from above, as they must, and ended by `grid-tiers` with the wet heads. The test now allows that one way of leaving the method, and only in several blocks. It still demands the wet heads, and no step down.

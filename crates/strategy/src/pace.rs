@@ -18,6 +18,10 @@ const LEAST_GAIN: f64 = 10.0;
 const WORTH_CHANGING: f64 = 150.0;
 /// One slow window may be chance.
 const SLOW_WINDOWS: u32 = 2;
+/// While a cell leaves an unstable balance, the residual may swell for fifty laps. It then falls, no sooner for a new start.
+const SLOW_WINDOWS_IF_NONLINEAR: u32 = 25;
+/// Unless its residual moves by less than this part in a window, for then it stands still.
+const STILL: f64 = 0.01;
 /// A vector is worth storing if it is this much better than the last that was.
 const WORTH_KEEPING: f64 = 0.1;
 
@@ -27,6 +31,9 @@ pub(crate) struct Pace {
     mark: Option<Live>,
     /// How many windows in a row have been slow.
     slow_windows: u32,
+    /// How many of the latest of those have stood still.
+    still_windows: u32,
+    is_too_slow: bool,
     /// The live residual when a vector was last asked for, and whether that is still awaited.
     kept_at: Option<f64>,
     wants_vector: bool,
@@ -36,7 +43,17 @@ pub(crate) struct Pace {
 
 impl Pace {
     /// A method that `can_be_replaced` by a better-suited one is judged. Any other only has its work stored.
-    pub fn observe(&mut self, live @ Live { laps, sweeps, residual, .. }: Live, target: f64, can_be_replaced: bool) {
+    pub fn observe(&mut self, live: Live, target: f64, can_be_replaced: bool) {
+        self.watch(live, target, can_be_replaced, SLOW_WINDOWS);
+    }
+
+    /// For the nonlinear tiers, which can be started again.
+    pub fn observe_nonlinear(&mut self, live: Live, target: f64) {
+        self.watch(live, target, true, SLOW_WINDOWS_IF_NONLINEAR);
+    }
+
+    fn watch(&mut self, live: Live, target: f64, can_be_replaced: bool, patience: u32) {
+        let Live { laps, sweeps, residual, .. } = live;
         if laps < FIRST_LAP {
             return;
         }
@@ -48,10 +65,13 @@ impl Pace {
         let sweeps_to_go = (sweeps - before.sweeps) * (residual / target).ln() / gain.ln().max(0.0);
         let is_slow = gain < LEAST_GAIN && sweeps_to_go > WORTH_CHANGING;
         (self.mark, self.slow_windows) = (Some(live), if is_slow { self.slow_windows + 1 } else { 0 });
+        self.still_windows = if is_slow && (gain - 1.0).abs() < STILL { self.still_windows + 1 } else { 0 };
+        let was_too_slow = self.is_too_slow;
+        self.is_too_slow = self.slow_windows >= patience || self.still_windows >= SLOW_WINDOWS;
 
         // The method may be about to diverge, and then only a stored vector keeps what it has gained.
         let has_gained = self.kept_at.is_none_or(|kept_at| residual < WORTH_KEEPING * kept_at);
-        if is_slow && has_gained || can_be_replaced && self.slow_windows == SLOW_WINDOWS {
+        if is_slow && has_gained || can_be_replaced && self.is_too_slow && !was_too_slow {
             (self.wants_vector, self.kept_at) = (true, Some(residual));
         }
     }
@@ -61,7 +81,7 @@ impl Pace {
     }
 
     pub fn handle_call(&mut self, is_to_be_stored: bool) {
-        self.is_condemned = is_to_be_stored && self.slow_windows >= SLOW_WINDOWS;
+        self.is_condemned = is_to_be_stored && self.is_too_slow;
         self.wants_vector &= !is_to_be_stored;
     }
 

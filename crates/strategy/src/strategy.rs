@@ -145,7 +145,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.stage.method.lets_blocks_rest() && self.layout.nonlinear.is_none() {
             self.pace.observe(live, self.target().norm, self.has_a_second_choice());
         } else if self.can_reconcile() && live.residual < SWITCHES_HAVE_TURNED * live.scale {
-            self.pace.observe(live, self.target().norm, true);
+            self.pace.observe_nonlinear(live, self.target().norm);
         }
     }
 

@@ -90,3 +90,12 @@ fn a_nonlinear_run_that_stands_still_starts_again_from_its_vector_but_not_while_
     }
     assert_eq!(follow(&mut job, |_| 1e-4, |_| false), None);
 }
+
+/// As on the province's coast, where the residual may swell fortyfold over forty laps before it falls again.
+#[test]
+fn a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls_for_good() {
+    let wetland = || Job::new("wetland:side=100", Tolerance::relative(1e-8));
+    let dwell = |lap: i32| 1e-5 * 1.1_f64.powi(lap.min(40)) * 0.85_f64.powi((lap - 40).max(0));
+    assert_eq!(follow(&mut wetland(), dwell, |_| false), None);
+    assert!(follow(&mut wetland(), crawl, |_| false).is_some_and(|lap| lap < 110));
+}

@@ -1,0 +1,16 @@
+# N17 A nonlinear run whose residual swelled for a while was taken to stand still
+
+Status: fixed
+
+Tests: `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_dwells_for_a_while_is_left_alone_but_not_one_that_crawls_for_good`
+
+**How it showed.** [H1](H1-the-province-stood-still.md)'s test of the coast failed in 1 of 10 runs on a loaded machine, and a few such jobs in a thousand said that they stood still. Each was certified.
+
+**Cause.** In the three jobs that were traced the run was moving. Its residual swelled, once fortyfold over fifty laps, and then fell, as we believe while a cell left an unstable balance.
+But two windows of four laps with little gain were a standstill. The new starts changed nothing, and two jobs used both, so that they were near to stepping down.
+
+**Fix.** `crates/strategy/src/pace.rs`. The nonlinear tiers start again after two windows only if the residual has moved by less than 1% in each. Otherwise they have 25 windows.
+
+**Cost.** A nonlinear run that crawls or swings for good is started again after 100 laps, for 8 before. One that stands still is started again as soon as it was.
+
+**Attempt to break it.** Not yet made.
