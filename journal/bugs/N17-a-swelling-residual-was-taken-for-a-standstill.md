@@ -10,6 +10,7 @@ Tests: `crates/strategy/tests/jobs/pace.rs::a_nonlinear_run_that_dwells_for_a_wh
 But two windows of four laps with little gain were a standstill. The new starts changed nothing, and two jobs used both, so that they were near to stepping down.
 
 **Fix.** `crates/strategy/src/pace.rs`. The nonlinear tiers start again after two windows only if the residual has moved by less than 1% in each. Otherwise they have 25 windows.
+Of 699 jobs on a loaded machine 4 were started again before, and of 706 none after. The test fails with the former patience. H1's tests are unchanged, and still fail if disputes are not settled.
 
 **Cost.** A nonlinear run that crawls or swings for good is started again after 100 laps, for 8 before. One that stands still is started again as soon as it was.
 
