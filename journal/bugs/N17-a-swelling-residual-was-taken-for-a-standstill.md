@@ -14,4 +14,5 @@ Of 699 jobs on a loaded machine 4 were started again before, and of 706 none aft
 
 **Cost.** A nonlinear run that crawls or swings for good is started again after 100 laps, for 8 before. One that stands still is started again as soon as it was.
 
-**Attempt to break it.** Not yet made.
+**Attempt to break it.** An independent review read the change, and ran the reproductions of H1, K5 and G9 on it. None of 54 runs stood still, all 107 jobs ended, and every night was wet. It made no new attack.
+It also read the change to `test_wells_that_can_just_be_fed_do_not_fail`, which holds the heads as before and now allows another method only after G9's start from above.
