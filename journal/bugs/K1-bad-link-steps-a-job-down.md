@@ -11,3 +11,6 @@ Tests: `crates/strategy/tests/jobs/pace.rs::a_snapshot_that_shows_a_great_gain_c
 **Proposed fix.** Let a job step down or give up only on a verdict from a run that was calm from its start. Count laps by the present age of what arrives.
 
 **So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test in the lab failed in two runs of three. The other shows only that the verdict is fixed at the call, and fails every time.
+
+**Perhaps the same.** In [the outside check](../../docs/promises.md#the-outside-check) at `53ee90c` (`coordinators`, seed 27011110), two jobs stepped down just after the coordinator's disk had hung, under a load of about 210 and with no fault of a link.
+That has not been reproduced, so it has no test of its own. A fix must cover it, or it must be given a number.

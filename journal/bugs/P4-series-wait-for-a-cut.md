@@ -11,3 +11,5 @@ Tests: `tests/test_detours.py::test_a_batch_goes_round_a_cut_between_the_coordin
 **Proposed fix.** Let a worker's client pass a call through a third worker, which mends P3 and P10 too. Show a wait of some seconds as the series' obstacle.
 
 **So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test shows the batch.
+
+**Also seen.** In [the outside check](../../docs/promises.md#the-outside-check) at `53ee90c` (`sick`, seed 27011101), a batch waited while the coordinator was cut from one worker of its own site. The test lacks that case.
