@@ -5,6 +5,7 @@ import json
 
 from .build import program, tool
 from .https import exchange
+from .waiting import wait_until
 
 CLIENT_PORT = 2379
 
@@ -52,8 +53,10 @@ class Etcd:
         """How much the first member holds, and whether it has compacted its history yet."""
         member = self.members[0]
         first, last = (base64.b64encode(f"freewheel/catalog/manifest{end}".encode()).decode() for end in "/0")
-        manifests = self._ask(member, "kv/range", key=first, range_end=last, count_only=True)
-        status = self._ask(member, "maintenance/status")
+        # etcd refuses the reads that are under way when its leadership moves, as it does to follow the coordinator.
+        count = {"key": first, "range_end": last, "count_only": True}
+        manifests = wait_until(lambda: self._ask(member, "kv/range", **count), "etcd to count its manifests")
+        status = wait_until(lambda: self._ask(member, "maintenance/status"), "etcd's status")
         return {
             "etcd_mb": round(int(status["dbSize"]) / 1e6, 1),
             "manifests_in_etcd": int(manifests.get("count", 0)),
