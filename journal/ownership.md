@@ -45,7 +45,7 @@ A tally grows by 32 bytes.
 the certificate accept exactly the layouts that an exact check by sets accepts. The fuzz target `ownership` runs the same trial.
 `tests/test_miscut.py` uploads such blocks to a real cluster.
 
-## What is left
+## Neighbours that do not list each other
 
-If one block lists a neighbour that does not list it in return, it waits for a border that never comes. Such a job is never certified, but
-it runs until its time limit, and does not say why. Only blocks that were made by hand can be so.
+If one block lists a neighbour that does not list it in return, it waits for a border that never comes, so no tally can show that. Only blocks that were made by hand can be so.
+A third checksum, of the lists themselves, therefore goes up with a run's progress, and [ends such a job](bugs/K6-one-sided-neighbour.md) as soon as every block has begun.

@@ -116,6 +116,14 @@ def test_a_panic_in_a_unit_ends_its_job_with_the_reason_and_kills_nobody(cluster
     assert cluster.deaths == 0
 
 
+def test_a_job_whose_block_is_unsound_though_its_hash_is_right_ends_with_the_reason(cluster):
+    (cluster.home / "defect").write_text("refuse")
+    cluster.restart()  # so that they must check the rows again
+    job = cluster.end_of(model="chain", key="fails")
+    assert job["state"] == "not-certified" and "cannot start" in job["message"] and "planted flaw" in job["message"]
+    assert cluster.end_of(model="sound", key="beside")["certified"] and cluster.deaths == 0
+
+
 def test_an_abort_in_a_unit_ends_its_job_after_a_few_deaths_and_for_good(cluster):
     (cluster.home / "defect").write_text("abort slopes")
     job = cluster.end_of(model="chain", key="fails")

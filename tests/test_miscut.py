@@ -6,9 +6,7 @@ import time
 import numpy as np
 import pytest
 
-from lab import wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 
 
 @pytest.fixture(scope="module")
@@ -89,16 +87,9 @@ def test_blocks_that_fit_together_are_certified(cluster):
         ("one row twice", [([0], [], []), ([0], [], [])], "exactly once"),
         ("another row is sent", [([0, 1], [2], [0]), ([2, 3], [0], [3])], "halo"),
         ("too few are sent", [([0, 1], [2, 3], [0]), ([2, 3], [0], [2])], "halo"),
+        ("one-sided", [([0, 1], [2], []), ([2, 3], [], [])], "does not list it"),
     ],
 )
 def test_blocks_that_do_not_fit_together_end_the_job_with_the_reason(cluster, name, blocks, mention):
     job = solve(cluster, name, blocks)
     assert not job["certified"] and mention in job["message"], job
-
-
-@pytest.mark.xfail(raises=Breach, strict=True, reason="K6: nothing checks that neighbours list each other")
-def test_blocks_of_which_only_one_lists_the_other_end_their_job(cluster):
-    load_blocks(cluster, "one-sided", [([0, 1], [2], []), ([2, 3], [], [])])
-    path = f"/v1/jobs/{cluster.ask('POST', '/v1/jobs', {'model': 'one-sided'})['id']}"
-    with promised():
-        wait_until(lambda: cluster.ask("GET", path)["state"] == "not-certified", "the job to end", 8)

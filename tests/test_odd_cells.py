@@ -5,7 +5,6 @@ import pytest
 import xarray as xr
 
 from freewheel import BadInput, layered
-from lab import wait_until
 from local_cluster import LocalCluster
 from open_bugs import Breach, promised
 from support import BAD_INPUT
@@ -19,18 +18,21 @@ def valley():
     return model.assign(fixed_head=xr.where((model.x == 50) & (model.layer == 1), 20.0, np.nan))
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="G17: a block that fails its check is waited for")
-def test_a_recharge_that_overflows_is_refused_or_ends_its_job(tmp_path):
-    """It is the usual "no data" of a float64 raster."""
-    model = valley().assign(convertible=True)
-    model["recharge"] = model.recharge.where((model.x != 550) | (model.y != 550), np.finfo(float).min)
-    model.to_zarr(store := tmp_path / "valley.zarr", consolidated=False)
-    layered.seal(store)
+def test_a_value_that_overflows_is_refused_with_its_cell(tmp_path):
+    """The largest number is the usual "no data" of a float64 raster."""
+    model, most = valley().assign(convertible=True), np.finfo(float).max
+    is_odd = (model.x == 550) & (model.y == 550)
+    evaporation = {"evapotranspiration_surface": 60.0, "evapotranspiration_depth": 2.0}
+    odd_models = [
+        model.assign(recharge=model.recharge.where(~is_odd, -most)),
+        model.assign(evapotranspiration_rate=xr.where(is_odd, most, 0.0), **evaporation),
+    ]
     with LocalCluster(tmp_path, "--sites=1", "--workers=2") as cluster:
-        if cluster.run("load", store).status != BAD_INPUT:
-            path = f"/v1/jobs/{cluster.run('submit', 'valley').json()['id']}"
-            with promised():
-                wait_until(lambda: cluster.ask("GET", path)["state"] == "not-certified", "the job to end", 8)
+        for number, odd in enumerate(odd_models):
+            odd.to_zarr(store := tmp_path / f"valley-{number}.zarr", consolidated=False)
+            layered.seal(store)
+            message = cluster.run("load", store).json(BAD_INPUT)["error"]["message"]
+            assert "overflows" in message and "y 550.0, x 550.0" in message
 
 
 @pytest.mark.xfail(raises=Breach, strict=True, reason="G18: a cell's extent is taken from its row, which has none")

@@ -1,13 +1,17 @@
 # K6 Blocks of which only one lists the other make a job that never ends
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_miscut.py::test_blocks_of_which_only_one_lists_the_other_end_their_job`
+Tests: `tests/test_miscut.py::test_blocks_that_do_not_fit_together_end_the_job_with_the_reason`
 
 **How it showed.** Only blocks that are uploaded by hand can be so. The load is accepted, and the job stays `running`, blames a sound worker, and is set up anew without end.
 
-**Cause.** Nothing checks that neighbours list each other, and nothing limits how often a job is set up anew (`coordinator/run/record.rs`).
+**Cause.** Nothing checked that neighbours list each other. The certificate's checksums would have shown it, but a tally waits for the border that never comes.
 
-**Proposed fix.** Check that at the load, or in the first snapshot. End a job that has been set up anew several times in peace with no round.
+**Fix.** Each block adds a checksum of its neighbours to the run's progress as soon as it has begun (`protocol/src/mutuality.rs`). Once every block is counted exactly once, a sum that is not zero ends the job with that reason.
+The test's last case fails on `9350df9`. The review's reproduction now ends at once.
+The review also proposed to end any job that has been set up anew several times with no round. That was not done: a fault that the coordinator cannot see looks the same, and faults must never end a job.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. If the load comes to refuse them, the test must expect that.
+**Cost.** Up to 20 bytes in each report of progress, and two hashes for each neighbour when a block begins a run.
+
+**Attempt to break it.** Not yet made.

@@ -1,7 +1,9 @@
 //! The whole `freewheel` command with a kind that has a bug, for `tests/test_containment.py`.
 //!
 //! Its equations are linear. One row fails as the file `$DEFECT` says, whenever that is there: `panic` or `abort`, and then
-//! the function in which to do so. `defective chain FOLDER` writes such a system.
+//! the function in which to do so. Or its check finds a flaw, if the file says `refuse`.
+//!
+//! `defective chain FOLDER` writes such a system.
 
 use freewheel_model::{
     System,
@@ -10,9 +12,12 @@ use freewheel_model::{
 
 struct Defective;
 
+fn order_for(row: Row) -> Option<String> {
+    std::fs::read_to_string((row.terms == [1.0]).then(|| std::env::var_os("DEFECT"))??).ok()
+}
+
 fn fail_if_told(row: Row, function: &str) {
-    let order = || std::fs::read_to_string(std::env::var_os("DEFECT")?).ok();
-    match (row.terms == [1.0]).then(order).flatten().as_deref().and_then(|order| order.split_once(' ')) {
+    match order_for(row).as_deref().and_then(|order| order.split_once(' ')) {
         Some(("panic", place)) if place == function => panic!("planted in {function}"),
         Some(("abort", place)) if place == function => std::process::abort(),
         _ => {}
@@ -26,7 +31,7 @@ impl Kind for Defective {
 
     fn check(&self, row: Row) -> Result<(), String> {
         fail_if_told(row, "check");
-        Ok(())
+        if order_for(row).is_some_and(|order| order == "refuse") { Err("planted flaw".into()) } else { Ok(()) }
     }
 
     fn value(&self, row: Row, x: &[f64]) -> Rounded {

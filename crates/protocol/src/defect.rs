@@ -1,4 +1,4 @@
-//! Work that fails through a defect of the program, and would fail in the same way wherever it was moved.
+//! Work that fails through a defect of the program or of its blocks, and would fail alike wherever it was moved.
 //!
 //! Moving it is the cure for a fault, but here it would take down one worker after another. So a host gives such work up
 //! and says why, its lead passes that on, and the coordinator ends the job, or refuses what waits for the dataset.
@@ -41,8 +41,8 @@ struct Defect {
 pub(crate) struct Defects(BTreeMap<Culprit, Defect>);
 
 impl Defects {
-    /// A broken invariant is not given a second try.
-    pub fn note_panic(&mut self, culprit: Culprit, why: &str) {
+    /// A broken invariant or an unsound block is not given a second try.
+    pub fn note_failure(&mut self, culprit: Culprit, why: &str) {
         self.add(culprit, MOST_DEATHS, why);
     }
 

@@ -20,6 +20,7 @@ mod host;
 mod ids;
 mod lead;
 mod memory_store;
+mod mutuality;
 mod notice;
 mod post;
 mod request;

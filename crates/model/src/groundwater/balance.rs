@@ -123,6 +123,9 @@ impl Balance {
         }
         stress.check().map_err(|advice| format!("has wrong values for its {exchange}: {advice}"))?;
         match stress {
+            Stress::Recharge { rate } | Stress::Evapotranspiration { rate, .. } if !(rate * area).is_finite() => {
+                return Err(format!("has a rate of {exchange} that overflows; write NaN where there are no data"));
+            }
             Stress::Recharge { rate } => self.supply(exchange, rate * area),
             Stress::Well { rate } => self.supply(exchange, rate),
             Stress::River { stage, conductance, bottom } => self.bound(exchange, conductance, stage, bottom),
@@ -147,7 +150,9 @@ impl Balance {
             self.diagonal =
                 if transmissivity.is_normal() { libm::scalbn(1.0, libm::ilogb(transmissivity)) } else { 1.0 };
         }
-        if self.diagonal != 0.0 {
+        if !self.diagonal.is_finite() {
+            return Err("has a conductance or a storage that overflows".into());
+        } else if self.diagonal != 0.0 {
             return Ok(self.diagonal);
         } else if self.has_sources() {
             return Err("is joined to nothing, but gets or loses water; make it inactive".into());

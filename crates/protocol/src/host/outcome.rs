@@ -45,8 +45,8 @@ impl Host {
                 }
             }
             Done::Checked(name, patch) => drop(self.shelf.patches.insert(name, patch)),
-            Done::Panicked(why) => {
-                self.defects.note_panic(culprit, &format!("on machine {}, {why}", self.machine));
+            Done::Failed(why) => {
+                self.defects.note_failure(culprit, &format!("on machine {}, {why}", self.machine));
                 self.defects = std::mem::take(&mut self.defects).trimmed(|it| self.briefing.has_work_for(it));
                 self.changed = true;
                 // Its unit is gone with the task, so any later run must begin it from nothing.
@@ -58,7 +58,7 @@ impl Host {
             done => {
                 let Some((track, unit)) = track.zip(unit) else { return };
                 let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
-                self.changed |= matches!(done, Done::Begun(Err(_)) | Done::Froze(..) | Done::Tallied(..));
+                self.changed |= matches!(done, Done::Froze(..) | Done::Tallied(..));
                 troupe.handle_done(done, unit, took, mailboxes.of(track));
             }
         }
@@ -69,12 +69,8 @@ impl Troupe {
     fn handle_done(&mut self, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
         let Some(resident) = self.residents.get_mut(&unit) else { return };
         match done {
-            Done::Made(..) | Done::Checked(..) | Done::Panicked(_) => unreachable!("the host takes these in"),
-            Done::Begun(Ok(begun)) => resident.handle_begun(*begun, mailbox),
-            Done::Begun(Err(reason)) => {
-                resident.progress = Progress::default();
-                resident.failure = Some((self.effort.run, format!("{} cannot start: {reason}", resident.id)));
-            }
+            Done::Made(..) | Done::Checked(..) | Done::Failed(_) => unreachable!("the host takes these in"),
+            Done::Begun(begun) => resident.handle_begun(*begun, mailbox),
             Done::Stepped(unit, step, updates) => {
                 resident.unit = Some(unit);
                 resident.handle_step(step, took, updates, mailbox);
@@ -108,7 +104,7 @@ impl Troupe {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
-            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Panicked(_) => {}
+            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Failed(_) => {}
         }
         self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
     }

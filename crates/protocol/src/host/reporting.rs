@@ -34,7 +34,6 @@ impl Host {
             trouble: self.shelf.trouble(now),
             doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
             has_unreadable_blobs: !self.shelf.doubts.unreadable.is_empty(),
-            failure: self.running().find_map(Troupe::failure),
             defects: self.defects.clone(),
             detours: post.detours(now),
             tracks: self.troupes.iter().map(|(&track, troupe)| (track, troupe.hosting())).collect(),
@@ -76,11 +75,6 @@ impl Troupe {
     fn hosting(&self) -> Hosting {
         let units = self.residents.values().map(|resident| (resident.id, resident.duty.tenure)).collect();
         Hosting { run: self.ordered(), units }
-    }
-
-    fn failure(&self) -> Option<String> {
-        let mut failures = self.residents.values().filter_map(|resident| resident.failure.as_ref());
-        failures.find(|(run, _)| *run == self.work.run.run).map(|(_, why)| why.clone())
     }
 
     pub(super) fn pulse(&self, now: Time) -> RunPulse {

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     BlockView, RunId, SetupId, SnapshotNumber, Time, TrackId,
+    mutuality::Mutuality,
     notice::{Ample, Duty, Progress, RunOrder},
     post::{Lane, Letter, Mailbox, Stamp},
 };
@@ -48,8 +49,6 @@ pub(super) struct Resident {
     pub has_just_swept: bool,
     /// What its news since that sweep [adds to its residual](Unit::disturbance), once it has been weighed.
     disturbance: OnceCell<Option<f64>>,
-    /// The run that it could not begin, and why.
-    pub failure: Option<(RunId, String)>,
     rhs_squared: f64,
     /// Its outer flows when they were last gauged, and its residual then. Both are `b` at first, as for heads of zero.
     scale_squared: f64,
@@ -93,7 +92,6 @@ impl Resident {
             turn: 0,
             has_just_swept: false,
             disturbance: OnceCell::new(),
-            failure: None,
             rhs_squared: 0.0,
             scale_squared: 0.0,
             gauged_at_squared: 0.0,
@@ -124,6 +122,7 @@ impl Resident {
     pub fn handle_begun(&mut self, begun: Begun, mailbox: &mut Mailbox) {
         (self.unit, self.equations, self.rhs_squared) = (Some(begun.unit), begun.equations, begun.rhs_squared);
         (self.inputs, self.aside, self.progress) = (begun.inputs, begun.aside, Progress::of(begun.run));
+        self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         (self.last_step, self.has_just_swept) = (begun.step, false);
         self.sources.clear();

@@ -100,9 +100,6 @@ impl Host {
         let (layout, mut ready) = (library.layouts.get(&run.model)?, None);
         for resident in residents.values().filter(|resident| !resident.has_begun(run.run)) {
             let (id, duty) = (resident.id, resident.duty);
-            if resident.failure.as_ref().is_some_and(|(failed, _)| *failed == run.run) {
-                continue;
-            }
             let Some(block) = id.block() else {
                 ready.get_or_insert((id, None));
                 continue;

@@ -37,13 +37,14 @@ pub(super) enum Work {
 pub(super) enum Done {
     Made(Make, Option<(BlobName, Bytes)>),
     Checked(BlobName, Option<Arc<Patch>>),
-    Begun(Result<Box<Begun>, String>),
+    Begun(Box<Begun>),
     Stepped(Box<Deferred>, Step, Vec<Update>),
     Gauged(Box<Deferred>, f64),
     Froze(Box<Deferred>, Frozen, SnapshotNumber),
     Held(Held, SnapshotNumber),
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
-    Panicked(String),
+    /// It panicked, or its blobs are unsound. Those are named by their hashes, so it would fail on any other worker too.
+    Failed(String),
 }
 
 pub(super) struct Beginning {
@@ -103,7 +104,11 @@ impl Task {
                 Done::Made(make, made)
             }
             Work::Check(name, rows, layout) => Done::Checked(name, open(rows, name.block.into(), &layout).ok()),
-            Work::Begin(beginning) => Done::Begun(beginning.begin().map(Box::new)),
+            Work::Begin(beginning) => {
+                let id = beginning.id;
+                let failed = |reason| Done::Failed(format!("{id} cannot start: {reason}"));
+                beginning.begin().map_or_else(failed, |begun| Done::Begun(begun.into()))
+            }
             Work::Step(mut unit) => {
                 let mut updates = Vec::new();
                 let step = unit.step(&mut updates);
@@ -124,7 +129,7 @@ impl Task {
 impl Computed {
     /// Stands for a task that panicked. A task owns all that it changes, so nothing half done outlives it.
     pub fn panicked(why: String) -> Self {
-        Self(Box::new(Done::Panicked(why)))
+        Self(Box::new(Done::Failed(why)))
     }
 }
 
@@ -141,7 +146,7 @@ impl Done {
             Self::Gauged(..) => "gauged the flows".into(),
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
-            Self::Panicked(_) => "panicked".into(),
+            Self::Failed(_) => "failed".into(),
         }
     }
 }

@@ -67,10 +67,10 @@ impl Lead {
         std::mem::replace(&mut self.members.aside, aside) != self.members.aside
     }
 
-    /// What keeps a worker from storing data or from beginning the run.
+    /// What keeps a worker from storing data.
     pub(super) fn trouble_of(&self, now: Time, worker: WorkerId, profile: &Profile) -> Option<String> {
         let stall = self.quarantine.has(now, worker, Ailment::StalledDisk).then(|| Ailment::StalledDisk.to_string());
-        profile.trouble.clone().or(stall).or(profile.failure.clone())
+        profile.trouble.clone().or(stall)
     }
 
     /// Whether a worker is set aside, with units that cannot get on there.

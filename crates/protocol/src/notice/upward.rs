@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{RunOrder, Scope, Tenure};
 use crate::{
     BlobName, BlockView, DatasetId, JobId, Room, RunId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
-    defect::Defects, room::SiteRoom,
+    defect::Defects, mutuality::Mutuality, room::SiteRoom,
 };
 
 /// What a new lead needs in order to carry on where the last one stopped.
@@ -33,8 +33,6 @@ pub(crate) struct Profile {
     /// Its disk has given an error, and it has yet to read all that it holds.
     pub doubts_its_disk: bool,
     pub has_unreadable_blobs: bool,
-    /// Why one of its units cannot begin the run.
-    pub failure: Option<String>,
     pub defects: Defects,
     /// The peers that it reaches only through a third worker.
     pub detours: Vec<WorkerId>,
@@ -152,6 +150,8 @@ pub(crate) struct Progress {
     pub unsuited: bool,
     /// Some unit has gone on to a later run, and cannot come back.
     pub is_abandoned: bool,
+    /// Of the blocks that have begun the run.
+    pub mutuality: Mutuality,
 }
 
 impl Progress {
@@ -180,6 +180,7 @@ impl Progress {
         self.detection_s += other.detection_s;
         self.unsuited |= other.unsuited;
         self.is_abandoned |= other.is_abandoned;
+        self.mutuality.include(other.mutuality);
     }
 }
 

@@ -27,6 +27,10 @@ impl Coordinator {
         if let Some(limit) = job.options.time_limit_s.filter(|&limit| run.elapsed_s(now) >= limit) {
             return self.steer(now, id, |strategy| strategy.give_up(format!("the time limit of {limit} s ran out")));
         }
+        if run.progress.mutuality.is_broken(&run.layout) {
+            let why = "some block lists a neighbour that does not list it, so they are not one system; cut it and load it again";
+            return self.end(now, id, JobState::NotCertified, Some(why.into()));
+        }
         if run.progress.unsuited {
             return self.steer(now, id, |strategy| strategy.handle_unsuited());
         }
