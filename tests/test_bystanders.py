@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -11,9 +10,9 @@ from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.build import program
 from local_cluster import LocalCluster
 from open_bugs import Breach, promised
+from test_zarr import plain, write
 
 
-@pytest.mark.xfail(raises=Breach, reason="B5: a read of a deleted dataset holds one of a worker's four turns for 4 s")
 def test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch(tmp_path, monkeypatch):
     monkeypatch.setenv("FREEWHEEL_HOME", str(tmp_path))
     with LocalCluster(tmp_path, "--sites=1", "--workers=4") as cluster:
@@ -21,17 +20,39 @@ def test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch(tmp_pat
         cluster.run("load", "basin:side=60", "--name", "small", "--blocks", 12).json()
         small, large = (cluster.run("submit", it, "--rtol", 0.01, "--wait").json()["id"] for it in ("small", "large"))
         store, fetch = tmp_path / "heads.zarr", [program("freewheel"), "fetch", str(small), "--out", tmp_path / "x.npy"]
-        export = subprocess.Popen([program("freewheel"), "fetch", str(large), "--out", store, "--chunk", "8"])
+        export = [program("freewheel"), "fetch", str(large), "--out", store, "--chunk", "8"]
+        export = subprocess.Popen(export, stderr=subprocess.PIPE, text=True)
         try:
             wait_until(lambda: any(store.glob("head/*/*")), "the first chunk", pause=0.002)
             cluster.call("DELETE", f"/v1/jobs/{large}")
-            until = time.monotonic() + 6
-            with promised(subprocess.SubprocessError):
-                while export.poll() is None and time.monotonic() < until:
-                    subprocess.run(fetch, timeout=5, check=True, capture_output=True)
+            while export.poll() is None:
+                subprocess.run(fetch, timeout=5, check=True, capture_output=True)
         finally:
             export.kill()
-            export.wait()
+            said = export.communicate()[1]
+        # It may have read all that it needs before the workers heard of the deletion.
+        assert export.returncode == 0 or "has been deleted" in said or f"there is no job {large}" in said, said
+
+
+def test_workers_say_at_once_that_a_deleted_result_is_gone(tmp_path):
+    """So nothing that reads it waits, and keeps a turn meanwhile: not a water budget, nor a piece of an export."""
+    with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", write(plain(24), tmp_path / "valley.zarr"), "--blocks", 3).json()
+        job = cluster.run("submit", "valley", "--wait").json()
+        vector = cluster.ask("GET", f"/v1/jobs/{job['id']}/vector")
+        rows, rhs, heads = (
+            {"dataset": vector[it]["dataset"], "block": 0, "hash": vector[it]["blocks"][0]}
+            for it in ("rows", "rhs", "values")
+        )
+        part = {"model": job["model"], "rows": rows, "rhs": rhs, "heads": heads}
+        cluster.ask("POST", "/v1/budgets", part)
+        cluster.call("DELETE", f"/v1/jobs/{job['id']}")
+
+        def is_called_deleted():
+            status, answer = cluster.call("POST", "/v1/budgets", part)
+            return status == 404 and b"has been deleted" in answer
+
+        wait_until(is_called_deleted, "the workers to call it deleted")
 
 
 @pytest.mark.xfail(raises=Breach, reason="H5: a job that cannot store its result keeps its track")

@@ -14,18 +14,19 @@ import pytest
 from basin import Basin
 from lab import Fleet, Lab, wait_until
 from lab.build import ROOT, program, tool
-from open_bugs import Breach, promised
 from support import freewheel
 
 WORKERS = "freewheel-worker@0 freewheel-worker@1"
+DATA = "/var/lib/data"
+"""Stands for /data, which could be made only in the computer's own root."""
 
 
 class Computer:
-    def __init__(self, machine, cgroup):
+    def __init__(self, machine, cgroup, *shared):
         self.machine, self._cgroup = machine, cgroup
         cgroup.mkdir()
         machine.data.chmod(0o755)
-        machine.start([ROOT / "tests/boot-systemd", cgroup, machine.data])
+        machine.start([ROOT / "tests/boot-systemd", cgroup, machine.data, *shared])
         wait_until(self._has_booted, f"systemd on {machine}")
 
     def _has_booted(self):
@@ -55,7 +56,7 @@ class Computer:
 
 
 @pytest.fixture
-def computers():
+def computers(tmp_path_factory):
     mounts = [line.split() for line in Path("/proc/mounts").read_text().splitlines()]
     cgroups = next((Path(folder) for _, folder, kind, *_ in mounts if kind == "cgroup2"), None)
     if os.geteuid() != 0 or not (cgroups and os.access(cgroups, os.W_OK) and Path("/lib/systemd/systemd").exists()):
@@ -63,9 +64,10 @@ def computers():
     with Lab(Fleet.ideal(3)) as lab, contextlib.ExitStack() as afterwards:
         if lab.workers[0].address.startswith("127."):
             pytest.skip("this needs network namespaces, so the units were not started")
-        booted = []
+        booted, shared = [], tmp_path_factory.mktemp("shared")
+        shared.chmod(0o755)
         for machine in lab.workers:
-            booted.append(Computer(machine, cgroups / f"{lab.folder.name}-{machine.name}-systemd"))
+            booted.append(Computer(machine, cgroups / f"{lab.folder.name}-{machine.name}-systemd", shared))
             afterwards.callback(booted[-1].switch_off)
         yield booted
 
@@ -75,7 +77,8 @@ def install(computer, folder):
     bundle = subprocess.run(["tar", "-chC", folder, "."], capture_output=True, check=True).stdout
     computer.run("mkdir /tmp/files; cd /tmp/files; tar -x; cp -r freewheel /etc; cp etcd /usr/local/bin", bundle)
     lines = re.search(r"With systemd:\n\n```sh\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
-    computer.run("cd /tmp/files\n" + lines.replace("{0..31}", "{0..1}"))
+    computer.run(f"sed -i s,/data,{DATA},g /tmp/files/deploy/freewheel-worker@.service")
+    computer.run("cd /tmp/files\n" + lines.replace("{0..31}", "{0..1}").replace("/data", DATA))
 
 
 def set_up(computers, tmp_path):
@@ -133,18 +136,43 @@ def test_under_systemd_workers_solve_come_back_from_a_kill_and_drain_when_stoppe
     assert third.show("freewheel-worker@0", "NRestarts") == "0"
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="S8: the unit lets workers write only their own data")
 def test_under_systemd_workers_write_heads_as_zarr(computers, tmp_path):
     file = set_up(computers, tmp_path)
-    for computer in computers:
-        computer.run("install -d -o freewheel /var/lib/results")
 
     def run(*arguments):
         with computers[0].machine.entered():
             return freewheel(*arguments, "--json", FREEWHEEL_CLUSTER=str(file))
 
-    wait_until(lambda: sum(it["alive"] for it in run("workers").json()["workers"]) == 6, "6 workers")
+    def wait_for_workers():
+        wait_until(lambda: sum(it["alive"] for it in run("workers").json()["workers"]) == 6, "6 workers")
+
+    wait_for_workers()
     run("load", "basin:side=24").json()
-    export = run("fetch", run("submit", "basin", "--wait").json()["id"], "--out", "/var/lib/results/heads.zarr")
-    with promised():
-        assert "Read-only file system" not in export.stdout
+    job = run("submit", "basin", "--wait").json()["id"]
+    run("fetch", job, "--out", f"{DATA}/heads.zarr").json()
+    computers[1].run(
+        f"setpriv --reuid nobody cat {DATA}/heads.zarr/zarr.json {DATA}/heads.zarr/head/c/0/0/0 >/dev/null"
+    )
+
+    # Elsewhere the error names the cure, and the lines that operating.md gives for it work.
+    for computer in computers:
+        computer.run(f"""
+            mount -t tmpfs -o mode=755 tmpfs /srv; mount -t tmpfs -o mode=755 tmpfs /home
+            for folder in /srv/results /home/ada/models; do
+                install -d -o freewheel {DATA}$folder; mount --mkdir --bind {DATA}$folder $folder
+            done; systemctl restart {WORKERS}""")
+        wait_for_workers()
+    for folder, cure in {
+        "/srv/results": "ReadWritePaths=",
+        "/home/ada/models": "BindPaths=",
+        "/tmp": "BindPaths=",
+    }.items():
+        refused = run("fetch", job, "--out", f"{folder}/heads.zarr")
+        assert refused.status != 0 and cure in refused.stdout, refused
+    lines = re.search(r"```ini\n(.*?)```", (ROOT / "docs/operating.md").read_text(), re.S)[1]
+    for computer in computers:
+        computer.run("cd /etc/systemd/system; mkdir freewheel-worker@.service.d; cat >$_/override.conf", lines.encode())
+        computer.run(f"systemctl daemon-reload; systemctl restart {WORKERS}")
+        wait_for_workers()
+    for folder in ("/srv/results", "/home/ada/models"):
+        run("fetch", job, "--out", f"{folder}/heads.zarr").json()

@@ -17,7 +17,6 @@ def cluster(tmp_path):
         yield cluster
 
 
-@pytest.mark.xfail(raises=Breach, reason="R6: the model keeps one witness, though each job tailored its own")
 def test_the_witness_that_is_fetched_proves_its_own_jobs_bound(cluster, tmp_path):
     a, b = aquifer(60)
     sides = np.random.default_rng(0).normal(size=(6, b.size)) * 10.0 ** np.array([0, 0, 1, 1, 1, 2])[:, None]
@@ -38,8 +37,7 @@ def test_the_witness_that_is_fetched_proves_its_own_jobs_bound(cluster, tmp_path
         for side, job in ((side, job) for side, job in zip(sides, jobs) if job["certified"]):
             x, v = fetch(job), fetch(job, "--witness")
             assert v.min() > 0 and (a @ v).min() > 0
-            with promised():
-                assert v.max() * (abs(side - a @ x) / (a @ v)).max() <= 1.05 * job["error_bound"]
+            assert v.max() * (abs(side - a @ x) / (a @ v)).max() <= 1.05 * job["error_bound"]
 
 
 @pytest.mark.xfail(raises=Breach, reason="K3: a job that adopts the model's amplification never tailors a witness")

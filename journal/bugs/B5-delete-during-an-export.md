@@ -1,13 +1,16 @@
 # B5 Deleting a job during its export stalls everybody's reads and uploads
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_bystanders.py::test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch`
+Tests: `tests/test_bystanders.py::test_a_job_that_is_deleted_during_its_export_holds_up_no_other_fetch`, `tests/test_bystanders.py::test_workers_say_at_once_that_a_deleted_result_is_gone`
 
 **How it showed.** A job of 256 blocks is deleted during `fetch JOB --out heads.zarr`. Another user's `fetch` and `submit --rhs`, on another model, then take 58 s each. The export ends with "gave the wrong bytes", and never says that its job is gone. By reading, a water budget does the same.
 
-**Cause.** A lead never answers `Locate` for a deleted dataset, so each `Gateway::blob` waits out its 4 s while it holds one of the worker's four turns (`api/src/server/exports.rs`).
+**Cause.** A lead never answered `Locate` for a deleted dataset, so each `Gateway::blob` waited out its 4 s while it held one of the worker's four turns (`api/src/server/exports.rs`).
 
-**Proposed fix.** Answer `Locate` with "deleted", and let readers stop on that. Take a turn only once the blob has been located.
+**Fix.** A lead answers `Locate` with "deleted" once neither its orders nor the list of the archive that goes with them has the number, and every reader stops on that: an export, a budget, a check, a making.
+Plain reads from a worker's own disk have turns of their own, so they queue behind nothing that waits for a lead. The tests fail on `9350df9`, and the review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** A worker may hold four more blocks for its clients. The wire has one more refusal.
+
+**Attempt to break it.** Not yet made.

@@ -75,6 +75,11 @@ impl Error {
         Self::new(ErrorKind::Storage, message)
     }
 
+    /// Whether a dataset is gone for good, and is not just missing at the worker that was asked.
+    pub(crate) fn is_of_a_deletion(&self) -> bool {
+        self.kind == ErrorKind::NotFound && self.message.ends_with(&Refusal::Deleted.to_string())
+    }
+
     /// Whether asking again, perhaps of another worker, may help.
     pub fn is_passing(&self) -> bool {
         self.kind == ErrorKind::Unavailable
@@ -85,7 +90,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Self {
         let kind = match refusal {
             Refusal::Invalid(_) => ErrorKind::Invalid,
-            Refusal::NotFound(_) => ErrorKind::NotFound,
+            Refusal::NotFound(_) | Refusal::Deleted => ErrorKind::NotFound,
             Refusal::Conflict(_) => ErrorKind::Conflict,
             Refusal::Storage(_) => ErrorKind::Storage,
             Refusal::TooLarge(_) => ErrorKind::TooLarge,

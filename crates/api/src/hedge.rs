@@ -16,6 +16,7 @@ pub(crate) async fn first_success<T>(attempts: Vec<impl Future<Output = Result<T
         running.extend(waiting.next());
         match tokio::time::timeout(HEAD_START, running.next()).await {
             Ok(Some(Ok(value))) => return Ok(value),
+            Ok(Some(Err(error))) if error.is_of_a_deletion() => return Err(error),
             Ok(Some(Err(error))) => failure = error,
             Ok(None) => return Err(failure),
             Err(_) => {}

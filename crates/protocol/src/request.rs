@@ -81,7 +81,7 @@ pub enum Request {
     Workers {
         site: String,
     },
-    /// Where a site's blocks of a dataset are, or should go: [`Reply::Locations`].
+    /// Where a site's blocks of a dataset are, or should go: [`Reply::Locations`], or else [`Refusal::Deleted`].
     Locate {
         site: String,
         dataset: DatasetId,
@@ -234,6 +234,9 @@ pub enum Refusal {
     /// The program failed at this work, and would again.
     #[error("{0}")]
     Defect(String),
+    /// The dataset is gone for good, so no other worker need be asked for it.
+    #[error("the job or the model that was being read has been deleted")]
+    Deleted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -145,6 +145,7 @@ impl Holders {
             }
             match self.ask_once(&self.holders(block, &places, is_home_first), call, accept.clone()).await {
                 Ok(answer) => return Ok(answer),
+                Err(error) if error.is_of_a_deletion() => return Err(error),
                 Err(error) if matches!(error.kind, ErrorKind::Unavailable | ErrorKind::NotFound) => {
                     let site = self.layout.site_of(block);
                     patience

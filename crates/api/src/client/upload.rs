@@ -63,7 +63,10 @@ impl Reservation {
     pub async fn places(&self, dataset: u64) -> Result<Vec<Place>> {
         let calls: Vec<_> = self.layout.distinct_sites().into_iter().map(|site| places_call(dataset, site)).collect();
         let sites = calls.iter().map(|call| self.client.ask_once::<Vec<Place>>(call));
-        let mut places = try_join_all(sites.collect::<Vec<_>>()).await?.concat();
+        // A site takes a reservation that was forgotten for a deleted dataset. The next check says what has happened.
+        let forgotten =
+            |error: Error| if error.is_of_a_deletion() { Error::unavailable(Refusal::UploadExpired) } else { error };
+        let mut places = try_join_all(sites.collect::<Vec<_>>()).await.map_err(forgotten)?.concat();
         places.retain(|place| BlockId(place.block) != Dataset::MANIFEST);
         places.sort_by_key(|place| place.block);
         let are_whole = places.iter().map(|place| BlockId(place.block)).eq(self.layout.block_ids());

@@ -29,7 +29,7 @@ pub struct Which {
     pub snapshot: Option<u64>,
     /// If the job has no result, take its best stored snapshot.
     pub uncertified: Option<bool>,
-    /// Take the witness that the error bounds of the job's model rest on, in place of the result.
+    /// Take the witness that the job's error bound rests on, in place of the result.
     pub witness: Option<bool>,
 }
 

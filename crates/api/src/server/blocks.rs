@@ -62,7 +62,7 @@ async fn places(State(gateway): Worker, Path((dataset, site)): Path<(u64, String
     params(("dataset" = u64, Path), ("block" = u32, Path), GetBlock),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
 async fn block(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<GetBlock>) -> Result<Bytes> {
-    let _turn = gateway.turns.acquire().await;
+    let _turn = gateway.loads.acquire().await;
     let (bytes, offset) =
         (gateway.handle.load(name(at, get.hash)).await?, |at: usize| at.saturating_mul(size_of::<f64>()));
     let part = bytes.get(get.start.map_or(0, offset)..get.end.map_or(bytes.len(), offset));
@@ -75,7 +75,7 @@ async fn block(State(gateway): Worker, Path(at): BlockPath, Query(get): Query<Ge
     request_body(content = String, content_type = "application/octet-stream"),
     responses((status = 200, content_type = "application/octet-stream", body = String)))]
 async fn pick(State(gateway): Worker, Path(at): BlockPath, Query(of): Query<Hashed>, body: Bytes) -> Result<Bytes> {
-    let _turn = gateway.turns.acquire().await;
+    let _turn = gateway.loads.acquire().await;
     let values = Slab::<f64>::from_bytes(gateway.handle.load(name(at, of.hash)).await?);
     let picked = values.zip(Slab::<u32>::from_bytes(body)).and_then(|(values, positions)| {
         positions.iter().map(|&position| values.get(position as usize).copied()).collect::<Option<Slab<f64>>>()

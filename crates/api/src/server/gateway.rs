@@ -38,6 +38,9 @@ pub(crate) struct Gateway {
     pub(super) handle: Handle,
     /// Bounds how many blocks are in memory on behalf of clients.
     pub(super) turns: Semaphore,
+    /// The same for those that come straight from this worker's disk. Apart, since the others may wait for a lead or
+    /// for another worker, and a plain read must not queue behind that.
+    pub(super) loads: Semaphore,
     /// The same for ranges of results. Apart, since a range waits for blocks.
     pub(super) windows: Semaphore,
     /// And for blocks that are being made, which may wait for ranges.
@@ -62,6 +65,7 @@ impl Gateway {
         Arc::new(Self {
             handle,
             turns: Semaphore::new(4),
+            loads: Semaphore::new(4),
             windows: Semaphore::new(2),
             makings: Semaphore::new(Self::MAKINGS),
             drained: Notify::new(),

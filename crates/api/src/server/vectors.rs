@@ -31,8 +31,11 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, body = StoredVector)))]
 async fn vector(State(gateway): Worker, Path(id): Path<u64>, Query(which): Query<Which>) -> Result<Json<StoredVector>> {
     let job = gateway.job(id).await?;
-    let chosen = match which.witness {
-        Some(true) => gateway.model(&job.model.to_string()).await?.witness.ok_or(Error::not_found(NO_WITNESS))?,
+    let chosen = match (which.witness, job.witness) {
+        (Some(true), Some(tailored)) => tailored,
+        (Some(true), None) => {
+            gateway.model(&job.model.to_string()).await?.witness.ok_or(Error::not_found(NO_WITNESS))?
+        }
         _ => choose(&job, which)?,
     };
     let certificate = job.certificate.filter(|_| job.result == Some(chosen));

@@ -7,13 +7,14 @@ mod answers;
 mod bucket;
 mod directory;
 mod private;
+mod sandbox;
 
 use std::{
     collections::BTreeSet,
     hash::{BuildHasher, RandomState},
     io,
     ops::Range,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bucket::Bucket;
@@ -91,7 +92,7 @@ impl Location {
     fn of(name: &str, open: fn(&Path) -> io::Result<Directory>) -> Result<Self> {
         let files: Box<dyn Files> = match name.strip_prefix(S3_SCHEME) {
             Some(place) => Box::new(Bucket::new(place)?),
-            None => Box::new(open(name.as_ref()).map_err(|cause| Error::Io { path: name.into(), cause })?),
+            None => Box::new(open(name.as_ref()).map_err(|cause| failed(name.into(), cause))?),
         };
         Ok(Self { name: name.into(), files })
     }
@@ -164,12 +165,16 @@ impl Location {
         if file.split('/').any(|part| ["", ".", ".."].contains(&part)) {
             return Err(invalid!("{file} is no name for a file within {}", self.name));
         }
-        operation(&*self.files).map_err(|cause| Error::Io { path: Path::new(&self.name).join(file), cause })
+        operation(&*self.files).map_err(|cause| failed(Path::new(&self.name).join(file), cause))
     }
 }
 
 pub(crate) fn random() -> u64 {
     RandomState::new().hash_one(())
+}
+
+fn failed(path: PathBuf, cause: io::Error) -> Error {
+    Error::Io { cause: sandbox::explained(&path, cause), path }
 }
 
 fn contended() -> io::Error {

@@ -71,7 +71,7 @@ pub struct ModelRecord {
     pub gallery: Option<Gallery>,
     /// Proved for the first job that asked for a bound on the error, and kept for all later ones.
     pub amplification: Option<Amplification>,
-    /// The vector that proved it, if one was needed.
+    /// The vector that proved it, if one was needed. Neither is ever replaced, since bounds that were told rest on them.
     pub witness: Option<Dataset>,
     /// Absent if a user loaded it.
     #[serde(default)]
@@ -139,6 +139,9 @@ pub struct JobRecord {
     /// These two are present exactly when the job has converged.
     pub certificate: Option<Certificate>,
     pub result: Option<Dataset>,
+    /// A witness that was tailored to its answer, if its bound rests on that and not on its model's.
+    #[serde(default)]
+    pub witness: Option<Dataset>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -222,6 +225,7 @@ impl JobRecord {
             audited: Vec::new(),
             certificate: None,
             result: None,
+            witness: None,
         }
     }
 
@@ -268,6 +272,7 @@ impl JobRecord {
 
     pub(crate) fn end(&mut self, state: JobState, message: Option<String>) {
         (self.state, self.message, self.missing_blocks, self.enclosing) = (state, message, Vec::new(), None);
+        self.witness = self.witness.filter(|_| state == JobState::Converged);
     }
 
     /// What its strategy has found, as far as that is recorded here and with its model.
@@ -290,7 +295,7 @@ impl JobRecord {
         let guess = self.guess.filter(|_| !self.state.has_ended()).or(self.past());
         let stored = [self.checkpoint, self.enclosing.and_then(|enclosing| enclosing.origin)];
         let [checkpoint, origin] = stored.map(|stored| Some(stored?.vector));
-        [Some(self.rhs), guess, checkpoint, origin, self.result]
+        [Some(self.rhs), guess, checkpoint, origin, self.result, self.witness]
             .into_iter()
             .flatten()
             .chain(self.audited.iter().copied())

@@ -31,7 +31,11 @@ impl Coordinator {
         let result = self.store_snapshot(id, sites)?;
         let snapshot = self.end_snapshot(now, id)?;
         self.report(now, id, &snapshot, Some(result));
+        let (criterion, residual) = (certificate.criterion, &certificate.residual);
+        let is_enclosed =
+            criterion.error_bound(residual) != Criterion { enclosure: None, ..criterion }.error_bound(residual);
         let job = self.edit_running_job(now, id);
+        job.witness = job.witness.filter(|_| is_enclosed);
         (job.certificate, job.result, job.checkpoint) = (Some(certificate), Some(result), None);
         if job.options.keep_last.is_some() {
             self.expiring.insert(id);

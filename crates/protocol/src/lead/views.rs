@@ -1,7 +1,9 @@
 //! What a lead tells clients about its site.
 
 use super::Lead;
-use crate::{Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes, post::Post, worker::Directory};
+use crate::{
+    Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes, notice::Orders, post::Post, worker::Directory,
+};
 
 const UNREADABLE: &str =
     "it cannot read some of its blobs, and keeps their files in case it can later; check that disk";
@@ -39,6 +41,13 @@ impl Lead {
     pub fn links(&self, now: Time, directory: &Directory, post: &Post) -> Vec<LinkView> {
         let others = directory.leads.iter().filter(|(site, _)| **site != self.site);
         others.filter_map(|(site, lead)| post.link_view(now, lead.worker, site)).collect()
+    }
+
+    /// Whether neither the orders nor the list of the archive that goes with them has this dataset, though they could.
+    pub fn knows_as_deleted(&self, dataset: DatasetId) -> bool {
+        let archive = &self.curator.archive;
+        let omits = |orders: &Orders| orders.archive_edition == archive.edition && orders.live.omits(dataset.0);
+        self.planned.as_deref().is_some_and(omits) && !archive.datasets.contains_key(&dataset)
     }
 
     /// `None` until it has planned for this dataset. An archived one is first brought into view, and has its manifest

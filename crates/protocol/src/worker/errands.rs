@@ -80,6 +80,9 @@ impl Running {
             (Some(Request::Workers { .. }), Some(lead), _) => {
                 Some(Reply::Workers(lead.workers(now, &self.post), lead.links(now, &self.directory, &self.post)))
             }
+            (Some(Request::Locate { dataset, .. }), Some(lead), _) if lead.knows_as_deleted(*dataset) => {
+                return self.pass_on(now, errand.answered(Err(Refusal::Deleted)));
+            }
             (Some(Request::Locate { dataset, .. }), Some(lead), _) => {
                 lead.locate(now, *dataset, &self.post).map(Reply::Locations)
             }

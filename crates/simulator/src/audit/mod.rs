@@ -229,7 +229,7 @@ impl Auditor {
         let mut needed = Vec::from_iter(self.catalog.models.values().flat_map(|model| [model.rows, model.rhs]));
         needed.extend(self.catalog.models.values().filter_map(|model| model.witness));
         for job in self.catalog.jobs.values() {
-            needed.extend([job.rhs].iter().chain(&job.result).chain(&job.audited));
+            needed.extend([job.rhs].iter().chain(&job.result).chain(&job.witness).chain(&job.audited));
             needed.extend(job.checkpoint.map(|checkpoint| checkpoint.vector));
             needed.extend(job.enclosing.and_then(|enclosing| enclosing.origin).map(|origin| origin.vector));
             needed.extend(job.guess.filter(|_| !job.state.has_ended() || job.forcing.is_some()));

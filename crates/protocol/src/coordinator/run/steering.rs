@@ -22,7 +22,13 @@ impl Coordinator {
         run.job.strategy.take_news().into_iter().for_each(|news| run.note(now, news));
         let (model, Findings { start, checkpoint, enclosing, amplification, witness, .. }) =
             (run.order.model, *run.job.strategy.findings());
-        if amplification != before.amplification {
+        if before.amplification.is_some() {
+            // Other jobs' bounds may rest on the model's witness, so one that is found later stays with its job.
+            run.job.strategy.adopt_amplification(before.amplification, before.witness);
+            if witness != before.witness {
+                self.edit_running_job(now, id).witness = witness;
+            }
+        } else if amplification.is_some() {
             let model = Arc::make_mut(self.ledger.edit().models.get_mut(&model).expect("a job keeps its model"));
             (model.amplification, model.witness) = (amplification, witness);
         }
