@@ -10,6 +10,7 @@ from urllib.parse import parse_qsl, unquote, urlsplit
 
 from lab import s3
 from lab.waiting import wait_until
+from ports import reserved_port
 
 LATE = {"AWS_SESSION_TOKEN": "late"}
 
@@ -51,8 +52,7 @@ class ObjectStore:
             return response.status, response.read(), response.headers
 
     def __enter__(self):
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            self.port = free.getsockname()[1]
+        self.port = reserved_port()
         command = s3.server_command("127.0.0.1", self.folder, self.port)
         self._server = subprocess.Popen(command, stdout=subprocess.DEVNULL)
         self._gateway = _Gateway(("127.0.0.1", 0), _Request)

@@ -15,6 +15,7 @@ import pytest
 from basin import Basin
 from lab import wait_until
 from lab.build import ROOT, program, tool
+from ports import reserved_port
 from support import freewheel
 
 
@@ -62,22 +63,17 @@ def test_systemd_finds_no_fault_with_the_units(tmp_path):
 NODES = {f"node{number}": f"127.78.0.{number}" for number in (1, 2, 3)}
 
 
-def free_port():
-    with socket.create_server(("", 0)) as free:
-        return free.getsockname()[1]
-
-
 @pytest.fixture
 def slurm(tmp_path):
     """A private Slurm with three nodes of two processors, all on this computer. Gives the environment that finds it."""
     if os.geteuid() != 0 or not all(map(shutil.which, ["slurmctld", "slurmd", "sbatch"])):
         pytest.skip("this needs root and Debian's slurm-wlm (`.ci/install slurm`), so the Slurm script was not run")
     host, settings = socket.gethostname().split(".")[0], tmp_path / "slurm.conf"
-    nodes = [f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={free_port()} CPUs=2" for name in NODES]
+    nodes = [f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={reserved_port()} CPUs=2" for name in NODES]
     settings.write_text(f"""
         ClusterName=test
         SlurmctldHost={host}(127.0.0.1)
-        SlurmctldPort={free_port()}
+        SlurmctldPort={reserved_port()}
         SlurmUser={getpass.getuser()}
         AuthType=auth/munge
         AuthInfo=socket={tmp_path}/munge

@@ -6,7 +6,6 @@ import os
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
@@ -19,6 +18,7 @@ from basin import Basin
 from lab import wait_until
 from lab.build import ROOT, program, tool
 from local_cluster import LocalCluster
+from ports import reserved_port
 from support import aquifer, freewheel, relative_residual, save_system, with_rotten_values
 
 SIDE = 40
@@ -138,8 +138,7 @@ def test_prometheus_scrapes_a_worker(cluster, tmp_path):
         "static_configs": [{"targets": [cluster.apis[4].removeprefix("https://")]}],
     }
     (tmp_path / "prometheus.yml").write_text(json.dumps({"scrape_configs": [scrape]}))
-    with socket.create_server(("127.0.0.1", 0)) as free:
-        address = f"127.0.0.1:{free.getsockname()[1]}"
+    address = f"127.0.0.1:{reserved_port()}"
 
     def value(query):
         try:

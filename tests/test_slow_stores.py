@@ -12,6 +12,7 @@ import pytest
 from lab import s3, wait_until
 from lab.build import ROOT
 from open_bugs import Breach, promised
+from ports import reserved_port
 from support import freewheel
 from test_zarr import plain, write
 
@@ -41,10 +42,8 @@ class Trickle(socketserver.BaseRequestHandler):
 @pytest.fixture
 def slow_link(tmp_path):
     with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Trickle) as link:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            link.store, link.daemon_threads = free.getsockname(), True
-        command = s3.server_command(link.store[0], tmp_path)
-        command[command.index("--port") + 1] = str(link.store[1])
+        link.store, link.daemon_threads = ("127.0.0.1", reserved_port()), True
+        command = s3.server_command(link.store[0], tmp_path, link.store[1])
 
         def listens():
             with socket.socket() as probe:

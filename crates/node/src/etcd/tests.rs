@@ -2,9 +2,8 @@
 
 use std::{
     fs,
-    net::{IpAddr, TcpListener},
+    net::TcpListener,
     process::{Child, Command, Stdio},
-    sync::atomic::{AtomicU8, Ordering},
 };
 
 use bytes::Bytes;
@@ -21,7 +20,7 @@ use tokio::{
 };
 
 use super::*;
-use crate::Error;
+use crate::{Error, transport::tests::own_host};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -34,10 +33,7 @@ struct Cluster {
 
 impl Cluster {
     fn start(size: usize) -> Self {
-        // An address of its own, so that no other test can take a port between its choice and its use.
-        static STARTED: AtomicU8 = AtomicU8::new(2);
-        let [high, low] = (std::process::id() as u16).to_be_bytes();
-        let host = IpAddr::from([127, high, low, STARTED.fetch_add(1, Ordering::Relaxed)]);
+        let host = own_host();
         let sockets: Vec<_> = (0..2 * size).map(|_| TcpListener::bind((host, 0)).unwrap()).collect();
         let addresses: Vec<_> = sockets.into_iter().map(|socket| socket.local_addr().unwrap()).collect();
         let member = |at| Member { name: format!("m{at}"), client: addresses[2 * at], peer: addresses[2 * at + 1] };

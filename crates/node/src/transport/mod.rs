@@ -11,7 +11,7 @@ mod resending;
 mod socket;
 mod strangers;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod turns;
 pub mod wire;
 

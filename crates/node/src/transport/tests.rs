@@ -1,4 +1,11 @@
-use std::{sync::LazyLock, time::Duration};
+use std::{
+    net::IpAddr,
+    sync::{
+        LazyLock,
+        atomic::{AtomicU8, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use freewheel_protocol::{MAX_FRAME_BYTES, Refusal};
@@ -10,7 +17,7 @@ use tempfile::tempdir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
-    time::timeout,
+    time::{sleep, timeout},
 };
 
 use super::{blobs::Ask, *};
@@ -26,6 +33,13 @@ fn new_authority() -> (Credentials, CertificateDer<'static>) {
     let folder = tempdir().unwrap();
     let credentials = Credentials::create(folder.path(), &[]).unwrap();
     (credentials, CertificateDer::from_pem_file(folder.path().join("authority.pem")).unwrap())
+}
+
+/// An address that no other test has, so that none can take a port there between its choice and its use.
+pub(crate) fn own_host() -> IpAddr {
+    static GIVEN: AtomicU8 = AtomicU8::new(2);
+    let [high, low] = (std::process::id() as u16).to_be_bytes();
+    IpAddr::from([127, high, low, GIVEN.fetch_add(1, Ordering::Relaxed)])
 }
 
 struct Peer {
@@ -79,7 +93,7 @@ async fn a_peer_that_dies_is_reported_without_another_send_and_heard_again_when_
     let process = std::thread::spawn(move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            let mut peer = Peer::new();
+            let mut peer = Peer::of(&OURS.0, CLUSTER, WorkerId((own_host(), 0).into()));
             born.send(peer.id).unwrap();
             peer.next().await;
         });
@@ -90,6 +104,13 @@ async fn a_peer_that_dies_is_reported_without_another_send_and_heard_again_when_
     kill.send(()).unwrap();
     assert!(matches!(sender.next().await, Input::Disconnected(peer) if peer == id));
     process.join().unwrap();
+    // A process that another test is starting has a copy of the listening socket, until it has loaded its program.
+    let freed = async {
+        while bind(id.0).is_err() {
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    timeout(PATIENCE, freed).await.expect("the dead peer keeps its port");
 
     let mut reborn = Peer::of(&OURS.0, CLUSTER, id);
     sender.transport.send(id, "again".into());
