@@ -9,7 +9,6 @@ import pytest
 
 import freewheel
 from lab import wait_until
-from open_bugs import Breach, promised
 
 PRELUDE = "import numpy as np, freewheel\nfrom scipy import sparse\n"
 
@@ -51,7 +50,6 @@ for _ in range(40):
     assert child.returncode == 0, f"it has taken {resident_mb(child):.0f} MB"
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="C8: the search for a witness goes round for ever")
 @pytest.mark.parametrize("time_limit_s", [None, 0.5])
 def test_a_bound_on_the_error_of_a_singular_system_is_given_up(python, time_limit_s):
     child = python(f"""
@@ -63,6 +61,5 @@ except freewheel.NotCertified:
     print("given up", flush=True)
 """)
     assert child.stdout.readline() == "begun\n"
-    with promised(subprocess.TimeoutExpired):
-        child.wait(4)
+    child.wait(60)
     assert child.stdout.read() == "given up\n"

@@ -31,7 +31,7 @@ pub struct Aim<'a> {
     pub max_change: Option<f64>,
     /// Use this route and no other.
     pub route: Option<Route>,
-    /// Called after every step, and may end the solve. This is the place for a time limit or a progress bar.
+    /// Called after every step, those for a witness too, and may end the solve. This is the place for a time limit or a progress bar.
     pub monitor: Option<&'a mut dyn FnMut(Progress) -> ControlFlow<()>>,
 }
 

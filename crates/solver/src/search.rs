@@ -4,6 +4,8 @@
 //! is only a running estimate. The corrected vector is then judged from the matrix, by the certificate's code, and its true
 //! residual starts the next pass. Usually the first pass is the only one.
 
+use std::ops::ControlFlow;
+
 use freewheel_certificate::{Certificate, Criterion, Residual, WholeMatrix};
 use freewheel_numerics::{ConjugateResiduals, dot};
 
@@ -89,9 +91,8 @@ impl<'a, 'm> Search<'a, 'm> {
 
     /// Goes on until there is a verdict, or the guide is of no more use.
     pub fn follow(&mut self, guide: &mut impl Guide) -> Result<Certificate, Reason> {
-        let mut is_first = true;
+        let (mut is_first, mut best) = (true, self.measures());
         loop {
-            let (before, change_before) = (self.residual, self.change);
             let ended = self.pass(guide, std::mem::take(&mut is_first));
             self.take_trial();
             let has_let_go = self.closed.hold(self.matrix.rows(), self.b, self.x, &self.workspace.r);
@@ -100,13 +101,29 @@ impl<'a, 'm> Search<'a, 'm> {
             }
             // A pass that stalled on a level which it had to hold says nothing against the guide.
             ended.or_else(|reason| if has_let_go && reason == Reason::Stalled { Ok(()) } else { Err(reason) })?;
-            let has_gained = self.residual.norm < PROGRESS * before.norm
-                || self.residual.scaled.computed < PROGRESS * before.scaled.computed
-                || self.change < PROGRESS * change_before;
+            // Each measure is held to its best so far. Held to the pass before, two could fall by turns for ever.
+            let mut has_gained = false;
+            for (best, now) in best.iter_mut().zip(self.measures()) {
+                if now < PROGRESS * *best {
+                    (*best, has_gained) = (now, true);
+                }
+            }
             if !has_gained {
                 return Err(Reason::Stalled);
             }
         }
+    }
+
+    /// Counts a step, and asks the caller whether to go on.
+    pub fn count_step(&mut self, residual: f64) -> ControlFlow<()> {
+        self.steps += 1;
+        let progress = Progress { steps: self.steps, residual };
+        self.aim.monitor.as_mut().map_or(ControlFlow::Continue(()), |monitor| monitor(progress))
+    }
+
+    /// The ways in which a pass may have gained.
+    fn measures(&self) -> [f64; 3] {
+        [self.residual.norm, self.residual.scaled.computed, self.change]
     }
 
     /// Leaves a correction in the workspace's `trial`.
@@ -126,15 +143,14 @@ impl<'a, 'm> Search<'a, 'm> {
             let step = krylov.step(self.matrix.rows(), (trial, r), directions, correct);
             let Some((length, direction)) = step else { break Err(Reason::Stalled) };
             let shrinkage = dot(r, r).sqrt() / size;
-            (self.steps, size, directions) = (self.steps + 1, size * shrinkage, directions + 1);
+            (size, directions) = (size * shrinkage, directions + 1);
             if self.aim.max_change.is_some() {
                 // The sum of this step and all that would follow it, were they to shrink as the residual did.
                 let largest = direction.iter().fold(0.0, |most: f64, z| if z.abs() > most { z.abs() } else { most });
                 self.change = unit * length.abs() * largest / (1.0 - shrinkage).max(0.0);
             }
             let is_guide_of_use = guide.is_worth_keeping_after(-shrinkage.max(f64::EPSILON).log10());
-            let progress = Progress { steps: self.steps, residual: unit * size };
-            if self.aim.monitor.as_mut().is_some_and(|monitor| monitor(progress).is_break()) {
+            if self.count_step(unit * size).is_break() {
                 break Err(Reason::Stopped);
             }
             if size <= enough && self.is_small(self.change) || size <= first_look.max(f64::EPSILON) {

@@ -1,5 +1,7 @@
 //! The solver object, which keeps a matrix and all that has been set up for it.
 
+use std::ops::ControlFlow;
+
 use freewheel_certificate::{Amplification, Certificate, Residual, Tolerance, WholeMatrix};
 use freewheel_model::mix;
 use freewheel_numerics::{Csr, CsrView};
@@ -107,7 +109,6 @@ impl Solver {
         checks::vector("b", b, self.matrix().width)?;
         checks::vector("x0", x, self.matrix().width)?;
         let wants_bound = aim.tolerance.validate().map_err(Error::BadInput)?.max_error.is_some();
-        let amplification = if wants_bound { self.amplification() } else { None };
         // Such a tolerance allows no residual at all, and a search from a guess would approach 0 for ever.
         let Tolerance { relative, absolute, reduction, .. } = aim.tolerance;
         let needs_zero = relative > 0.0 && absolute == 0.0 && reduction == 0.0 && b.iter().all(|&value| value == 0.0);
@@ -115,9 +116,13 @@ impl Solver {
             x.fill(0.0);
         }
         let mut search = Search::new(&self.matrix, &mut self.closed, b, x, aim, &mut self.workspace);
-        search.criterion.amplification = amplification;
+        if wants_bound && self.amplification.is_none() {
+            self.amplification = seek_amplification(&self.matrix, &mut search).continue_value();
+        }
+        search.criterion.amplification = self.amplification.flatten().filter(|_| wants_bound);
         let (verdict, route) = match search.verdict() {
-            _ if wants_bound && amplification.is_none() => (Err(Reason::NoErrorBound), None),
+            _ if wants_bound && self.amplification.is_none() => (Err(Reason::Stopped), None),
+            _ if wants_bound && search.criterion.amplification.is_none() => (Err(Reason::NoErrorBound), None),
             Some(verdict) => (verdict, None),
             None => lead(&mut search, &mut self.routes, self.matrix.rows()),
         };
@@ -125,17 +130,23 @@ impl Solver {
         let shortfall = |reason| Error::NotCertified(Box::new(Shortfall { reason, residual, route, steps }));
         verdict.map(|certificate| Solved { certificate, route, steps }).map_err(shortfall)
     }
+}
 
-    fn amplification(&mut self) -> Option<Amplification> {
-        let find_witness = |comparison: CsrView, diagonal: &[f64]| {
-            let CsrView { width, starts, columns, values } = comparison;
-            let rows = Csr { width, starts: starts.to_vec(), columns: columns.to_vec(), values: values.to_vec() };
-            let (mut witness, aim) =
-                (vec![0.0; width], Aim { max_change: Some(0.05), ..Tolerance::relative(0.1).into() });
-            // However this solve ends, the certificate's code judges what it found.
-            _ = Self::new(rows).and_then(|mut solver| solver.solve(diagonal, &mut witness, aim));
-            witness
+/// Solves for a witness. Its steps count as those of `search`, whose caller may stop them, and then nothing is known.
+fn seek_amplification(matrix: &WholeMatrix, search: &mut Search) -> ControlFlow<(), Option<Amplification>> {
+    let mut answer = ControlFlow::Continue(());
+    let amplification = matrix.amplification(|comparison, diagonal| {
+        let CsrView { width, starts, columns, values } = comparison;
+        let rows = Csr { width, starts: starts.to_vec(), columns: columns.to_vec(), values: values.to_vec() };
+        let mut monitor = |_| {
+            answer = search.count_step(search.residual.norm);
+            answer
         };
-        *self.amplification.get_or_insert_with(|| self.matrix.amplification(find_witness))
-    }
+        let aim = Aim { max_change: Some(0.05), monitor: Some(&mut monitor), ..Tolerance::relative(0.1).into() };
+        let mut witness = vec![0.0; width];
+        // However this solve ends, the certificate's code judges what it found.
+        _ = Solver::new(rows).and_then(|mut solver| solver.solve(diagonal, &mut witness, aim));
+        witness
+    });
+    answer.map_continue(|()| amplification)
 }

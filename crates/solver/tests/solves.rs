@@ -70,3 +70,14 @@ fn a_malformed_matrix_is_refused_with_its_place() {
     assert!(refusal(&[0, 2, 3], &[0, 0, 1]).contains("row 0 (counting from 0) has two entries"));
     assert!(refusal(&[], &[]).contains("square"));
 }
+
+#[test]
+fn the_monitor_can_stop_the_search_for_a_witness_and_the_next_solve_seeks_one_again() {
+    let ((exact, b), mut solver) = (problem(&plume(2.0)), Solver::new(plume(2.0)).unwrap());
+    let (mut x, tolerance) = (exact.clone(), Tolerance { max_error: Some(1e-6), ..Tolerance::relative(1e-6) });
+    // The guess needs no step, so any that is taken is for the witness.
+    let aim = Aim { monitor: Some(&mut |_| std::ops::ControlFlow::Break(())), ..tolerance.into() };
+    let stopped = solver.solve(&b, &mut x, aim);
+    assert!(matches!(&stopped, Err(Error::NotCertified(it)) if (it.reason, it.steps) == (Reason::Stopped, 1)));
+    assert!(solver.solve(&b, &mut x, tolerance).is_ok() && x == exact);
+}
