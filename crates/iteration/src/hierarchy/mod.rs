@@ -22,6 +22,8 @@ use freewheel_model::{BlockId, Slab};
 use serde::{Deserialize, Serialize};
 pub(crate) use thirds::Thirds;
 
+pub use crate::nonlinear::disputes::Roots;
+
 /// A block's set-up: a function of its patch and of what its neighbours say, bit for bit, so that a successor rebuilds
 /// the very same `P` from messages that the neighbours have kept.
 pub trait SetUp: Send {
@@ -90,7 +92,7 @@ pub enum Revised {
 }
 
 /// A block's detail on its patch, and the multigrid cycle that improves it.
-pub trait Hierarchy: Send {
+pub trait Hierarchy: Roots + Send {
     /// Starts a run with `d = 0`. `rhs` has a value for each stored row.
     fn begin(&mut self, rhs: Slab<f64>);
 
@@ -131,25 +133,6 @@ pub trait Hierarchy: Send {
     fn revision(&mut self) -> Option<Revised> {
         None
     }
-
-    /// The points of a nonlinear system, in order, that it [solves](Self::solves) and that may be at the
-    /// [lower of several roots](freewheel_model::kind::Kind::trial_for_higher_root).
-    fn doubts(&self) -> Vec<u32> {
-        Vec::new()
-    }
-
-    /// Whether it finds the value of this nonlinear row for itself, and is not given it.
-    fn solves(&self, _point: u32) -> bool {
-        false
-    }
-
-    /// A nonlinear system's `x` on the stored rows, as it stands. It also looks at every row, in case [`doubts`](Self::doubts) has missed one.
-    fn present_values(&mut self) -> Vec<f64> {
-        Vec::new()
-    }
-
-    /// Goes on from other such values, in the same run.
-    fn move_to(&mut self, _x: &[f64]) {}
 
     /// `d + P u` on the own rows.
     fn values(&mut self, u: &[f64]) -> Vec<f64>;

@@ -4,10 +4,11 @@
 //! On a grid the tiers need none of these: see the layered hierarchy.
 
 mod continuation;
+pub(crate) mod disputes;
 pub(crate) mod frozen_slopes;
 mod linearised;
 
-pub(crate) use continuation::Continuation;
+pub(crate) use continuation::{Continuation, Settling};
 use freewheel_model::Patch;
 use freewheel_numerics::Csr;
 pub(crate) use linearised::Linearised;

@@ -23,9 +23,9 @@ use small_world::SmallWorld;
 
 use crate::{
     Channel, Payload, Readiness, Start, Step, Unit, Update,
-    channels::{ANSWER, GUESS, QUESTION},
+    channels::{ANSWER, DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED, QUESTION},
     guess::{guess_for, is_guess, take_guess},
-    nonlinear::{self, Continuation, frozen_slopes},
+    nonlinear::{self, Continuation, Settling, disputes::Disputes, frozen_slopes},
     patches::{neighbour_index, rows_of},
 };
 
@@ -73,6 +73,7 @@ struct Run {
     /// The squared residual that the last of those met.
     last_squared: f64,
     continuation: Continuation,
+    disputes: Disputes,
 }
 
 /// What a neighbour has said.
@@ -103,12 +104,9 @@ impl PlainBlock {
         scale.iter_mut().zip(&run.start.rhs).for_each(|(scale, b)| scale.open(patch, b));
         run.x = nonlinear::first_values(patch, &run.start);
         run.x.resize(if small_world.is_some() { patch.own_rows() } else { patch.ids.len() }, 0.0);
+        let guess = if self.sweep == Sweep::Continuation { Some(&run.x[..]) } else { run.start.guess.as_deref() };
         for (i, neighbour) in patch.neighbours.iter().enumerate() {
-            publish.push(Update::values(
-                neighbour.block.into(),
-                GUESS,
-                guess_for(patch, i, run.start.guess.as_deref()),
-            ));
+            publish.push(Update::values(neighbour.block.into(), GUESS, guess_for(patch, i, guess)));
             if run.start.late {
                 publish.push(Update::values(neighbour.block.into(), QUESTION, vec![]));
             }
@@ -140,7 +138,9 @@ impl PlainBlock {
     /// Whether a neighbour's values are missing, where zeros in their place would spoil what is already known.
     fn lacks_a_guess(&self) -> bool {
         let Run { start, peers, .. } = &self.run;
-        (start.guess.is_some() || start.late) && peers.iter().any(|peer| !peer.has_guessed)
+        // A kind's start counts as that: zeros around a full aquifer would drain it, and cells that dry may stay so.
+        (start.guess.is_some() || start.late || self.sweep == Sweep::Continuation)
+            && peers.iter().any(|peer| !peer.has_guessed)
     }
 
     /// In a small world some neighbour always has news, and a sweep costs as much for one as for all. They cannot all be
@@ -179,6 +179,15 @@ impl PlainBlock {
         }
         let a = rows_of(&self.patch);
         self.cycle.get_or_insert_with(|| Cycle::new(a, self.patch.overlap())).improve(a, &b, x, own)
+    }
+
+    fn settle_disputes(&mut self, publish: &mut Vec<Update>) {
+        let Run { x, continuation, disputes, sweeps_on_this_ring, .. } = &mut self.run;
+        let mut settling = Settling { patch: &self.patch, x, continuation };
+        if disputes.is_pressing() && disputes.attend(&self.patch, &mut settling, publish) {
+            *sweeps_on_this_ring = 0;
+        }
+        disputes.compare(&self.patch, &settling, publish);
     }
 
     fn relax_small_world(&mut self, b: &[f64]) -> f64 {
@@ -222,11 +231,16 @@ impl Unit for PlainBlock {
         self.small_world.iter_mut().for_each(SmallWorld::begin);
         self.scale.iter_mut().for_each(Scale::begin);
         let peers = vec![Peer::default(); self.patch.neighbours.len()];
-        self.run = Run { start, peers, sweeps_to_settle, ..Run::default() };
+        let disputes = (self.sweep == Sweep::Continuation).then(|| Disputes::new(&self.patch, start.late));
+        self.run = Run { start, peers, sweeps_to_settle, disputes: disputes.unwrap_or_default(), ..Run::default() };
     }
 
     fn receive(&mut self, update: Update) {
         let Self { patch, run, .. } = self;
+        if matches!(update.channel, DOUBTS | OVERLAP_WANTED | OVERLAP) {
+            run.sweeps_on_this_ring = 0;
+            return run.disputes.receive(patch, update);
+        }
         let Payload::Values(values) = update.payload else { return };
         if let (Some(scale), Channel::Share, Some(from)) = (&mut self.scale, update.channel, update.peer.block()) {
             run.sweeps_on_this_ring = 0;
@@ -283,6 +297,9 @@ impl Unit for PlainBlock {
                 self.run.sweeps_to_settle = 0;
             }
             return Step::Preparing;
+        }
+        if !self.lacks_a_guess() {
+            self.settle_disputes(publish);
         }
         self.publish(publish);
         self.run.has_published = true;

@@ -9,9 +9,11 @@
 //! A steady state that is unstable is never reached that way. So a block that has not settled now and then tries a
 //! *leap*: Newton's method with no inertia, under a line search. `journal/hard-aquifers.md` has what else was tried.
 
+mod settling;
 mod step;
 
 use freewheel_model::Patch;
+pub(crate) use settling::Settling;
 use step::{Size, Step};
 
 /// Inertia is measured against a row's diagonal entry in `A`.

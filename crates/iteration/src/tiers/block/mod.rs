@@ -3,13 +3,11 @@
 //! A guess `x` must be split into `d + P u` before it can be used. So each block sends its guess to its neighbours, and
 //! its guess at its coarse points to its parent, which answers with `u` at all the points that the block uses.
 
-mod disputes;
 mod exchanges;
 mod interim;
 
 use std::sync::Arc;
 
-use disputes::Disputes;
 use exchanges::Exchanges;
 use freewheel_model::{Neighbour, Patch, Slab};
 use interim::Interim;
@@ -24,6 +22,7 @@ use crate::{
     channels::{DOUBTS, GUESS, OVERLAP, OVERLAP_WANTED},
     guess::{guess_for, is_guess, take_guess},
     hierarchy::{CoarsePart, Hierarchy, Progress, Revised, SetUp},
+    nonlinear::disputes::Disputes,
     patches::neighbour_index,
 };
 

@@ -26,7 +26,7 @@ use told::Told;
 use trust::trusted;
 
 use super::Layered;
-use crate::hierarchy::{Hierarchy, Revised, Thirds};
+use crate::hierarchy::{Hierarchy, Revised, Roots, Thirds};
 
 pub(super) struct Nonlinear {
     linear: Layered,
@@ -181,6 +181,12 @@ impl Hierarchy for Nonlinear {
         self.revised.take()
     }
 
+    fn values(&mut self, u: &[f64]) -> Vec<f64> {
+        self.linear.values(u)
+    }
+}
+
+impl Roots for Nonlinear {
     fn doubts(&self) -> Vec<u32> {
         self.tangents.points_in_doubt(self.linear.frame.x())
     }
@@ -200,9 +206,5 @@ impl Hierarchy for Nonlinear {
     fn move_to(&mut self, x: &[f64]) {
         self.linear.frame.amend(|frame| self.linear.cells.place(x, frame.x));
         self.take_afresh(|_| {});
-    }
-
-    fn values(&mut self, u: &[f64]) -> Vec<f64> {
-        self.linear.values(u)
     }
 }

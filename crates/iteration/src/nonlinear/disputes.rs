@@ -3,7 +3,7 @@
 //! A block solves its own copy of its overlap, and hears only its ring. If a row there has several roots, the copy may settle on
 //! another than the owner's. Each block is then at rest, but the flows across their border do not cancel, and the run stands still.
 //!
-//! So an owner tells its neighbours which of the rows that they copy are [in doubt](Hierarchy::doubts). A block whose copy goes on
+//! So an owner tells its neighbours which of the rows that they copy are [in doubt](Roots::doubts). A block whose copy goes on
 //! differing asks for the owners' values, and takes them on its whole overlap: one row alone would fall back in the next cycle.
 //! Nobody waits for any of this, and nothing is said while no row is in doubt.
 
@@ -15,15 +15,36 @@ use crate::{
     Payload, Update,
     channels::{DOUBTS, OVERLAP, OVERLAP_WANTED},
     guess::{guess_for, is_guess},
-    hierarchy::Hierarchy,
     patches::neighbour_index,
 };
 
 /// A cell that dries does so a sweep or two later in one block than in another, which is no dispute.
 const SWEEPS_TO_DISPUTE: u32 = 4;
 
+/// The values that a block holds of its stored rows, however it finds them. A linear system's have only one root each.
+pub trait Roots {
+    /// The points, in order, that it [solves](Self::solves) and that may be at the
+    /// [lower of several roots](freewheel_model::kind::Kind::trial_for_higher_root).
+    fn doubts(&self) -> Vec<u32> {
+        Vec::new()
+    }
+
+    /// Whether it finds the value of this nonlinear row for itself, and is not given it.
+    fn solves(&self, _point: u32) -> bool {
+        false
+    }
+
+    /// `x` on the stored rows, as it stands. It also looks at every row, in case [`doubts`](Self::doubts) has missed one.
+    fn present_values(&mut self) -> Vec<f64> {
+        Vec::new()
+    }
+
+    /// Goes on from other such values, in the same run.
+    fn move_to(&mut self, _x: &[f64]) {}
+}
+
 #[derive(Default)]
-pub(super) struct Disputes {
+pub(crate) struct Disputes {
     peers: Vec<Peer>,
     /// The points that were in doubt at the last look.
     doubts: Vec<u32>,
@@ -78,8 +99,8 @@ impl Disputes {
     }
 
     /// Answers requests, and takes the owners' values if they have come. Returns whether it did the latter.
-    pub fn attend(&mut self, patch: &Patch, hierarchy: &mut dyn Hierarchy, publish: &mut Vec<Update>) -> bool {
-        let (can_settle, mut x) = (self.can_settle(), hierarchy.present_values());
+    pub fn attend(&mut self, patch: &Patch, roots: &mut dyn Roots, publish: &mut Vec<Update>) -> bool {
+        let (can_settle, mut x) = (self.can_settle(), roots.present_values());
         for (i, peer) in self.peers.iter_mut().enumerate() {
             if let Some(number) = peer.request.take() {
                 let answer = [vec![number], guess_for(patch, i, Some(&x))].concat();
@@ -91,7 +112,7 @@ impl Disputes {
             }
         }
         if can_settle {
-            hierarchy.move_to(&x);
+            roots.move_to(&x);
             self.is_asking = false;
             self.peers.iter_mut().for_each(|peer| peer.differences.clear());
         }
@@ -99,11 +120,11 @@ impl Disputes {
     }
 
     /// To be called after each sweep of a block that is under way.
-    pub fn compare(&mut self, patch: &Patch, hierarchy: &dyn Hierarchy, publish: &mut Vec<Update>) {
+    pub fn compare(&mut self, patch: &Patch, roots: &dyn Roots, publish: &mut Vec<Update>) {
         if self.peers.is_empty() {
             return;
         }
-        let doubts = hierarchy.doubts();
+        let doubts = roots.doubts();
         for (peer, neighbour) in self.peers.iter_mut().zip(&patch.neighbours) {
             let (imports, exports) = (&neighbour.imports[..patch.overlap()], &neighbour.exports[..patch.overlap()]);
             if doubts != self.doubts || peer.told.is_none() {
@@ -114,7 +135,7 @@ impl Disputes {
                     publish.push(Update { peer: neighbour.block.into(), channel: DOUBTS, payload });
                 }
             }
-            let is_solved_here = |&&place: &&u32| point_at(imports, place).is_some_and(|point| hierarchy.solves(point));
+            let is_solved_here = |&&place: &&u32| point_at(imports, place).is_some_and(|point| roots.solves(point));
             let only_said = peer.said.iter().filter(|it| peer.copied.binary_search(it).is_err()).filter(is_solved_here);
             let only_copied = peer.copied.iter().filter(|it| peer.said.binary_search(it).is_err());
             let lasted = |&place| (place, peer.differences.get(&place).map_or(1, |sweeps| sweeps.saturating_add(1)));
