@@ -10,7 +10,6 @@ from scipy import ndimage, sparse
 from scipy.sparse.linalg import spsolve
 
 from basin import LAYERS, RIVER_BED_CONDUCTANCE, Window
-from open_bugs import Breach, promised
 from province import ANISOTROPY, DRAIN_CONDUCTANCE, PUMPED_LAYER, Province
 from support import freewheel
 
@@ -138,10 +137,12 @@ def test_a_guess_that_leads_to_the_wet_solution_is_not_set_aside(tmp_path):
     assert solve(store, "--x0", tmp_path / "guess.npy", "--method", "grid-tiers")[0]["events"] == []
 
 
-@pytest.mark.xfail(reason="N6: the last resort stands still in some runs, by timing", strict=False)
-def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path):
-    Valley(21, demand=0.5).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
-    solve(tmp_path / "valley.zarr", "--method", "gauss-seidel", "--blocks", 4, "--time-limit", 10)
+@pytest.mark.parametrize("demand", [0.5, 2])
+def test_the_last_resort_solves_a_valley_in_several_blocks(tmp_path, demand):
+    Valley(21, demand).dataset().to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    one, several = (solve(tmp_path / "valley.zarr", "--method", "gauss-seidel", "--blocks", it)[1] for it in (1, 4))
+    # Where wells must fail, which do is a matter of chance.
+    assert demand > 1 or abs(one - several).max() < 1e-3
 
 
 def never_stands_still(store, blocks):
@@ -155,11 +156,10 @@ def test_blocks_agree_on_which_wells_fail_when_some_must(tmp_path, demand):
     assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (4, 9, 12) * 2)
 
 
-@pytest.mark.xfail(raises=Breach, reason="N13: wells fail and recover by turns, in most runs", strict=False)
-def test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer(tmp_path):
-    Valley(102, demand=0.97).in_two_layers(is_confined=False).to_zarr(tmp_path / "valley.zarr", consolidated=False)
-    with promised():
-        assert never_stands_still(tmp_path / "valley.zarr", 5)
+@pytest.mark.parametrize("demand", [0.97, 2.5])
+def test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer(tmp_path, demand):
+    Valley(102, demand).in_two_layers(is_confined=False).to_zarr(tmp_path / "valley.zarr", consolidated=False)
+    assert all(never_stands_still(tmp_path / "valley.zarr", blocks) for blocks in (1, 5))
 
 
 def coast(store, night):

@@ -63,3 +63,13 @@ except freewheel.NotCertified:
     assert child.stdout.readline() == "begun\n"
     child.wait(60)
     assert child.stdout.read() == "given up\n"
+
+
+def test_every_hostile_system_is_given_up_or_has_a_true_bound(python):
+    child = python(f"""
+import sys
+sys.path.append({str(Path(__file__).parent)!r})
+from random_hostile import is_certified
+print(sum(map(is_certified, range(3000))))
+""")
+    assert child.wait() == 0 and int(child.stdout.read()) > 100

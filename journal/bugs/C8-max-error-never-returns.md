@@ -1,13 +1,16 @@
 # C8 `max_error` never returns on some singular matrices
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_solver_limits.py::test_a_bound_on_the_error_of_a_singular_system_is_given_up`
+Tests: `tests/test_solver_limits.py::test_a_bound_on_the_error_of_a_singular_system_is_given_up`, `tests/test_solver_limits.py::test_every_hostile_system_is_given_up_or_has_a_true_bound`, `crates/solver/tests/solves.rs::the_monitor_can_stop_the_search_for_a_witness_and_the_next_solve_seeks_one_again`
 
 **How it showed.** `freewheel.solve` of a singular matrix of three rows, with `max_error=1e-6, time_limit_s=1`, spins until it is killed. It struck about one in 4,000 small networks that are tied to no boundary and have mixed units.
 
 **Cause.** `Search::follow` (`solver/src/search.rs`) goes on if any of three measures has fallen since the pass before, and two take turns for ever. And the search for a witness is given no monitor.
 
-**Proposed fix.** Judge each measure against its best so far. Pass the caller's monitor to the witness, and do not remember "no witness" if that stopped it.
+**Fix.** Each measure is held to its best so far, so every search ends. The steps for a witness count as the solve's own, and its caller's monitor is asked after each. If that stops them, nothing is remembered.
+The tests fail without it, and the review's reproduction is gone.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** A solve that seeks a witness reports those steps too, and under PETSc they count against `-ksp_max_it`. A set-up or a factorisation is still one step, which is bounded beforehand by its price.
+
+**Attempt to break it.** Not yet made.

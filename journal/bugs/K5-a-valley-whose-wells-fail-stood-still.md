@@ -12,4 +12,4 @@ Tests: `tests/test_several_solutions.py::test_blocks_agree_on_which_wells_fail_w
 
 **Cost.** See H1.
 
-**Attempt to break it.** See H1's. None of an independent review's 18 runs on new valleys of one layer stood still. With two layers some [do not settle](N13-wells-under-a-dry-layer-do-not-settle.md), and the slowest of those was certified in 12 s.
+**Attempt to break it.** See H1's. None of an independent review's 18 runs on new valleys of one layer stood still. With two layers some [did not settle](N13-wells-under-a-dry-layer-do-not-settle.md), and the slowest of those was certified in 12 s.

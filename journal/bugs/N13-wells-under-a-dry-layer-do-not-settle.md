@@ -1,17 +1,18 @@
 # N13 `nonlinear-tiers` does not settle on a pumped water table of two layers
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_several_solutions.py::test_the_nonlinear_tiers_settle_which_wells_fail_under_a_dry_layer`
 
 **How it showed.** While an independent review tried to break [H1](H1-the-province-stood-still.md). Under the standard formulation, three valleys lay beneath a dry layer, and their wells took 0.97 or 2.5 of the most.
 In 5 to 16 blocks, 6 of 18 runs were started again or stepped down, and 10 of 18 on 9350df9. All 18 were then certified, and those at 0.97 were wet. With `--method nonlinear-tiers` such a job may end as not certified.
 
-**Cause.** Not found. Unlike H1's, the snapshots are not equal: at 0.97 the residual goes to and fro between about 20, 240 and 480, as if wells failed and recovered by turns. At 2.5 the method fails in one block too.
-A cell is relaxed, and tried wet, with the one above it held still, which may be why.
+**Cause.** A column's cells are tied to each other far more than to those beside them, but each was restrained and solved alone. One that was solved against another, which the cycle had flung to 40,000 m, followed it there.
+And a dry column whose well is failing balances within a hundredth of a millimetre, which no cycle hits, and to which one cell cannot move while the other stays.
 
-**Fix.** None has been tried.
+**Fix.** Where a column has several nonlinear cells, all are restrained before any is solved, and they are solved from the top down (`Sites::by_columns`). That alone cured the runs at 0.97. A dry stack is then moved as one, to where it balances (`Shifting::balance_stack`).
+Of 12 runs at 0.97 and 2.5, 7 were not certified before. Now 98 of 98 are, on eight valleys at 0.9 to 4 of the most in 1 to 16 blocks, with no standstill, and those under 1 are wet.
 
-**Cost.** None.
+**Cost.** A sort of the cells that crossed a switch, where columns have several. A window of the province and a wetland take as many sweeps as before: 33 to 42 for 38 to 41, and 28 for 25 to 29.
 
 **Attempt to break it.** Not yet made.

@@ -13,7 +13,7 @@ use crate::{
     error::{ensure, invalid},
     fixed_point, formats,
     groundwater::Unstructured,
-    matrix::Survey,
+    matrix::{Matrix, Survey},
     parallel::{self, CHUNK},
     storage::{is_present, read_file},
 };
@@ -30,6 +30,17 @@ enum Form {
     Equations,
     /// M and c of `x = M x + c`.
     FixedPoint,
+}
+
+impl Form {
+    /// The matrix of the equations, and any vector that its file has.
+    fn read_matrix(self, bytes: Bytes, threads: usize) -> Result<(Matrix, Option<Vector>)> {
+        let (matrix, attached) = formats::read_matrix(bytes, threads)?;
+        match self {
+            Self::Equations => Ok((matrix, attached)),
+            Self::FixedPoint => Ok((fixed_point::complement(&matrix, threads)?, attached)),
+        }
+    }
 }
 
 /// Contents, and what to call them in an error.
@@ -69,11 +80,21 @@ impl System {
 
     /// Opens one matrix file, with a right-hand side of zeros.
     pub fn open_matrix(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
-        let path = path.as_ref();
-        let (matrix, _) =
-            formats::read_matrix(read_file(path)?, threads).map_err(|error| error.within(path.display()))?;
-        let zeros = Vector::from_values(vec![0.0; matrix.rows()])?;
-        Self::new(matrix, zeros, threads).map_err(|error| error.within(path.display()))
+        Self::open_alone(Form::Equations, path.as_ref(), threads)
+    }
+
+    /// The same for the M of `x = M x + c`.
+    pub fn open_fixed_point_matrix(path: impl AsRef<Path>, threads: usize) -> Result<Self> {
+        Self::open_alone(Form::FixedPoint, path.as_ref(), threads)
+    }
+
+    fn open_alone(form: Form, path: &Path, threads: usize) -> Result<Self> {
+        let read = |bytes| {
+            let (matrix, _) = form.read_matrix(bytes, threads)?;
+            let zeros = Vector::from_values(vec![0.0; matrix.rows()])?;
+            Self::new(matrix, zeros, threads)
+        };
+        read(read_file(path)?).map_err(|error| error.within(path.display()))
     }
 
     /// As [`with_cells`](Self::with_cells), from a NumPy array with a layer, a row and a column for each of the system's rows.
@@ -132,11 +153,7 @@ impl System {
 
     fn read(form: Form, matrix: Named<Bytes>, rhs: Named<Option<Bytes>>, threads: usize) -> Result<Self> {
         let ((matrix, matrix_name), (rhs, rhs_name)) = (matrix, rhs);
-        let (matrix, attached) = formats::read_matrix(matrix, threads).map_err(|error| error.within(matrix_name))?;
-        let matrix = match form {
-            Form::Equations => matrix,
-            Form::FixedPoint => fixed_point::complement(&matrix, threads).map_err(|error| error.within(matrix_name))?,
-        };
+        let (matrix, attached) = form.read_matrix(matrix, threads).map_err(|error| error.within(matrix_name))?;
         let survey = Survey::of(&matrix, threads).map_err(|error| error.within(matrix_name))?;
         let unknowns = matrix.rows() as u64;
         let rhs = match (rhs, attached) {

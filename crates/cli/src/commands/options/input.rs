@@ -99,17 +99,18 @@ impl InputOptions {
 
     /// As [`Self::open`], but a matrix file needs no right-hand side.
     pub async fn open_matrix(&self) -> Result<Source> {
-        if self.form.is_given() || self.rhs.is_some() || !self.input.is_file() {
+        if self.form.pagerank || self.form.damping.is_some() || self.rhs.is_some() || !self.input.is_file() {
             return self.open(None).await;
         }
+        let open = if self.form.fixed_point { System::open_fixed_point_matrix } else { System::open_matrix };
         let input = self.input.clone();
-        self.with_cells(blocking(move || Ok(Source::System(System::open_matrix(input, cores())?))).await?).await
+        self.with_cells(blocking(move || Ok(Source::System(open(input, cores())?))).await?).await
     }
 
     /// The system and its right-hand sides, if `--rhs` has several columns with a value for each unknown.
     pub async fn open_with_columns(&self) -> Result<Option<(Source, Columns)>> {
         let columns = self.rhs.as_deref().map(Columns::open).transpose()?.flatten();
-        let Some(columns) = columns.filter(|_| !self.form.fixed_point) else { return Ok(None) };
+        let Some(columns) = columns else { return Ok(None) };
         if self.is_of_links()? {
             let weights = columns.clone();
             return Ok(Some((self.open_links(move || weights.column(0).map(Some)).await?, columns)));

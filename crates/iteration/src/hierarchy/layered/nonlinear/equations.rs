@@ -145,6 +145,14 @@ impl Single<'_> {
         self.kind.relax(self.row(), self.b, &self.unknowns(x)[..self.length], room).0
     }
 
+    /// `b − f(x)` with the frame's sign, had the unknowns in some slots risen by so much.
+    pub fn residual_after(&self, x: &[f64], slots: &Range<usize>, rise: f64) -> f64 {
+        let mut near = self.unknowns(x);
+        let risen = near.iter_mut().zip(self.slots).filter(|&(_, slot)| slots.contains(&(slot as usize)));
+        risen.for_each(|(value, _)| *value += rise);
+        self.sign * (self.b - self.kind.value(self.row(), &near[..self.length]).value())
+    }
+
     pub fn is_in_doubt(&self, x: &[f64]) -> bool {
         self.kind.trial_for_higher_root(self.row(), &self.unknowns(x)[..self.length]).is_some()
     }

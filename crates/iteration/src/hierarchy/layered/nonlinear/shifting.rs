@@ -16,6 +16,9 @@ const MOST_RELAXATIONS: u32 = 8;
 /// Restraining them all first would bring each row from memory twice.
 const RESTRAINED_AHEAD: usize = 512;
 
+/// So many bring a stack nearer to its balance than the next cycle's error.
+const HALVINGS: u32 = 24;
+
 /// The frame, while single rows are solved in it.
 pub(super) struct Shifting<'a, 'b> {
     pub sites: &'a Sites,
@@ -37,6 +40,7 @@ impl Shifting<'_, '_> {
                 self.solve(&row);
                 if row.is_in_doubt(self.frame.x) {
                     doubts.note(site);
+                    self.balance_stack(&row);
                 }
             }
         }
@@ -55,6 +59,33 @@ impl Shifting<'_, '_> {
             if leeway.contains(&to) || leeway.is_empty() {
                 break;
             }
+        }
+    }
+
+    /// Moves a dry cell and those that lie dry upon it as one, to where they balance, if that is near.
+    ///
+    /// Only a well that is failing holds such a stack, and within less than a cycle can hit. Alone, the cell cannot get there.
+    fn balance_stack(&mut self, lowest: &Single) {
+        let (sites, slot, x) = (self.sites, lowest.slot(), &*self.frame.x);
+        let mut equations = sites.equations();
+        let is_dry = |&above: &usize| sites.at(above).is_some_and(|site| equations.single(site).is_in_doubt(x));
+        let Some(top) = (slot - slot % sites.width..slot).rev().take_while(is_dry).last() else { return };
+        let stack = top..slot + 1;
+        let members = || stack.clone().filter_map(|slot| sites.at(slot));
+        let mut gains =
+            |rise| members().map(|site| equations.single(site).residual_after(x, &stack, rise)).sum::<f64>() > 0.0;
+        let reach = lowest.restrain(x[slot], f64::INFINITY) - x[slot];
+        let (mut low, mut high) = (-reach, reach);
+        if !(reach.is_finite() && gains(low) && !gains(high)) {
+            return;
+        }
+        for _ in 0..HALVINGS {
+            let middle = low.midpoint(high);
+            (low, high) = if gains(middle) { (middle, high) } else { (low, middle) };
+        }
+        for site in members() {
+            let row = equations.single(site);
+            self.shift(&row, self.frame.x[row.slot()] + high);
         }
     }
 

@@ -152,6 +152,22 @@ impl Sites {
         self.groups.iter().enumerate().flat_map(|(number, group)| group.lanes().map(move |lane| number * LANES + lane))
     }
 
+    /// Adds the sites that lie above these, and puts each column's together, from the top down.
+    ///
+    /// A column's cells are tied far more to each other than to those beside them. One that is solved against another which a
+    /// cycle has flung far away follows it there, however it was restrained itself.
+    pub(super) fn by_columns(&self, sites: Vec<usize>) -> Vec<usize> {
+        let slot = |&site: &usize| self.get(site).0.own_slots()[site % LANES] as usize;
+        let column = |slot: usize| slot - slot % self.width..slot - slot % self.width + self.width;
+        if !sites.iter().map(slot).any(|own| column(own).any(|slot| slot != own && self.at(slot).is_some())) {
+            return sites;
+        }
+        let mut slots = Vec::from_iter(sites.iter().map(slot).flat_map(|slot| column(slot).start..=slot));
+        slots.sort_unstable();
+        slots.dedup();
+        slots.into_iter().filter_map(|slot| self.at(slot)).collect()
+    }
+
     pub(super) fn is_on_ring(&self, site: usize) -> bool {
         self.get(site).0.likeness.zone == Zone::Ring
     }

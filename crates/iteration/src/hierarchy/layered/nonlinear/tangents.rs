@@ -76,6 +76,7 @@ impl Tangents {
     /// Solves each row that has left its leeway against its neighbours, and notes which groups are then due.
     pub fn follow_switches(&mut self, frame: &mut Amendment) {
         let strays = self.find_strays(frame.x);
+        let strays = self.sites.by_columns(strays);
         let Self { sites, anchors, standings, doubts, .. } = self;
         Shifting { sites, standings, frame }.settle(&strays, anchors, doubts);
     }
