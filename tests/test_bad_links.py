@@ -6,10 +6,8 @@ import time
 import pytest
 
 from lab import Cluster, Fleet, Lab, Link
-from open_bugs import Breach, promised
 
 
-@pytest.mark.xfail(raises=Breach, reason="K1: laps are counted by the least round trip that a link has ever had")
 def test_links_that_turn_lossy_make_no_job_step_down(tmp_path):
     with Lab(Fleet(9, Link(delay_ms=10), slow_quarter=False), keep=tmp_path / "logs") as lab:
         if not lab.can_partition:
@@ -24,6 +22,5 @@ def test_links_that_turn_lossy_make_no_job_step_down(tmp_path):
         until = time.monotonic() + 18
         while time.monotonic() < until:
             methods = {job["method"] for job in client("jobs")}
-            with promised():
-                assert methods <= {"grid-tiers"}
+            assert methods <= {"grid-tiers"}
             time.sleep(0.5)

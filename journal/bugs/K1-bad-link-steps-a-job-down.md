@@ -1,16 +1,22 @@
-# K1 A link that turns slow or lossy makes a job step down
+# K1 A link that turned slow or lossy made a job step down
 
-Status: open
+Status: fixed
 
-Tests: `crates/strategy/tests/jobs/pace.rs::a_snapshot_that_shows_a_great_gain_condemns_no_method`, `tests/test_bad_links.py::test_links_that_turn_lossy_make_no_job_step_down`
+Tests: `crates/simulator/src/story/scenes/slowness.rs::a_link_that_turns_slow_makes_no_job_step_down`, `crates/strategy/tests/jobs/pace.rs::a_snapshot_that_shows_a_great_gain_condemns_no_method`, `crates/strategy/tests/jobs/faults.rs::a_verdict_long_after_a_fault_counts_only_when_a_calm_attempt_repeats_it`, `crates/protocol/src/host/rounds.rs::a_round_takes_a_crossing_however_many_letters_are_on_their_way`, `tests/test_bad_links.py::test_links_that_turn_lossy_make_no_job_step_down`, `crates/simulator/src/story/scenes/slowness.rs::hopeless_jobs_end_behind_a_link_that_stays_slow`, `crates/simulator/src/story/scenes/slowness.rs::hopeless_jobs_end_on_a_cluster_that_is_never_idle`
 
 **How it showed.** A basin is certified by `grid-tiers` in 0.5 s. The links between sites then become congested, or lose 3% of packets, and the same job steps down. In one run none of 88 jobs stepped down in peace, and 4 of 26 on lossy links. The check of the promises found it again, as P5.
+It also saw two jobs step down just after the coordinator's disk had hung, under a load of about 210 (`coordinators`, seed 27011110).
 
-**Cause.** A lap is a round that took the link's least ever round trip (`coordinator/vigil.rs`). A round needs only some letter from each source, however old. Blocks that spin while they wait inflate the cost, and the verdict is fixed at the call (`pace.rs`).
+**Cause.** A lap was a round that took the link's least ever round trip. A round needed only some letter from each source, however old. Blocks that spin while they wait inflated the cost, and the verdict was fixed at the call.
 
-**Proposed fix.** Let a job step down or give up only on a verdict from a run that was calm from its start. Count laps by the present age of what arrives.
+**Fix.** The judges have a clock that no slowness can hurry (`host/rounds.rs`). Each letter says how many rounds its writer had made, and a unit makes a round only on letters from writers that had come as far as itself.
+So nobody has to recognise a bad link, a starved processor or a neighbouring job, and one that stays is no obstacle to a verdict. Laps and the cost of a crawl are counted in those rounds, and the snapshot must bear the crawl out.
+Whether a wait for a round is a fault is measured against the job's own waits, so that a link that stays slow comes to count as calm. Everything else is [K2](K2-faults-use-up-chances.md)'s rule.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test in the lab failed in two runs of three. The other shows only that the verdict is fixed at the call, and fails every time.
+The case of the hung disk has still not been reproduced. If values were stale, the clock covers it. If units moved or rounds stopped, K2's rule does, however long before the verdict that was.
 
-**Perhaps the same.** In [the outside check](../../docs/promises.md#the-outside-check) at `53ee90c` (`coordinators`, seed 27011110), two jobs stepped down just after the coordinator's disk had hung, under a load of about 210 and with no fault of a link.
-That has not been reproduced, so it has no test of its own. A fix must cover it, or it must be given a number.
+The review also proposed to try a condemned job once with no other on its workers. That was not done: it would let each hopeless job stop all the others, and neighbours can no longer hurry a verdict.
+
+**Cost.** A byte or two in each letter (wire 4). A method that really stalls is given up later behind a slow link: 344 simulated seconds at a delay of 1.1 s each way. A step of Newton's lasts at least three crossings.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,18 @@
-# K2 Faults use up a job's second chances, and it gives up
+# K2 Faults used up a job's second chances, and it gave up
 
-Status: open
+Status: fixed
 
 Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job`, `crates/strategy/tests/jobs/faults.rs::steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile`, `crates/strategy/tests/jobs/faults.rs::any_number_of_steps_may_be_ruined_by_faults`, `crates/strategy/tests/jobs/faults.rs::polishing_that_faults_interrupt_is_no_reason_to_step_down`
 
-**How it showed.** Four counts go on running on snapshots that a fault has spoilt: the lenience for a centre, the 20 futile steps of Newton's, the 3 excuses for a ruined step, and the 3 polishings. The first is the likely cause of `bench/faults --exacting --seed 5270008`. All four were shown only at the level of the strategy.
+**How it showed.** Four counts went on running on snapshots that a fault had spoilt: the lenience for a centre, the 20 futile steps of Newton's, the 3 excuses for a ruined step, and the 3 polishings. The first is the likely cause of `bench/faults --exacting --seed 5270008`. All four were shown only at the level of the strategy.
 
-**Cause.** `Strategy::handle_upset` tells only the supervisor and the pace.
+**Cause.** `Strategy::handle_upset` told only the supervisor and the pace.
 
-**Proposed fix.** As for K1: any verdict from a run that was not calm starts the same method again, and spends no chance. The review's trial of ten lines made these tests pass.
+**Fix.** One rule, in `strategy/src/calm.rs`: only an attempt that was calm from its start can fail. An attempt is all that a job does by one method, with its steps, polishings and fences. If any other ends badly, it is made again
+from the best stored vector, with all its chances. Every step down and every giving up on a verdict goes through it. The excuses for Newton's steps and the supervisor's own verdict of a rewind are gone. The four tests failed before, and pass.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+A checkpoint that has lost a block is still a case of its own (`handle_spoilt_guess`). It stays lost, so no attempt from it would ever count as calm.
+
+**Cost.** After a fault, a method that really fails does so twice before it is left. While faults come more often than an attempt lasts, such a job neither steps down nor ends, but by its time limit.
+
+**Attempt to break it.** Not yet made.

@@ -116,7 +116,9 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.is_draw(sighting) && self.newton.futile_steps >= UNLUCKY_DRAWS && hopeless::has_met_the_floor(trial);
         match sighting.clearance {
             Some(clearance) => self.handle_clearance(clearance),
-            None if trial.meets(demand) => self.give_up("a larger right-hand side does not raise every unknown".into()),
+            None if trial.meets(demand) => {
+                self.reject_centre("a larger right-hand side does not raise every unknown".into())
+            }
             None if is_unlucky => {
                 self.enclosing().shift = 2.0 * fence.shift;
                 self.reconsider()
@@ -135,9 +137,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
                 (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }
-            Some((above, found)) => return self.give_up(shortfall(found, above)),
+            Some((above, found)) => return self.reject_centre(shortfall(found, above)),
         }
         self.reconsider()
+    }
+
+    /// No fences will do for this centre, so another attempt would have to find another.
+    fn reject_centre(&mut self, why: String) -> Next {
+        self.findings.enclosing = None;
+        self.condemn(|it| it.give_up(why))
     }
 
     pub(crate) fn enclosing(&mut self) -> &mut Enclosing<V> {

@@ -16,6 +16,8 @@ const MOST_RECONCILIATIONS: u32 = 2;
 /// The second chances that a job has used.
 #[derive(Default)]
 pub(crate) struct Chances {
+    /// A fault has come since the attempt began.
+    pub is_upset: bool,
     /// Some method has diverged or stalled.
     pub has_failed: bool,
     /// Fences round a rough centre have stood too far apart.
@@ -31,6 +33,11 @@ pub(crate) struct Chances {
 }
 
 impl Chances {
+    /// For another attempt by the same method.
+    pub fn renew(&mut self) {
+        *self = Self { has_failed: self.has_failed, ..Self::default() };
+    }
+
     pub fn handle_run(&mut self) {
         self.is_guess_spoilt = false;
     }
@@ -44,9 +51,10 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Some block cannot go on by the run's method.
     pub fn handle_unsuited(&mut self) -> Next {
         if self.stage.method.restarts_after_a_loss() {
-            self.rewind()
+            self.news.push("went back to the best stored vector, since a fault had spoilt the live one".into());
+            self.restart(false)
         } else {
-            self.step_down("does not suit this system")
+            self.condemn(|it| it.step_down("does not suit this system"))
         }
     }
 
@@ -73,8 +81,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
     pub(crate) fn follow(&mut self, verdict: Verdict) -> Next {
         match verdict {
             Verdict::CarryOn => Next::CarryOn,
-            Verdict::Rewind => self.rewind(),
-            Verdict::Diverged => self.follow_divergence(),
+            Verdict::Diverged => self.condemn(Self::follow_divergence),
             Verdict::Stalled(norm) if self.chances.is_guess_spoilt && self.chances.refined_from.is_some() => {
                 // From a spoilt vector it was no refinement, and could only reach the same floor again.
                 let method = self.stage.method;
@@ -83,11 +90,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.start_over(method, 2.0 * norm)
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
-            Verdict::Stalled(_) => self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.fail("stalled")),
-            Verdict::Crawling => self.reconcile().unwrap_or_else(|| self.step_down("converged too slowly")),
+            Verdict::Stalled(_) => {
+                self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
+            }
+            Verdict::Crawling => {
+                self.reconcile().unwrap_or_else(|| self.condemn(|it| it.step_down("converged too slowly")))
+            }
             Verdict::Rough => self.refine().unwrap_or_else(|| self.polish()),
             Verdict::Scratched(norm) => self.leave_polishing(norm),
-            Verdict::Hopeless(why) => self.give_up(why),
+            Verdict::Hopeless(why) => self.condemn(|it| it.give_up(why)),
         }
     }
 
@@ -95,15 +106,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.begin(Stage { method, polishes: None, ..self.stage }, set_up_anew)
     }
 
-    fn rewind(&mut self) -> Next {
-        self.news.push("went back to the best stored vector, since a fault had spoilt the live one".into());
-        self.restart(false)
-    }
-
     fn follow_divergence(&mut self) -> Next {
-        if self.is_linearised() && self.newton.excuses_divergence() {
-            self.rewind()
-        } else if self.methods_left().is_empty() && !self.chances.is_reprieved {
+        if self.methods_left().is_empty() && !self.chances.is_reprieved {
             (self.chances.is_reprieved, self.chances.has_failed) = (true, true);
             self.restart(false)
         } else {
@@ -165,13 +169,17 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.news.push(format!("{news}, so sweeps of gauss-seidel began to polish them"));
             self.begin(Stage { method: Method::GaussSeidel, polishes: Some(method), ..self.stage }, false)
         } else {
-            self.news.push(format!("{news} again, so the job stepped down to gauss-seidel"));
-            self.change_method(Method::GaussSeidel, false)
+            self.condemn(|it| {
+                it.news.push(format!("{news} again, so the job stepped down to gauss-seidel"));
+                it.change_method(Method::GaussSeidel, false)
+            })
         }
     }
 
     fn leave_polishing(&mut self, norm: f64) -> Next {
         let method = self.stage.polishes.unwrap_or(self.stage.method);
+        // What lacked a block was never polished.
+        self.chances.polishings = self.chances.polishings.saturating_sub(self.chances.is_guess_spoilt.into());
         self.news.push(format!("the vector needed more than polishing, so the {method} method took it up again"));
         self.start_over(method, norm)
     }

@@ -13,6 +13,7 @@
 //! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing` |
 //!
 //! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
+//! It neither steps down nor gives up on anything that a fault has touched (`calm`).
 //!
 //! Nothing here knows of sites, messages, clocks or storage. A stored vector is only a name, of the driver's type `V`. What must
 //! outlive the driver is in the [`Findings`], from which a successor makes a strategy that carries on.
@@ -20,6 +21,7 @@
 //! A strategy never certifies. A mistake in it can cost time or end a job too soon, and all that it hands to a
 //! [`Criterion`](freewheel_certificate::Criterion) is proofs that the certificate's own code has made.
 
+mod calm;
 mod descent;
 mod diagnosis;
 mod enclosing;

@@ -24,8 +24,6 @@ const STRIDE: f64 = 0.25;
 /// A step from nearly singular slopes may overshoot enormously and still come back. Beyond this many times `‖b‖`, it is
 /// the linear method that has broken down.
 const BLOW_UP: f64 = 1e13;
-/// Units also move in peace, so a bad method must not be excused for ever.
-const MOST_EXCUSES: u32 = 3;
 
 /// Whether a step's end is no place to go on from.
 fn has_blown_up(residual: &Residual) -> bool {
@@ -43,9 +41,6 @@ pub(crate) struct Newton {
     /// Whether its linear method has stalled, and whether the last step's did.
     has_stalled: bool,
     had_stalled: bool,
-    /// Whether blocks may have had successors in this step.
-    pub is_unsettled: bool,
-    excuses: u32,
 }
 
 impl<V: Copy + PartialEq> Strategy<V> {
@@ -86,9 +81,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// Starts the next step from its origin.
     fn step_on(&mut self) -> Next {
         self.earlier_sweeps = self.sweeps();
-        if self.newton.goes_on() {
-            return self.restart(true);
-        } else if let Some(next) = self.return_to_tiers() {
+        if self.newton.goes_on() { self.restart(true) } else { self.condemn(Self::leave_steps) }
+    }
+
+    fn leave_steps(&mut self) -> Next {
+        if let Some(next) = self.return_to_tiers() {
             return next;
         }
         match self.methods_left().last().copied() {
@@ -112,22 +109,13 @@ impl Default for Newton {
             peak: 0.0,
             has_stalled: false,
             had_stalled: false,
-            is_unsettled: false,
-            excuses: 0,
         }
     }
 }
 
 impl Newton {
     pub fn handle_run(&mut self) {
-        (self.peak, self.has_stalled, self.is_unsettled) = (0.0, false, false);
-    }
-
-    /// Returns whether to take a step that diverged again. A move should not make one diverge, but a method is judged
-    /// only by a step in which nothing moved.
-    pub fn excuses_divergence(&mut self) -> bool {
-        self.excuses += u32::from(self.is_unsettled);
-        self.is_unsettled && self.excuses <= MOST_EXCUSES
+        (self.peak, self.has_stalled) = (0.0, false);
     }
 
     /// Returns whether to end the step here. The slopes may be all but singular, with every switch off, and the next
@@ -159,24 +147,5 @@ impl Newton {
         if norm < STRIDE * self.stride_norm {
             (self.stride_norm, self.steps_since_stride) = (norm, 0);
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_step_that_diverges_is_taken_again_only_if_units_moved_in_it_and_not_for_ever() {
-        let mut newton = Newton::default();
-        let mut is_excused = |have_units_moved| {
-            newton.handle_run();
-            newton.is_unsettled |= have_units_moved;
-            newton.excuses_divergence()
-        };
-        for _ in 0..MOST_EXCUSES {
-            assert!(is_excused(true) && !is_excused(false));
-        }
-        assert!(!is_excused(true));
     }
 }

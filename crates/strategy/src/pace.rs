@@ -4,7 +4,7 @@
 //! two. A method that suits its system gains a digit in a few sweeps, so far fewer can show that it does not.
 //!
 //! The method's rate is judged in [laps](crate::Live::laps), which neither a paused worker nor a slow link can hurry.
-//! What that rate will cost is judged in sweeps.
+//! What that rate will cost is judged in rounds, and not in sweeps, of which a block that waits for news makes any number.
 
 use crate::Live;
 
@@ -14,7 +14,7 @@ const WINDOW: u64 = 4;
 const FIRST_LAP: u64 = 3;
 /// A window is slow if it gains less than this factor...
 const LEAST_GAIN: f64 = 10.0;
-/// ...and at that rate the target is further off than this many sweeps, which is about what the algebraic method costs in all.
+/// ...and at that rate the target is further off than this many rounds, which is about what the algebraic method costs in all.
 const WORTH_CHANGING: f64 = 150.0;
 /// One slow window may be chance.
 const SLOW_WINDOWS: u32 = 2;
@@ -37,8 +37,8 @@ pub(crate) struct Pace {
     /// The live residual when a vector was last asked for, and whether that is still awaited.
     kept_at: Option<f64>,
     wants_vector: bool,
-    /// The method had been too slow for long enough when the latest snapshot was called, and nothing has happened since.
-    is_condemned: bool,
+    /// The live residual at the latest call of a snapshot, if the method had been too slow for long enough by then.
+    crawled_at: Option<f64>,
 }
 
 impl Pace {
@@ -53,7 +53,7 @@ impl Pace {
     }
 
     fn watch(&mut self, live: Live, target: f64, can_be_replaced: bool, patience: u32) {
-        let Live { laps, sweeps, residual, .. } = live;
+        let Live { laps, rounds, residual, .. } = live;
         if laps < FIRST_LAP {
             return;
         }
@@ -62,8 +62,8 @@ impl Pace {
             return;
         }
         let gain = before.residual / residual;
-        let sweeps_to_go = (sweeps - before.sweeps) * (residual / target).ln() / gain.ln().max(0.0);
-        let is_slow = gain < LEAST_GAIN && sweeps_to_go > WORTH_CHANGING;
+        let rounds_to_go = (rounds as f64 - before.rounds as f64) * (residual / target).ln() / gain.ln().max(0.0);
+        let is_slow = gain < LEAST_GAIN && rounds_to_go > WORTH_CHANGING;
         (self.mark, self.slow_windows) = (Some(live), if is_slow { self.slow_windows + 1 } else { 0 });
         self.still_windows = if is_slow && (gain - 1.0).abs() < STILL { self.still_windows + 1 } else { 0 };
         let was_too_slow = self.is_too_slow;
@@ -81,7 +81,7 @@ impl Pace {
     }
 
     pub fn handle_call(&mut self, is_to_be_stored: bool) {
-        self.is_condemned = is_to_be_stored && self.is_too_slow;
+        self.crawled_at = self.mark.filter(|_| is_to_be_stored && self.is_too_slow).map(|live| live.residual);
         self.wants_vector &= !is_to_be_stored;
     }
 
@@ -90,7 +90,8 @@ impl Pace {
         *self = Self { kept_at: self.kept_at, ..Self::default() };
     }
 
-    pub fn is_condemned(&self) -> bool {
-        self.is_condemned
+    /// The live residual is only an estimate, so the snapshot, whose residual has this norm, must bear it out.
+    pub fn condemns(&self, norm: f64) -> bool {
+        self.crawled_at.is_some_and(|estimate| LEAST_GAIN * norm > estimate)
     }
 }

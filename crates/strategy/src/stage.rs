@@ -59,9 +59,10 @@ pub enum Purpose {
 /// How far the present run has come, by its blocks' own estimates.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Live {
-    /// The fewest rounds that any block has made. A block makes one by sweeping with news from all of its sources.
+    /// The fewest rounds that any block has made. A block makes one by sweeping with news of its last round from all of its
+    /// sources, so no delay or loss can hurry them.
     pub rounds: u64,
-    /// The same, but counting at most one for each time that news can cross the slowest link and come back.
+    /// How often news has been seen to go there and back. That takes two rounds at least.
     pub laps: u64,
     /// The mean over blocks.
     pub sweeps: f64,

@@ -31,7 +31,7 @@ pub struct Strategy<V> {
     pub(crate) stage: Stage<V>,
     pub(crate) live: Live,
     pub(crate) supervisor: Supervisor,
-    pace: Pace,
+    pub(crate) pace: Pace,
 
     pub(crate) chances: Chances,
     pub(crate) descent: Descent,
@@ -154,17 +154,6 @@ impl<V: Copy + PartialEq> Strategy<V> {
         self.pace.wants_vector()
     }
 
-    /// The residual may be rising for reasons that are no fault of the method's.
-    pub fn handle_upset(&mut self) {
-        self.supervisor.handle_upset();
-        self.pace.handle_upset();
-    }
-
-    /// Some blocks have been taken over, and have started again from what was stored.
-    pub fn handle_takeover(&mut self) {
-        self.newton.is_unsettled = true;
-    }
-
     /// A snapshot of the iterate has been called. It shows this moment, however much later it is judged.
     pub fn handle_call(&mut self, purpose: Purpose) {
         self.pace.handle_call(purpose == Purpose::Checkpoint);
@@ -265,12 +254,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
         let verdict = self.supervisor.judge(residual, demands, fallback_norm);
-        let is_crawling = self.pace.is_condemned()
+        let is_crawling = self.pace.condemns(residual.norm)
             && (self.has_a_second_choice() || self.can_reconcile())
             && hopeless::has_left_the_floor(residual);
         let verdict = if verdict == Verdict::CarryOn && is_crawling { Verdict::Crawling } else { verdict };
-        let is_going_well =
-            matches!(verdict, Verdict::CarryOn | Verdict::Rewind | Verdict::Rough) && !self.is_worried();
+        let is_going_well = matches!(verdict, Verdict::CarryOn | Verdict::Rough) && !self.is_worried();
         let is_floor_sound = hopeless::has_met_the_floor(residual) && !residual.may_have_run_away();
         if !is_going_well && self.layout.nonlinear.is_none() && !is_floor_sound {
             self.diagnosis.handle_trouble();

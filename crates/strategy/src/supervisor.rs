@@ -1,8 +1,8 @@
 //! Judging a method by its snapshots.
 //!
-//! A fault must not be mistaken for a bad method: a top that is paused can raise the residual twentyfold. So a method is
-//! judged only over a stretch in which nothing was upset, and by *rounds*, which pass only while every block keeps
-//! hearing from all its sources. No pause or partition, however long, counts against it.
+//! A top that is paused can raise the residual twentyfold, and the run gets over it. So a method is judged only over a stretch
+//! in which nothing was upset, and by *rounds*, which pass only as news goes to and fro. Whether a verdict counts against the
+//! method is for [`calm`](crate::calm) to say.
 //!
 //! A snapshot shows the moment at which it was called. It may be judged much later, once it is stored.
 
@@ -11,7 +11,7 @@ use freewheel_iteration::Method;
 
 use crate::hopeless;
 
-/// Growth by this factor is divergence, if nothing was upset. Otherwise it is a reason to go back to the checkpoint.
+/// Growth by this factor is divergence.
 const RUINOUS_GROWTH: f64 = 1e4;
 /// At the floor that rounding sets, snapshots differ by as much as this.
 const JITTER: f64 = 100.0;
@@ -44,8 +44,6 @@ fn miss_of_worst_rows(demands: &[Demand]) -> f64 {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) enum Verdict {
     CarryOn,
-    /// Start again from the best stored vector, by the same method.
-    Rewind,
     /// It has stopped getting better, at a residual of this norm.
     Stalled(f64),
     /// It gains so slowly that the next method would be done sooner.
@@ -54,7 +52,7 @@ pub(crate) enum Verdict {
     Rough,
     /// It was being polished, and is now too far from the floor for that, with a residual of this norm.
     Scratched(f64),
-    /// The residual has grown ruinously, with no fault to blame.
+    /// The residual has grown ruinously.
     Diverged,
     /// No method will do it.
     Hopeless(String),
@@ -169,7 +167,7 @@ impl Supervisor {
         if std::mem::replace(&mut self.upset, upset_since) {
             (self.grown_at, self.standstill, self.roughness) = (None, None, None);
             let former = self.anchor.replace(here).map_or(0.0, |anchor| anchor.norm);
-            return if has_grown_from(fallback_norm.max(former)) { Verdict::Rewind } else { Verdict::CarryOn };
+            return if has_grown_from(fallback_norm.max(former)) { Verdict::Diverged } else { Verdict::CarryOn };
         }
         if !residual.is_finite() {
             return Verdict::Diverged;

@@ -21,8 +21,9 @@ pub(super) struct Vigil {
     /// What each site last said had upset it, and when.
     said: BTreeMap<String, (String, Time)>,
     rounds: u64,
-    /// The rounds that were at least a round trip apart, and when the last of them was made.
-    laps: (u64, Time),
+    /// How often news has been seen to go there and back, and the round in which it last had.
+    laps: (u64, u64),
+    cadence: Cadence,
     /// When a round was last made, and when anything last gave a reason not to expect one.
     round_at: Time,
     excused_at: Time,
@@ -30,6 +31,26 @@ pub(super) struct Vigil {
     hold_up: Option<(HoldUp, Time)>,
     /// Whom some site is waiting for. Unlike a hold-up, that is no excuse for a run that has stuck.
     awaited: Option<(String, Time)>,
+}
+
+/// How long the job's rounds have kept it waiting, in all its runs. A link or a cluster that stays slow so becomes the usual one.
+#[derive(Clone, Copy, Default)]
+struct Cadence {
+    waited_s: f64,
+    waits: f64,
+}
+
+impl Cadence {
+    /// A longer wait for a round is a fault.
+    fn longest_wait_s(self, sweep_s: f64) -> f64 {
+        1.0 + 20.0 * sweep_s.max(self.waited_s / self.waits.max(1.0))
+    }
+
+    /// One long fault must not hide the next.
+    fn note(&mut self, wait: Duration, sweep_s: f64) {
+        self.waited_s += wait.as_secs_f64().min(self.longest_wait_s(sweep_s));
+        self.waits += 1.0;
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -55,13 +76,19 @@ impl Vigil {
             upsets,
             said,
             rounds: 0,
-            laps: (0, now),
+            laps: (0, 0),
+            cadence: Cadence::default(),
             round_at: now,
             excused_at: now,
             observed_at: now,
             hold_up: None,
             awaited: None,
         }
+    }
+
+    /// It watches the next run of the same job.
+    pub fn follow(&mut self, last: Self) {
+        (self.cadence, self.upsets, self.said) = (last.cadence, last.upsets, last.said);
     }
 
     pub fn observe(
@@ -85,9 +112,12 @@ impl Vigil {
         let is_unsettled = !happenings.is_empty();
         let events = happenings.into_iter().filter_map(|(site, what)| self.news(now, site, what)).collect();
         if progress.blocks as usize == layout.blocks.len() && progress.rounds != self.rounds {
+            if self.rounds > 0 {
+                self.cadence.note(now - self.round_at, progress.sweep_s);
+            }
             (self.rounds, self.round_at) = (progress.rounds, now);
-            if now >= self.laps.1 + sites.longest_round_trip(layout) {
-                self.laps = (self.laps.0 + 1, now);
+            if self.rounds.saturating_sub(self.laps.1) >= 2 {
+                self.laps = (self.laps.0 + 1, self.rounds);
                 let (sweeps, estimate) =
                     (progress.sweeps / u64::from(progress.blocks), progress.residual_squared.sqrt());
                 tracing::trace!(target: "timeline", lap = self.laps.0, sweeps, estimate, "made a lap");
@@ -106,7 +136,7 @@ impl Vigil {
             self.hold_up = hold_up.map(|hold_up| (hold_up, self.hold_up.as_ref().map_or(now, |(_, since)| *since)));
         }
         let rounds_have_stopped =
-            self.rounds > 0 && (now - self.round_at).as_secs_f64() > 1.0 + 20.0 * progress.sweep_s;
+            self.rounds > 0 && (now - self.round_at).as_secs_f64() > self.cadence.longest_wait_s(progress.sweep_s);
         Observation { upset: is_absent || rounds_have_stopped || is_unsettled, is_unsettled, events }
     }
 

@@ -17,6 +17,7 @@ mod posed;
 mod prediction;
 mod reporting;
 mod resident;
+mod rounds;
 mod schedule;
 mod scrub;
 mod sequel;

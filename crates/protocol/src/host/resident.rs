@@ -14,6 +14,7 @@ use freewheel_model::Trimmer;
 use super::{
     cut::Cut,
     prediction::LastStep,
+    rounds::Rounds,
     task::{Begun, Inputs, Work},
 };
 use crate::{
@@ -55,8 +56,7 @@ pub(super) struct Resident {
     gauged_at_squared: f64,
     /// When it began the step that completed its latest round.
     round_at: Time,
-    /// Whether each live source has been heard from in this round.
-    sources: BTreeMap<(UnitId, Channel), bool>,
+    rounds: Rounds,
     letters_written: u64,
     /// What it has said in this run on the channels that it will not use again.
     said_once: BTreeMap<(UnitId, Channel), Payload>,
@@ -96,7 +96,7 @@ impl Resident {
             scale_squared: 0.0,
             gauged_at_squared: 0.0,
             round_at: Time::ZERO,
-            sources: BTreeMap::new(),
+            rounds: Rounds::default(),
             letters_written: 0,
             said_once: BTreeMap::new(),
         }
@@ -125,7 +125,7 @@ impl Resident {
         self.progress.mutuality = self.equations.as_ref().map(|it| Mutuality::of(&it.patch)).unwrap_or_default();
         (self.scale_squared, self.gauged_at_squared) = (begun.rhs_squared, begun.rhs_squared);
         (self.last_step, self.has_just_swept) = (begun.step, false);
-        self.sources.clear();
+        self.rounds = Rounds::default();
         self.said_once.clear();
         mailbox.mark_unread(self.id);
     }
@@ -136,9 +136,7 @@ impl Resident {
         for letter in mailbox.take_unread(self.id).filter(|letter| letter.stamp.setup == self.setup) {
             let Lane::Update(channel) = letter.lane else { continue };
             if letter.stamp.occasion == self.progress.run.0 || matches!(channel, Channel::Setup(_)) {
-                if channel.is_live() && channel != Channel::Interim {
-                    self.sources.insert((letter.from, channel), true);
-                }
+                self.rounds.handle_letter(letter.from, channel, letter.stamp.rounds);
                 unit.receive(Update { peer: letter.from, channel, payload: letter.payload.clone() });
                 self.disturbance.take();
             }
@@ -205,6 +203,12 @@ impl Resident {
     }
 
     pub fn handle_step(&mut self, step: Step, took: Duration, updates: Vec<Update>, mailbox: &mut Mailbox) {
+        self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
+        updates.iter().for_each(|update| self.rounds.handle_update(update.peer, update.channel));
+        // The upper tiers pass news on in steps that are only half a cycle, too.
+        if (self.has_just_swept || self.id.block().is_none()) && self.rounds.handle_step(self.has_just_swept) {
+            (self.progress.rounds, self.round_at) = (self.rounds.made(), self.stepped_at);
+        }
         for Update { peer, channel, payload } in updates {
             if matches!(channel, Channel::Start(_)) {
                 self.said_once.insert((peer, channel), payload.clone());
@@ -212,7 +216,6 @@ impl Resident {
             self.write(peer, Lane::Update(channel), self.progress.run.0, payload, mailbox);
         }
         self.disturbance.take();
-        self.has_just_swept = matches!(step, Step::Swept { .. }) && self.id.block().is_some();
         match step {
             Step::Swept { residual_squared } if self.id.block().is_some() => {
                 let progress = &mut self.progress;
@@ -220,11 +223,6 @@ impl Resident {
                     (1, self.rhs_squared, self.scale_squared);
                 (progress.residual_squared, progress.sweep_s) = (residual_squared, took.as_secs_f64());
                 progress.sweeps += 1;
-                if self.sources.values().all(|&heard| heard) {
-                    self.sources.values_mut().for_each(|heard| *heard = false);
-                    progress.rounds += 1;
-                    self.round_at = self.stepped_at;
-                }
             }
             Step::Unsuited => self.progress.unsuited = true,
             Step::Swept { .. } => self.progress.sweeps += 1,
@@ -245,7 +243,8 @@ impl Resident {
 
     pub fn write(&mut self, to: UnitId, lane: Lane, occasion: u64, payload: Payload, mailbox: &mut Mailbox) {
         self.letters_written += 1;
-        let stamp = Stamp { setup: self.setup, occasion, tenure: self.duty.tenure, sequence: self.letters_written };
+        let (tenure, sequence, rounds) = (self.duty.tenure, self.letters_written, self.rounds.made());
+        let stamp = Stamp { setup: self.setup, occasion, tenure, sequence, rounds };
         mailbox.deposit(Letter { track: self.track, to, from: self.id, lane, stamp, payload }, true);
     }
 }

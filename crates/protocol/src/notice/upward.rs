@@ -134,7 +134,7 @@ pub(crate) struct Progress {
     pub rhs_squared: f64,
     /// What a relative tolerance is relative to: the same, or the outer flows of a groundwater model.
     pub scale_squared: f64,
-    /// The fewest rounds that any has made. A block makes a round by sweeping with news from all of its sources.
+    /// The fewest rounds that any has made. A block makes a round by sweeping with news of its last round from all of its sources.
     pub rounds: u64,
     /// The longest that any worker takes to sweep each of its blocks once, with the turns of other jobs in between.
     pub sweep_s: f64,

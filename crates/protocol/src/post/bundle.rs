@@ -38,7 +38,7 @@ mod tests {
     use crate::post::{Lane, Stamp};
 
     fn bundle_of(lane: Lane, sequence: u64) -> Bundle {
-        let stamp = Stamp { setup: Default::default(), occasion: 1, tenure: Default::default(), sequence };
+        let stamp = Stamp { setup: Default::default(), occasion: 1, tenure: Default::default(), sequence, rounds: 0 };
         let (to, from, payload) = (BlockId(0).into(), BlockId(1).into(), Payload::Values(vec![].into()));
         let mut bundle = Bundle::default();
         bundle.put(Letter { track: Default::default(), to, from, lane, stamp, payload });

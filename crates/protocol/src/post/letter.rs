@@ -43,6 +43,8 @@ pub(crate) struct Stamp {
     pub occasion: u64,
     pub tenure: Tenure,
     pub sequence: u64,
+    /// How many rounds its writer had made in the run.
+    pub rounds: u64,
 }
 
 impl Letter {

@@ -7,7 +7,7 @@ use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting};
 use serde_json::json;
 
-use crate::job::{Job, ROUNDING, residual};
+use crate::job::{AGAIN, Job, ROUNDING, residual};
 
 const WETLAND: &str = "wetland:side=100";
 
@@ -42,8 +42,6 @@ fn find_the_fence(job: &mut Job) -> Next {
 /// The ending that `bench/faults --exacting --seed 5270008` met. While a successor catches up, the 2-norm is at the floor and
 /// one block's rows are 40 times too rough. The same job with no fault is certified, with room to spare.
 #[test]
-// K2: faults use up a job's second chances.
-#[should_panic(expected = "a fault made it")]
 fn a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job() {
     for is_struck in [false, true] {
         let mut job = Job::new(WETLAND, Tolerance::of(None, None, None, None, Some(4e-5)));
@@ -73,8 +71,6 @@ fn a_centre_that_was_taken_while_a_successor_caught_up_does_not_end_the_job() {
 
 /// A worker flaps, and spoils each step that it is lost in.
 #[test]
-// K2: faults use up a job's second chances.
-#[should_panic(expected = "a fault made it")]
 fn steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile() {
     let mut job = Job::resumed(WETLAND, Tolerance::relative(1e-8), Some(Method::Tiers), Findings::default());
     let _ = job.steps_to(1e-2);
@@ -85,10 +81,8 @@ fn steps_of_newtons_that_faults_spoilt_are_not_counted_as_futile() {
     }
 }
 
-/// Each loss makes its step blow up. The fourth is blamed on the method.
+/// Each loss makes its step blow up.
 #[test]
-// K2: faults use up a job's second chances.
-#[should_panic(expected = "a fault made it")]
 fn any_number_of_steps_may_be_ruined_by_faults() {
     let mut job = Job::resumed(WETLAND, Tolerance::relative(1e-8), Some(Method::Tiers), Findings::default());
     let _ = job.steps_to(1e-2);
@@ -101,10 +95,8 @@ fn any_number_of_steps_may_be_ruined_by_faults() {
     }
 }
 
-/// Each loss takes a block of the vector that is being polished. After the third, the job is left to Gauss-Seidel for good.
+/// Each loss takes a block of the vector that is being polished.
 #[test]
-// K2: faults use up a job's second chances.
-#[should_panic(expected = "a fault made it")]
 fn polishing_that_faults_interrupt_is_no_reason_to_step_down() {
     let tolerance = Tolerance::of(Some(3e-14), None, None, Some(freewheel_certificate::Norm::Max), None);
     let mut job = Job::new("basin:side=100", tolerance);
@@ -125,5 +117,17 @@ fn polishing_that_faults_interrupt_is_no_reason_to_step_down() {
             "a fault made it step down: {:?}",
             job.strategy.take_news().last()
         );
+    }
+}
+
+/// A disk hangs, say, and its units move. What follows may be their doing, however long it goes on.
+#[test]
+fn a_verdict_long_after_a_fault_counts_only_when_a_calm_attempt_repeats_it() {
+    let (stall, runaway) = (vec![0.5; 100], vec![1e-2, 1e-2, 1e3, 1e6, 1e9]);
+    for norms in [stall, runaway] {
+        let mut job = Job::new("basin:side=100", Tolerance::relative(1e-8));
+        job.strategy.handle_upset();
+        assert_eq!((job.runs(norms.clone()), job.method()), (AGAIN, Method::GridTiers));
+        assert_eq!((job.runs(norms), job.method()), (AGAIN, Method::Tiers));
     }
 }

@@ -11,6 +11,7 @@ use crate::job::{Job, residual};
 fn follow(job: &mut Job, norm: impl Fn(i32) -> f64, is_upset: impl Fn(i32) -> bool) -> Option<i32> {
     (1..200).take_while(|&lap| norm(lap) > 1e-8).find(|&lap| {
         job.strategy.observe(Live {
+            rounds: 2 * lap as u64,
             laps: lap as u64,
             sweeps: 2.0 * f64::from(lap),
             residual: norm(lap),
@@ -57,13 +58,11 @@ fn a_crawl_among_faults_is_not_held_against_the_method() {
 
 /// On a slow link the live residual is of stale values, and may crawl while the true one falls.
 #[test]
-// K1: the verdict is fixed when the snapshot is called.
-#[should_panic(expected = "it stepped down on a snapshot that had gained four digits")]
 fn a_snapshot_that_shows_a_great_gain_condemns_no_method() {
     let mut job = job();
     for lap in 1..=11 {
-        let (laps, sweeps) = (lap as u64, 2.0 * f64::from(lap));
-        job.strategy.observe(Live { laps, sweeps, residual: crawl(lap), rhs: 1.0, scale: 1.0, ..Live::default() });
+        let (laps, rounds) = (lap as u64, 2 * lap as u64);
+        job.strategy.observe(Live { laps, rounds, residual: crawl(lap), rhs: 1.0, scale: 1.0, ..Live::default() });
         if job.strategy.wants_checkpoint() {
             let norm = if job.snapshots == 0 { crawl(lap) } else { 1e-4 * crawl(lap) };
             let _ = job.shows(residual(norm), Purpose::Checkpoint);

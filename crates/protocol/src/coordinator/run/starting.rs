@@ -52,6 +52,7 @@ impl Coordinator {
         let last = self.runs.remove(&id).expect("only a run is replaced");
         let order = self.new_order(id, last.order.track, &last.job.strategy, set_up_anew, last.elapsed_s(now));
         let run = self.begin(now, order, last.layout, last.job);
+        run.vigil.follow(last.vigil);
         if order.guess == last.order.guess {
             run.gaps = last.gaps;
         }

@@ -70,8 +70,13 @@ impl Wire {
     /// The letter's sequence is the time at which it was written, in milliseconds.
     fn write_at(&mut self, end: usize, from: u32, lane: Lane, values: Slab<f64>) {
         let (to, from) = (UnitId { tier: 0, index: 0 }, UnitId { tier: 0, index: from });
-        let stamp =
-            Stamp { setup: SetupId(1), occasion: 1, tenure: Default::default(), sequence: self.now.as_millis() as u64 };
+        let stamp = Stamp {
+            setup: SetupId(1),
+            occasion: 1,
+            tenure: Default::default(),
+            sequence: self.now.as_millis() as u64,
+            rounds: 0,
+        };
         self.ends[end].put_letter(
             self.now,
             Letter { track: Default::default(), to, from, lane, stamp, payload: Payload::Values(values) },

@@ -8,6 +8,7 @@ mod polishing;
 mod queue;
 mod repair;
 mod sickness;
+mod slowness;
 mod storage;
 mod store;
 mod uploads;
