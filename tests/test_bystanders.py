@@ -4,12 +4,9 @@ import json
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from lab import Cluster, Fleet, Lab, Link, wait_until
 from lab.build import program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from test_zarr import plain, write
 
 
@@ -55,7 +52,6 @@ def test_workers_say_at_once_that_a_deleted_result_is_gone(tmp_path):
         wait_until(is_called_deleted, "the workers to call it deleted")
 
 
-@pytest.mark.xfail(raises=Breach, reason="H5: a job that cannot store its result keeps its track")
 def test_a_paused_worker_keeps_no_job_at_another_site_from_starting(tmp_path):
     """Its site has two machines, so no job that uses that site can end."""
     with Lab(Fleet(workers=6, link=Link(delay_ms=40), slow_quarter=False), keep=tmp_path / "logs") as lab:
@@ -76,5 +72,4 @@ def test_a_paused_worker_keeps_no_job_at_another_site_from_starting(tmp_path):
             list(threads.map(lambda night: user(*night), nights))
         victim.pause()
         job = user("submit", "small")["id"]
-        with promised():
-            wait_until(lambda: user("status", job)["state"] != "queued", "the small job to start", 12, pause=0.5)
+        wait_until(lambda: user("status", job)["state"] != "queued", "the small job to start", 12, pause=0.5)

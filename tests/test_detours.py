@@ -81,7 +81,6 @@ def test_an_export_goes_round_a_cut_between_two_sites(cluster, tmp_path):
         cluster.lab.heal()
 
 
-@pytest.mark.xfail(raises=Breach, reason="N15: a detour has one stop, and two such leads need two to hear each other")
 def test_a_job_goes_round_two_leads_that_have_no_way_out(cluster):
     """One is the coordinator. Each site still has two workers that reach everybody."""
     assert cluster.client("submit", "valley", "--wait")["certified"]
@@ -89,5 +88,4 @@ def test_a_job_goes_round_two_leads_that_have_no_way_out(cluster):
     rival, well = (it for it in cluster.leads() if it.site != coordinator.site)
     for lead in (coordinator, rival):
         lead.lose_route_out()
-    with promised(subprocess.TimeoutExpired):
-        assert_ends_in_time(cluster.clients[well.site], "submit", "valley", "--wait")
+    assert_ends_in_time(cluster.clients[well.site], "submit", "valley", "--wait")

@@ -1,13 +1,16 @@
 # H5 One paused worker keeps a job at another site from starting
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_bystanders.py::test_a_paused_worker_keeps_no_job_at_another_site_from_starting`
+Tests: `tests/test_bystanders.py::test_a_paused_worker_keeps_no_job_at_another_site_from_starting`, `crates/simulator/src/story/scenes/queue.rs::jobs_that_cannot_store_their_results_keep_none_at_another_site_from_ending`
 
 **How it showed.** A site has two machines, and one is stopped while 16 jobs that use that site are under way. A small job that lies wholly at a healthy site then stays `queued`, with no message, for as long as the pause lasts.
 
 **Cause.** A job that cannot store its result is `running`, and keeps its full claim, which only a `paused` job loses (`coordinator/queue.rs`).
 
-**Proposed fix.** Let a job that cannot end as things stand have no claim, acknowledged or not.
+**Fix.** Once a site has been unable to store for two seconds, the jobs that use it have no claim, acknowledged or not (`Sites::are_stuck`). Like paused jobs, they give their tracks and memory to any job
+that can end, and compute at the lowest priority. Both tests fail on `6996431`.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** Where there is no room for both, such a job loses what it had done since its checkpoint, even to one of a lower priority.
+
+**Attempt to break it.** Not yet made.

@@ -43,7 +43,7 @@ pub(crate) use ledger::reserved_by;
 use queue::Crowding;
 use requests::Waiting;
 use run::Run;
-use sites::Sites;
+use sites::{LastWell, Sites};
 use tracks::Tracks;
 
 use crate::{
@@ -66,7 +66,7 @@ pub(crate) struct Coordinator {
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
-    sites_heard_at: BTreeMap<String, Time>,
+    sites_last_well: BTreeMap<String, LastWell>,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     runs: BTreeMap<JobId, Run>,
@@ -90,7 +90,7 @@ impl Coordinator {
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
-            sites_heard_at: BTreeMap::new(),
+            sites_last_well: BTreeMap::new(),
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -114,7 +114,7 @@ impl Coordinator {
         if !self.ledger.open(out) {
             return Vec::new();
         }
-        let sites = Sites::survey(now, directory, post, &mut self.sites_heard_at);
+        let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);

@@ -29,7 +29,11 @@ impl Coordinator {
             datasets,
             filing: self.archiving.filing.clone(),
             archive_edition: archive.edition,
-            tracks: self.tracks.iter().map(|track| (track.latest.track, self.track_order(track.latest))).collect(),
+            tracks: self
+                .tracks
+                .iter()
+                .map(|track| (track.latest.track, self.track_order(track.latest, sites)))
+                .collect(),
         });
         // Our own site hears of a snapshot when the others do. Frozen sooner, its values would be the worst of all.
         let mut own_orders = orders.clone();
@@ -51,15 +55,15 @@ impl Coordinator {
         }
     }
 
-    fn track_order(&self, latest: RunOrder) -> TrackOrder {
+    fn track_order(&self, latest: RunOrder, sites: &Sites) -> TrackOrder {
         let run = self.runs.get(&latest.job).filter(|run| run.order == latest);
-        // A job that is paused, or whose end is being committed, goes on iterating, but not at the others' expense.
+        // A job that cannot end, or whose end is being committed, goes on iterating, but not at the others' expense.
         let job = self.job(latest.job).filter(|job| job.state != JobState::Paused && !job.state.has_ended());
         let work = Work {
             run: latest,
             // Until a job's end is committed it may be undone, and the workers would have stood still for nothing.
             running: run.is_some() || self.is_recorded_as_running(&latest),
-            priority: job.map_or(Priority::Low, |job| job.options.priority),
+            priority: job.and_then(|job| self.claim(job, sites)).unwrap_or(Priority::Low),
             snapshot: run.and_then(|run| run.snapshot.as_ref()).map(|snapshot| snapshot.order),
             ample: run.map(|run| run.timing.ample).unwrap_or_default(),
         };

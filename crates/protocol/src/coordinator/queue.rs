@@ -1,8 +1,8 @@
 //! Which jobs run, and on which tracks.
 //!
 //! Jobs start by priority. Among equals, the model with the fewest jobs running goes first, and then the oldest job. As
-//! many run at once as there are tracks and memory for. A job that finds no room takes that of a paused job or of one with
-//! a lower priority, which goes back to the queue and later carries on from its checkpoint.
+//! many run at once as there are tracks and memory for. A job that finds no room takes that of a job that cannot end as
+//! things stand, or of one with a lower priority, which goes back to the queue and later carries on from its checkpoint.
 
 use std::{cmp::Reverse, time::Duration};
 
@@ -10,7 +10,7 @@ use freewheel_iteration::Method;
 use freewheel_model::Layout;
 
 use super::{Coordinator, sites::Sites, tracks::Track};
-use crate::{JobId, JobRecord, JobState, Priority, RunId, SetupId, Time, TrackId, notice::RunOrder};
+use crate::{Event, JobId, JobRecord, JobState, Priority, RunId, SetupId, Time, TrackId, notice::RunOrder};
 
 /// So many jobs on one model, or of one batch, fill each other's waits. More would only take memory, and tracks that other models need.
 const MOST_PER_MODEL: usize = 6;
@@ -32,13 +32,25 @@ pub(super) struct Crowding {
     crowd: Vec<JobId>,
 }
 
-/// A job's claim to run. The greater goes first, and `None` is that of a job which lacks blocks.
+/// A job's claim to run. The greater goes first, and `None` is that of a job which cannot end as things stand: it
+/// lacks blocks, or one of its sites cannot store a result.
 type Claim = Option<Priority>;
+
+/// Whether another job counts against this one's limit: it is on its model or in its series, with as high a priority.
+fn is_rival(other: &JobRecord, own: &JobRecord) -> bool {
+    let is_in_its_series = own.member.zip(other.member).is_some_and(|(own, other)| own.series == other.series);
+    other.id != own.id
+        && (other.model == own.model || is_in_its_series)
+        && other.options.priority >= own.options.priority
+}
 
 impl Coordinator {
     pub(super) fn tend_queue(&mut self, now: Time, sites: &Sites) {
         self.runs.values().for_each(|run| self.tracks.note_use(now, run.order.track));
         let mut waiting = self.waiting_jobs(now, sites);
+        // A new coordinator may have yet to hear of a job's run. Its place is kept for it.
+        let unheard = self.recorded_as_running().filter(|job| !self.runs.contains_key(&job.id)).map(|job| job.id);
+        let unheard = Vec::from_iter(unheard.filter(|&id| waiting.iter().all(|&(other, _)| other != id)));
         if self.one_job_at_a_time {
             let next = self.next_in_order().filter(|_| self.runs.is_empty());
             waiting.retain(|&(id, _)| Some(id) == next);
@@ -55,17 +67,19 @@ impl Coordinator {
 
         let mut passed = None;
         while self.ledger.has_room()
-            && let Some(at) = (0..waiting.len()).max_by_key(|&at| self.turn(waiting[at]))
+            && let Some(at) = (0..waiting.len()).max_by_key(|&at| self.turn(waiting[at], &unheard))
         {
             let (id, claim) = waiting.swap_remove(at);
-            if self.runs_beside(id, claim) >= MOST_PER_MODEL || passed.is_some_and(|it| self.delays(id, it, sites)) {
+            let has_its_turn = self.runs_beside(id, &unheard) < MOST_PER_MODEL
+                && passed.is_none_or(|passed| !self.delays(id, passed, sites));
+            if has_its_turn && self.make_room(now, id, claim, unheard.len(), sites) {
+                if self.ledger.has_room() {
+                    self.start(now, id, self.choose_track(id, sites), sites);
+                }
                 continue;
             }
-            if !self.make_room(now, id, claim, sites) {
-                passed.get_or_insert(id);
-            } else if self.ledger.has_room() {
-                self.start(now, id, self.choose_track(id, sites), sites);
-            }
+            passed = passed.or(has_its_turn.then_some(id));
+            self.keep_waiting(id, claim);
         }
         self.free_memory(now, sites);
     }
@@ -98,27 +112,56 @@ impl Coordinator {
     }
 
     /// It must not depend on whether the job is running, or two paused jobs would take a track from each other for ever.
-    fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
+    pub(super) fn claim(&self, job: &JobRecord, sites: &Sites) -> Claim {
         let catalog = &self.ledger.wanted;
         let (layout, rows) = (&catalog.layouts[&job.model], catalog.models[&job.model].rows);
         let guess = job.guess.filter(|_| job.options.tolerance.reduction > 0.0 && job.start.is_none());
         let needs = Vec::from_iter([rows, job.rhs].into_iter().chain(job.past()).chain(guess).map(|it| it.id));
         let lacks_blocks = || sites.unreachable(layout).is_some() || !sites.missing(layout, &needs).is_empty();
-        (job.state != JobState::Paused || !lacks_blocks()).then_some(job.options.priority)
+        let cannot_end = sites.are_stuck(layout) || job.state == JobState::Paused && lacks_blocks();
+        (!cannot_end).then_some(job.options.priority)
     }
 
-    fn turn(&self, (id, claim): (JobId, Claim)) -> impl Ord {
-        (claim, Reverse(self.runs_beside(id, claim)), Reverse(id))
+    /// One whose end an earlier coordinator did not live to record has no run, and goes before those that are queued.
+    fn turn(&self, (id, claim): (JobId, Claim), unheard: &[JobId]) -> impl Ord {
+        let standing = self.job(id).map(|job| (job.state == JobState::Running, job.options.priority));
+        (claim, standing, Reverse(self.runs_beside(id, unheard)), Reverse(id))
     }
 
-    /// How many jobs are running on this one's model or in its series, with as good a claim.
-    fn runs_beside(&self, id: JobId, claim: Claim) -> usize {
+    fn recorded_as_running(&self) -> impl Iterator<Item = &JobRecord> {
+        self.ledger.wanted.jobs.values().map(|job| &**job).filter(|job| job.state == JobState::Running)
+    }
+
+    /// How many of its rivals have a place.
+    fn runs_beside(&self, id: JobId, unheard: &[JobId]) -> usize {
         let Some(own) = self.job(id) else { return 0 };
-        let series = |job: &JobRecord| job.member.map(|member| member.series);
-        let is_akin = |job: &JobRecord| job.model == own.model || series(own).is_some() && series(job) == series(own);
-        let running = self.runs.keys().filter_map(|&other| self.job(other));
-        let rivals = running.filter(|job| is_akin(job) && job.state != JobState::Paused);
-        rivals.filter(|job| Some(job.options.priority) >= claim).count()
+        // A run is recorded only if there is a place for it, so none that is yet to be can keep out a job that has been.
+        let counts = |job: &JobRecord| match job.state {
+            JobState::Queued => own.state != JobState::Running,
+            state => state == JobState::Running,
+        };
+        let placed = self.runs.keys().chain(unheard).filter_map(|&other| self.job(other));
+        placed.filter(|job| counts(job) && is_rival(job, own)).count()
+    }
+
+    /// To be called as a job comes to be recorded as running. The queue has not counted one that was paused, nor the runs
+    /// that an earlier coordinator began in the place of jobs whose ends were lost with it.
+    pub(super) fn keep_within_limits(&mut self, now: Time, id: JobId) {
+        let own = &self.ledger.wanted.jobs[&id];
+        let rivals = self.recorded_as_running().filter(|job| is_rival(job, own)).count();
+        if rivals >= MOST_PER_MODEL || self.recorded_as_running().count() > Track::MOST {
+            self.preempt(now, id, "the jobs that were running already".into());
+        }
+    }
+
+    /// A job that has no run must not be recorded as running, nor as paused once it has its blocks again.
+    fn keep_waiting(&mut self, id: JobId, claim: Claim) {
+        let state = self.ledger.wanted.jobs.get(&id).map(|job| job.state);
+        if state == Some(JobState::Running) || state == Some(JobState::Paused) && claim.is_some() {
+            let job = self.ledger.edit_job(id).expect("it was just there");
+            (job.state, job.message, job.missing_blocks) = (JobState::Queued, None, Vec::new());
+            job.add_event(Event { elapsed_s: job.elapsed_s, text: "gave way to the jobs that were running".into() });
+        }
     }
 
     /// Whether a job could keep out one that found no room. It cannot if that would fit beside all who came after it.
@@ -127,13 +170,14 @@ impl Coordinator {
     }
 
     /// Whether the job can start, once those with a lesser claim have given way, as few as need to.
-    fn make_room(&mut self, now: Time, id: JobId, claim: Claim, sites: &Sites) -> bool {
+    fn make_room(&mut self, now: Time, id: JobId, claim: Claim, kept_places: usize, sites: &Sites) -> bool {
         let mut staying = self.running_by_claim(sites);
         let has_room = |staying: &[(Claim, JobId)]| {
             let is_staying = |job: &JobId| staying.iter().any(|(_, other)| other == job);
             let is_crowded = !self.crowding.crowd.is_empty() && self.crowding.crowd.iter().all(is_staying);
             let together = staying.iter().map(|&(_, job)| job).chain([id]);
-            staying.is_empty() || !is_crowded && staying.len() < Track::MOST && self.fit_together(together, sites)
+            staying.len() + kept_places < Track::MOST
+                && (staying.is_empty() || !is_crowded && self.fit_together(together, sites))
         };
         let mut leaving = Vec::new();
         while !has_room(&staying) {
@@ -164,7 +208,8 @@ impl Coordinator {
         let neighbours =
             self.runs.values().filter(|it| it.layout.sites.iter().any(|site| run.layout.sites.contains(site)));
         let mut rivals = neighbours.filter_map(|it| self.job(it.order.job));
-        rivals.any(|rival| self.claim(rival, sites) > Some(job.options.priority))
+        let own = self.claim(job, sites).unwrap_or(Priority::Low);
+        rivals.any(|rival| self.claim(rival, sites) > Some(own))
     }
 
     fn fit_together(&self, jobs: impl Iterator<Item = JobId>, sites: &Sites) -> bool {

@@ -16,6 +16,15 @@ use crate::{
 /// A site that is silent for this long is *absent*. That is several times what it takes to replace a lead.
 const ABSENCE: Duration = Duration::from_secs(10);
 
+/// A site that has had trouble with storing for this long is *stuck*. Less may be a restart, or a disk that hesitates.
+const LASTING_TROUBLE: Duration = Duration::from_secs(2);
+
+/// When a site was last in reach, and when it last had no trouble with storing. At first, when it was looked for.
+pub(super) struct LastWell {
+    heard_at: Time,
+    stored_at: Time,
+}
+
 pub(super) struct Sites(pub BTreeMap<String, Site>);
 
 pub(super) struct Site {
@@ -24,14 +33,20 @@ pub(super) struct Site {
     pub state: Option<Arc<SiteState>>,
     pub reachable: bool,
     pub is_absent: bool,
+    is_stuck: bool,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
     witnessed: u64,
 }
 
 impl Sites {
-    /// `heard_at` is when each site was last in reach, or else first looked for.
-    pub fn survey(now: Time, directory: &Directory, post: &Post, heard_at: &mut BTreeMap<String, Time>) -> Self {
+    pub fn survey(
+        now: Time,
+        directory: &Directory,
+        post: &Post,
+        copies: usize,
+        last_well: &mut BTreeMap<String, LastWell>,
+    ) -> Self {
         let sites = directory.leads.iter().map(|(name, lead)| {
             // Its address may have passed to the lead of another site.
             let leads_elsewhere = directory.leads.values().any(|other| other.worker == lead.worker && other > lead);
@@ -40,12 +55,19 @@ impl Sites {
             let reachable = state.is_some() && !post.is_silent(now, lead.worker, 1);
             let (progress, round_trip) =
                 (heard.and_then(|heard| heard.site_pulse.clone()), post.round_trip(lead.worker));
-            if reachable || !heard_at.contains_key(name) {
-                heard_at.insert(name.clone(), now);
+            let last = last_well.entry(name.clone()).or_insert(LastWell { heard_at: now, stored_at: now });
+            if reachable {
+                last.heard_at = now;
             }
-            let is_absent = now >= heard_at[name] + ABSENCE;
+            if state.as_ref().is_none_or(|state| storage_trouble(name, state, copies).is_none()) {
+                last.stored_at = now;
+            }
+            let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
             let witnessed = heard.and_then(|heard| heard.site_witnessed).unwrap_or(0);
-            (name.clone(), Site { lead: lead.worker, state, reachable, is_absent, round_trip, progress, witnessed })
+            (
+                name.clone(),
+                Site { lead: lead.worker, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed },
+            )
         });
         Self(sites.collect())
     }
@@ -162,10 +184,12 @@ impl Sites {
 
     /// Why some site may be unable to store anything.
     pub fn storage_trouble(&self, layout: &Layout, copies: usize) -> Option<String> {
-        self.states(layout).find_map(|(site, state)| {
-            let few = || format!("site {site} has {} usable machines, and data must be on {copies}", state.machines);
-            ((state.machines as usize) < copies).then(few).or_else(|| state.trouble.clone())
-        })
+        self.states(layout).find_map(|(site, state)| storage_trouble(site, state, copies))
+    }
+
+    /// Whether such trouble has lasted, so that no job on this layout can end as things stand.
+    pub fn are_stuck(&self, layout: &Layout) -> bool {
+        layout.sites.iter().any(|site| self.0.get(site).is_some_and(|site| site.is_stuck))
     }
 
     pub fn views(&self) -> Vec<SiteView> {
@@ -191,4 +215,9 @@ impl Sites {
         };
         self.0.iter().map(view).collect()
     }
+}
+
+fn storage_trouble(site: &str, state: &SiteState, copies: usize) -> Option<String> {
+    let few = || format!("site {site} has {} usable machines, and data must be on {copies}", state.machines);
+    ((state.machines as usize) < copies).then(few).or_else(|| state.trouble.clone())
 }

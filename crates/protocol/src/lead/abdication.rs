@@ -1,4 +1,4 @@
-//! When a slow lead gives up its seat.
+//! When a lead that is slow or cut off gives up its seat.
 //!
 //! On an overloaded machine measured speeds swing tenfold within a second. Without patience, nine workers changed leads
 //! twenty times in ten seconds.
@@ -9,29 +9,30 @@ use crate::Time;
 
 /// How long a lead must be sluggish before it abdicates. A site's first lead was chosen by a race, and goes at once.
 const SLUGGISH_FOR: Duration = Duration::from_secs(30);
-/// How long a lead must go on crawling once it has set itself aside, which a stall that is passing will not.
-const CRAWLING_FOR: Duration = Duration::from_millis(200);
+/// How long a lead must go on being unfit, which after a stall that is passing it will not.
+const UNFIT_FOR: Duration = Duration::from_millis(200);
 
 pub(super) struct Abdication {
     patience: Duration,
     sluggish_since: Option<Time>,
-    crawling_since: Option<Time>,
+    unfit_since: Option<Time>,
 }
 
 impl Abdication {
     pub fn new(is_first_lead: bool) -> Self {
         let patience = if is_first_lead { Duration::ZERO } else { SLUGGISH_FOR };
-        Self { patience, sluggish_since: None, crawling_since: None }
+        Self { patience, sluggish_since: None, unfit_since: None }
     }
 
-    /// It is sluggish by its own measurements when idle, and crawls by its [lateness](super::lateness).
-    pub fn is_due(&mut self, now: Time, is_sluggish: bool, is_crawling: bool) -> bool {
+    /// It is sluggish by its own measurements when idle, and unfit if it [crawls](super::lateness) or has no
+    /// [way out](super::way_out).
+    pub fn is_due(&mut self, now: Time, is_sluggish: bool, is_unfit: bool) -> bool {
         let has_lasted = |since: &mut Option<Time>, holds: bool, patience| {
             *since = holds.then(|| since.unwrap_or(now));
             since.is_some_and(|since| now >= since + patience)
         };
         has_lasted(&mut self.sluggish_since, is_sluggish, self.patience)
-            | has_lasted(&mut self.crawling_since, is_crawling, CRAWLING_FOR)
+            | has_lasted(&mut self.unfit_since, is_unfit, UNFIT_FOR)
     }
 
     /// Once the site has work, a change of lead is no longer free. But a first lead that has begun to go does not take

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{
     Lead,
     cast::Cast,
-    lateness::{SLACK, Sighting, median, sorted},
+    lateness::{SLACK, Sighting, median_over_machines},
     placement::{Candidate, Placement},
     placing::candidates,
     quarantine::Ailment,
@@ -22,7 +22,8 @@ const DISK_SLACK: f64 = 4.0;
 const LEAST_STALL_S: f64 = 0.4;
 /// Units that are under way need no disk, and others store their snapshots. But those pile up behind one that hangs.
 const LONGEST_STALL_S: f64 = 6.0;
-/// A disk that has hung for this long may never be read again, so its copies no longer count.
+/// A disk that has hung for this long may never be read again, so its copies no longer count. It has stalled whatever
+/// the others do.
 const HUNG_FOR_GOOD_S: f64 = 20.0;
 /// After a restart all the blocks may land on the first workers to come back. When about half of a site's speed stands
 /// idle, that is no mere unevenness, and less of it is put up with.
@@ -89,6 +90,7 @@ impl Lead {
         let weigh = |profile: &Profile| cast.map_or(0.0, |it| it.placement.weight(profile.units(it.work.run.track)));
         let weights = BTreeMap::from_iter(pulses.iter().map(|&(worker, profile, _)| (worker, weigh(profile))));
         let fair_sweep = placement.map_or(1.0, |it| fair_sweep(it, &candidates(&self.members, me), &weights));
+        let machines = BTreeMap::from_iter(pulses.iter().rev().map(|&(worker, it, _)| (&it.machine, worker)));
         let sight = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
             let weight = weights[&worker];
             let is_near_the_end = cast.is_some_and(|Cast { work, .. }| {
@@ -98,6 +100,7 @@ impl Lead {
             });
             Sighting {
                 worker,
+                machine: machines[&profile.machine],
                 at: pulse.at,
                 vitals: pulse.vitals,
                 claimed_speed: profile.speed,
@@ -119,9 +122,11 @@ fn fair_sweep(placement: &Placement, candidates: &[Candidate], weights: &BTreeMa
 }
 
 fn sick_disks(pulses: &[(WorkerId, &Profile, &Pulse)]) -> Vec<(WorkerId, Ailment)> {
-    let usual_s = median(&sorted(pulses.iter().map(|(.., pulse)| pulse.disk_lately_s))).unwrap_or_default();
+    let usual_s =
+        median_over_machines(pulses.iter().map(|(_, profile, pulse)| (&profile.machine, pulse.disk_lately_s)));
+    let allowed_s = (DISK_SLACK * usual_s.unwrap_or_default()).clamp(LEAST_STALL_S, HUNG_FOR_GOOD_S);
     let diagnose = |&(worker, profile, pulse): &(WorkerId, &Profile, &Pulse)| {
-        let has_stalled = pulse.vitals.disk_wait_s > LEAST_STALL_S.max(DISK_SLACK * usual_s);
+        let has_stalled = pulse.vitals.disk_wait_s > allowed_s;
         let failure = profile.trouble.as_ref().map(|_| Ailment::FailingDisk);
         Some((worker, failure.or(has_stalled.then_some(Ailment::StalledDisk))?))
     };

@@ -45,6 +45,8 @@ const MEMORY_S: f64 = 0.2;
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
     pub worker: WorkerId,
+    /// The first worker on its machine, which stands for that.
+    pub machine: WorkerId,
     /// On the worker's own clock.
     pub at: Time,
     pub vitals: Vitals,
@@ -112,7 +114,7 @@ impl Lateness {
             self.accounts.insert(latest.worker, account);
         }
         // When the whole site turns slow at once, what is usual takes a while to follow.
-        let common_s = median(&sorted(self.accounts.values().map(|account| account.late_s))).unwrap_or_default();
+        let common_s = self.usual(|account| account.late_s).unwrap_or_default();
         self.accounts.values_mut().for_each(|account| account.late_s = (account.late_s - common_s).max(0.0));
         let paid = |account: &Account| account.late_s / account.price_s(price_s, usual_slowdown);
         let is_due = self.accounts.values().any(|account| paid(account) >= 1.0);
@@ -138,18 +140,22 @@ impl Lateness {
         self.doublings += 1;
     }
 
+    fn usual(&self, figure: impl Fn(&Account) -> f64) -> Option<f64> {
+        median_over_machines(self.accounts.values().map(|account| (account.latest.machine, figure(account))))
+    }
+
     /// The median slowdown, and the factor by which a worker may exceed it. When all are slow, none is a straggler.
     fn what_is_usual(&self) -> (f64, f64) {
         let slowdowns = sorted(self.accounts.values().map(|account| account.lately.slowdown()));
-        let usual = median(&slowdowns).unwrap_or(1.0);
+        let usual = self.usual(|account| account.lately.slowdown()).unwrap_or(1.0);
         let scatter = if slowdowns.len() < FEWEST_TO_SCATTER { 1.0 } else { usual / slowdowns[slowdowns.len() / 4] };
         (usual, SLACK.max(scatter.powi(QUARTILES_TO_STAND_OUT)))
     }
 
     fn price_s(&self, sightings: &[Sighting]) -> f64 {
-        let stakes_s = sorted(sightings.iter().filter_map(|sighting| sighting.stake_s));
+        let stakes_s = Vec::from_iter(sightings.iter().filter_map(|it| Some((it.machine, it.stake_s?))));
         // A straggler's slowness swells its own stake, so that alone says nothing.
-        let stake_s = median(&stakes_s).filter(|_| stakes_s.len() > 1).unwrap_or(0.0);
+        let stake_s = median_over_machines(stakes_s.iter().copied()).filter(|_| stakes_s.len() > 1).unwrap_or(0.0);
         let size = (sightings.len() as f64 / 8.0).max(1.0);
         LEAST_PRICE_S.max(PRICE_PER_STAKE * stake_s) * size.powf(PRICE_GROWTH) * f64::from(self.doublings).exp2()
     }
@@ -181,14 +187,25 @@ impl Account {
     }
 }
 
-pub(super) fn sorted(values: impl Iterator<Item = f64>) -> Vec<f64> {
+fn sorted(values: impl Iterator<Item = f64>) -> Vec<f64> {
     let mut values = Vec::from_iter(values);
     values.sort_by(f64::total_cmp);
     values
 }
 
+/// What is usual at a site, given a figure for each worker. A machine's workers sicken together, so it has one vote
+/// however many they are. Two machines cannot outvote each other, and then the workers vote.
+pub(super) fn median_over_machines<M: Ord>(figures: impl Iterator<Item = (M, f64)>) -> Option<f64> {
+    let mut machines = BTreeMap::<_, Vec<_>>::new();
+    figures.for_each(|(machine, figure)| machines.entry(machine).or_default().push(figure));
+    median(&match machines.len() {
+        ..=2 => sorted(machines.into_values().flatten()),
+        _ => sorted(machines.into_values().filter_map(|figures| median(&sorted(figures.into_iter())))),
+    })
+}
+
 /// Of two in the middle, the lower.
-pub(super) fn median(sorted: &[f64]) -> Option<f64> {
+fn median(sorted: &[f64]) -> Option<f64> {
     sorted.get(sorted.len().saturating_sub(1) / 2).copied()
 }
 
@@ -225,6 +242,7 @@ mod tests {
                     vitals.work += self.busy_share * BEAT_S * 2.0 / (self.slowdown)(number, second);
                     Sighting {
                         worker: id(number),
+                        machine: id(number),
                         at: Time::from_secs_f64(second),
                         vitals: *vitals,
                         claimed_speed: 2.0,

@@ -45,22 +45,25 @@ impl Lead {
 
     /// Whether to read the roster now: at once when something goes missing, and then whenever the store `is_read` anyway.
     pub fn wants_the_roster(&mut self, is_read: bool) -> bool {
-        let is_for_attendance = self.attendance.wants_the_roster(is_read, &self.members);
+        let is_for_others = self.attendance.wants_the_roster(is_read, &self.members) | self.way_out.wants_the_roster();
         if self.storage.missing.is_empty() {
             self.losses = Losses::default();
-            return is_for_attendance;
+            return is_for_others;
         }
-        !std::mem::replace(&mut self.losses.has_asked, true) || is_read || is_for_attendance
+        !std::mem::replace(&mut self.losses.has_asked, true) || is_read || is_for_others
     }
 
     /// Takes the roster from what was read of the store, if it is among that.
     pub fn learn_from_store(&mut self, entries: &[Entry]) {
-        let entries = Vec::from_iter(entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
+        let mut entries = Vec::from_iter(entries.iter().filter(|entry| entry.key.starts_with(keys::WORKERS)));
         if entries.is_empty() {
             return;
         }
-        let workers = entries.iter().filter_map(|entry| serde_json::from_slice::<Registration>(&entry.value).ok());
-        let roster = workers.filter(|worker| worker.site == self.site).map(|worker| worker.id).collect();
+        entries.sort_by_key(|entry| entry.revision);
+        let workers: Vec<Registration> =
+            entries.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()).collect();
+        self.way_out.handle_roster(workers.iter());
+        let roster = workers.iter().filter(|worker| worker.site == self.site).map(|worker| worker.id).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);
         if self.losses.has_asked && self.losses.roster.replace(roster) != self.losses.roster {
             self.curator.look_again_at_gaps();

@@ -135,14 +135,23 @@ impl Members {
         Some(Contact { worker, machine: profile.machine.clone(), api: profile.api.clone() })
     }
 
-    /// Heirs are well and brisk, and on other machines than the lead if there are any.
-    pub fn bulletin(&self, site: &str, term: Term, lead: WorkerId, should_go: impl FnOnce(bool) -> bool) -> Bulletin {
+    /// Heirs are well and brisk, and on other machines than the lead if there are any. If the lead has no route out of the
+    /// site, the member that is its `way_out` goes before the others that are well.
+    pub fn bulletin(
+        &self,
+        site: &str,
+        term: Term,
+        lead: WorkerId,
+        way_out: Option<WorkerId>,
+        should_go: impl FnOnce(bool) -> bool,
+    ) -> Bulletin {
         let brisk = self.brisk_speed();
         let is_sluggish = |profile: &Profile| profile.speed < SLUGGISH * brisk;
 
         let mut heirs: Vec<_> = self.usable().filter(|&(id, _)| id != lead).collect();
         heirs.sort_by_key(|(id, profile)| {
-            (self.aside.contains_key(id), is_sluggish(profile), Some(profile.machine.as_str()) == self.machine_of(lead))
+            let is_beside_the_lead = Some(profile.machine.as_str()) == self.machine_of(lead);
+            (self.aside.contains_key(id), Some(*id) != way_out, is_sluggish(profile), is_beside_the_lead)
         });
         let abdicating = heirs.first().is_some_and(|(id, heir)| match self.usable_profile(lead) {
             Some(own) => should_go(own.speed < CRAWL * brisk.min(heir.speed)) && !self.aside.contains_key(id),

@@ -28,6 +28,7 @@ mod room;
 mod summary;
 mod views;
 mod watch;
+mod way_out;
 mod witnesses;
 
 use std::{
@@ -53,6 +54,7 @@ use plan::Requests;
 pub(crate) use quarantine::Ailment;
 use quarantine::Quarantine;
 use release::Handover;
+use way_out::WayOut;
 
 use crate::{
     BlobName, Config, DatasetId, ModelId, RunId, Term, Time, TrackId, WorkerId,
@@ -116,6 +118,7 @@ pub(crate) struct Lead {
     latest_upset: Option<String>,
     lately_lost: Option<WorkerId>,
     silent_sites: BTreeSet<String>,
+    way_out: WayOut,
 }
 
 impl Lead {
@@ -162,6 +165,7 @@ impl Lead {
             latest_upset: None,
             lately_lost: former,
             silent_sites: BTreeSet::new(),
+            way_out: WayOut::default(),
         }
     }
 

@@ -73,7 +73,8 @@ impl Quarantine {
     }
 
     /// Whom to set aside, of these workers with their machines. A site keeps enough machines for its `copies`, and does
-    /// not give up most of its workers for being slow. Those that were sick longest ago are called back first.
+    /// not give up most of its workers for being slow, unless they crawl and most of its machines are well. Those that
+    /// were sick longest ago are called back first.
     pub fn choose(
         &mut self,
         now: Time,
@@ -84,12 +85,14 @@ impl Quarantine {
         let mut cases = Vec::from_iter(self.cases.iter().filter(|(_, case)| now < case.seen_at + case.term));
         cases.sort_by_key(|((_, ailment), case)| (Reverse(case.seen_at), *ailment));
         let (workers, mut aside) = (staying.len(), BTreeMap::<_, Ailment>::new());
+        let machines = BTreeSet::from_iter(staying.values()).len();
+        let sick = BTreeSet::from_iter(cases.iter().filter_map(|((worker, _), _)| staying.get(worker))).len();
         for (&(worker, ailment), _) in cases {
             let others = staying.iter().filter(|(other, _)| **other != worker).map(|(_, machine)| machine);
             let can_be_spared = if ailment.is_of_the_disk() {
                 BTreeSet::from_iter(others).len() >= copies
             } else {
-                2 * others.count() >= workers
+                2 * others.count() >= workers || ailment == Ailment::Crawling && 2 * sick < machines
             };
             if let Some(gravest) = aside.get_mut(&worker) {
                 *gravest = ailment.min(*gravest);

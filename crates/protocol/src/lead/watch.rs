@@ -41,8 +41,9 @@ impl Lead {
             self.inherited = self.highest_runs.values().map(|run| run.run).collect();
         }
 
-        self.issue_bulletin(now, beat, post);
         self.watch_sites(now, directory, post);
+        let way_out = self.seek_way_out(now, directory, post);
+        self.issue_bulletin(now, beat, way_out, post);
     }
 
     /// Stops waiting for those of the last lead's members that have reported, or fallen silent, or had long enough.
@@ -56,13 +57,13 @@ impl Lead {
         }
     }
 
-    fn issue_bulletin(&mut self, now: Time, beat: Option<Duration>, post: &mut Post) {
+    fn issue_bulletin(&mut self, now: Time, beat: Option<Duration>, way_out: Option<WorkerId>, post: &mut Post) {
         if !self.placements.is_empty() {
             self.abdication.settle_in();
         }
         let crawls = self.quarantine.has(now, post.me(), Ailment::Crawling) && self.lateness.is_still_slow(post.me());
-        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls);
-        let bulletin = self.members.bulletin(&self.site, self.term, post.me(), should_go);
+        let should_go = |is_sluggish| self.abdication.is_due(now, is_sluggish, crawls || way_out.is_some());
+        let bulletin = self.members.bulletin(&self.site, self.term, post.me(), way_out, should_go);
         let bulletin = share(&mut self.bulletin, bulletin);
         for &worker in &self.members.known {
             post.tell(worker, Notice::Bulletin(bulletin.clone()));

@@ -57,6 +57,11 @@ impl Post {
         }
     }
 
+    /// The third worker through which frames go to a peer, if any.
+    pub fn relay_to(&self, id: WorkerId) -> Option<WorkerId> {
+        self.peers.get(&id)?.link.route().via
+    }
+
     /// The peers that answer, but only through a third worker.
     pub fn detours(&self, now: Time) -> Vec<WorkerId> {
         let diverted = self.peers.iter().filter(|(_, peer)| peer.link.route().via.is_some());

@@ -5,6 +5,7 @@
 mod copies;
 mod error;
 mod jobs;
+mod queue;
 mod residual;
 mod series;
 mod setbacks;
@@ -45,6 +46,8 @@ pub enum Promise {
     Progress,
     /// Promise 4: snapshot numbers rise, and each reported residual is that of one vector.
     ConsistentReports,
+    /// Jobs run within their limits, start by priority, and are not kept waiting while there is room.
+    Sharing,
     /// Clients are told what has been committed, and are refused only for a reason.
     TrueAnswers,
     /// What nothing needs any more is deleted.
@@ -100,6 +103,7 @@ pub(crate) struct Auditor {
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
     results: BTreeMap<JobId, Vec<f64>>,
     certified_members: BTreeMap<(SeriesId, u32), JobId>,
+    startable: queue::Startable,
     cancelled: BTreeSet<JobId>,
     deleted: BTreeSet<u64>,
 }
@@ -197,12 +201,16 @@ impl Auditor {
         // One write may certify a time step and the next.
         let mut jobs = Vec::from_iter(written.jobs);
         jobs.sort_by_key(|(_, job)| job.member.map(|member| member.index));
+        let was_queued = |id| self.catalog.jobs.get(id).is_some_and(|job| job.state == JobState::Queued);
+        let started = jobs.iter().filter(|(id, job)| job.state == JobState::Running && was_queued(id));
+        let started = Vec::from_iter(started.map(|(id, _)| *id));
         for (id, job) in jobs {
             self.judge_member(&job)?;
             self.judge_job(&job, world)?;
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
             self.catalog.jobs.insert(id, job);
         }
+        self.judge_queue(&started, world)?;
         self.catalog.series.values().try_for_each(|series| self.judge_series(series))?;
         self.judge_filing(&removed, world)?;
         let unpinned = self.needed().into_iter().find(|dataset| !self.catalog.manifests.contains_key(dataset));

@@ -54,8 +54,12 @@ impl Coordinator {
             != (state, &message, &missing, run.order.method_of_job())
             || has_old_news
         {
+            let is_starting = state == JobState::Running && job.state != state;
             let job = self.edit_running_job(now, id);
             (job.state, job.message, job.missing_blocks) = (state, message, missing);
+            if is_starting {
+                self.keep_within_limits(now, id);
+            }
         }
     }
 

@@ -44,6 +44,12 @@ const CONTROL_RESERVE_BYTES: usize = 32 << 10;
 /// What a frame and a piece cost beyond their payload, generously.
 const OVERHEAD_BYTES: usize = 32;
 const BACKED_UP: Duration = Duration::from_millis(400);
+/// A detour between sites runs over links that have their own traffic, and a window takes a second to find that out.
+/// Meanwhile every snapshot would queue at both hops. So once its updates have all left, the next wait for this part of
+/// a round trip, which makes them little older and far fewer.
+const DETOUR_REST: f64 = 1.0 / 8.0;
+/// For a path whose round trip is not yet known, or has included a pause.
+const LONGEST_DETOUR_REST: Duration = Duration::from_millis(25);
 /// Longer than a queue takes to drain once it is given nothing more.
 const SLOW_FOR_GOOD: Duration = Duration::from_secs(4);
 const MOST_ACKS: usize = 256;
@@ -66,6 +72,8 @@ pub(super) struct Link {
     bytes_in_flight: usize,
     /// Some frame or other has been overdue ever since.
     overdue_since: Option<Time>,
+    /// See [`DETOUR_REST`].
+    updates_rest_until: Time,
     acks: Vec<Ack>,
     bytes_unacknowledged: usize,
     ping: bool,
@@ -134,6 +142,7 @@ impl Link {
         let classes = match self.bytes_in_flight.checked_sub(self.window_bytes()) {
             _ if self.broken => &[][..],
             None if !self.far && self.bytes_in_flight >= NEAR_UPDATE_BYTES => &Class::IRREPLACEABLE,
+            None if !is_backed_up && now < self.updates_rest_until => &Class::IRREPLACEABLE,
             None if !is_backed_up => &Class::ALL,
             None | Some(..CONTROL_RESERVE_BYTES) => &[Class::Control],
             Some(_) => &[],
@@ -145,6 +154,11 @@ impl Link {
             flight.bytes += stub.bytes + OVERHEAD_BYTES;
             flight.stubs.push(stub);
             pieces.push(piece);
+        }
+        let has_updates = flight.stubs.iter().any(|stub| !Class::IRREPLACEABLE.contains(&stub.slot.class()));
+        if self.far && self.route.via.is_some() && has_updates && self.outbox.is_empty() {
+            let rest = self.window.least_round_trip.map_or(LONGEST_DETOUR_REST, |it| it.mul_f64(DETOUR_REST));
+            self.updates_rest_until = now + rest.min(LONGEST_DETOUR_REST);
         }
 
         let ping = std::mem::take(&mut self.ping);

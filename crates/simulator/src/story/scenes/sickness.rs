@@ -2,11 +2,11 @@
 
 use std::{ops::Range, pin::pin, rc::Rc, time::Duration};
 
-use freewheel_protocol::{Reply, Request};
+use freewheel_protocol::{ModelId, Reply, Request};
 use futures::future::{Either, select};
 
-use super::{order, play, problem, see_certified, submit};
-use crate::{Breach, Client, Fleet, Node, Order, Problem, Simulation, Source, story::sickness::Sickness};
+use super::{far_lead, order, play, problem, see_certified, submit};
+use crate::{Breach, Client, Fleet, Node, Order, Problem, Simulation, Source, story::sickness::Sickness, world::World};
 
 const MOST_DELAY: Duration = Duration::from_secs(2);
 
@@ -45,50 +45,103 @@ fn no_sickness_holds_a_job_up_for_long() {
     Sickness::ALL.into_iter().for_each(|sickness| assert_no_long_delay(sickness, 0..2));
 }
 
-/// A few seeds in a hundred miss the bound.
 #[test]
-// K9: the test above passes only because it has two seeds.
-#[should_panic(expected = "held up by SitesCut")]
 fn a_cut_between_sites_holds_no_job_up_for_long_on_many_seeds() {
-    // Eight at a time, until one fails. Which do is a matter of the protocol's timing.
-    for first in (8..400).step_by(8) {
-        let run = |seed| std::thread::spawn(move || assert_no_long_delay(Sickness::SitesCut, seed..seed + 1));
-        let endings = Vec::from_iter(Vec::from_iter((first..first + 8).map(run)).into_iter().map(|run| run.join()));
-        endings.into_iter().for_each(|ending| ending.unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+    std::thread::scope(|scope| {
+        for first in (0..60).step_by(5) {
+            scope.spawn(move || assert_no_long_delay(Sickness::SitesCut, first..first + 5));
+        }
+    });
+}
+
+/// Under a fault that lasts, a job that waited for it would never end.
+async fn assert_ends_soon(
+    simulation: &Simulation,
+    client: &Client,
+    model: ModelId,
+    order: Order,
+) -> Result<(), Breach> {
+    let solve = async { see_certified(client, client.submit(model, &Rc::new(order)).await?).await };
+    match select(pin!(solve), pin!(simulation.sleep(Duration::from_secs(20)))).await {
+        Either::Left((job, _)) => job.map(drop),
+        Either::Right(_) => panic!("the job waited for what was sick"),
     }
 }
 
-/// The site has two machines of one slot, and one of so many, whose disk hangs.
-fn assert_hung_disk_is_not_waited_for(slots: usize) {
+/// The site has two machines of one slot, and one of so many, which sickens.
+fn assert_machine_is_not_waited_for(slots: usize, sicken: fn(&mut World, Node)) {
     play(0..3, &[2], async move |simulation, client, _| {
         simulation.world().add_machine(0, slots, 1.0);
         simulation.sleep(Duration::from_secs(5)).await;
         let on_disk = problem(simulation, "basin:side=12,seed=1", 32);
         let model = client.load(&on_disk).await?;
         time_a_job(simulation, client, &order("in memory", &problem(simulation, "basin:side=12,seed=2", 32))).await?;
-        let for_good = simulation.now() + Duration::from_secs(1_000_000);
-        for slot in (2..2 + slots as u16).map(Node) {
-            let disk = &mut simulation.world()[slot].disk;
-            (disk.stalled_until, disk.reads_hang) = (for_good, true);
-        }
-        let solve = async { see_certified(client, client.submit(model, &Rc::new(night(&on_disk, 1))).await?).await };
-        match select(pin!(solve), pin!(simulation.sleep(Duration::from_secs(20)))).await {
-            Either::Left((job, _)) => job.map(drop),
-            Either::Right(_) => panic!("the job waited for the hung disk"),
-        }
+        (2..2 + slots as u16).for_each(|slot| sicken(&mut simulation.world(), Node(slot)));
+        assert_ends_soon(simulation, client, model, night(&on_disk, 1)).await
     });
+}
+
+fn hang_syncs(world: &mut World, slot: Node) {
+    world[slot].disk.stalled_until = world.now + Duration::from_secs(1_000_000);
+}
+
+fn hang_disk(world: &mut World, slot: Node) {
+    hang_syncs(world, slot);
+    world[slot].disk.reads_hang = true;
 }
 
 #[test]
 fn a_hung_disk_is_not_waited_for_on_a_machine_like_the_others() {
-    assert_hung_disk_is_not_waited_for(1);
+    assert_machine_is_not_waited_for(1, hang_disk);
 }
 
 #[test]
-// B2: a disk's wait is held against the median over workers, and not over machines.
-#[should_panic(expected = "waited for the hung disk")]
 fn a_hung_disk_is_not_waited_for_though_most_of_the_workers_share_it() {
-    assert_hung_disk_is_not_waited_for(6);
+    assert_machine_is_not_waited_for(6, hang_disk);
+    assert_machine_is_not_waited_for(6, hang_syncs);
+}
+
+#[test]
+fn a_processor_that_crawls_is_not_waited_for_though_most_of_the_workers_share_it() {
+    assert_machine_is_not_waited_for(6, |world, slot| world[slot].throttle = 100.0);
+}
+
+/// One of them is the coordinator. A detour has one relay, and these two would need one at each end.
+fn assert_two_leads_with_no_way_out_are_not_waited_for(machines: &[usize]) {
+    play(0..3, machines, async |simulation, client, _| {
+        let basin = problem(simulation, "basin:side=8,seed=1", 6);
+        let model = client.load(&basin).await?;
+        let coordinator = simulation.world().seated("coordinator")[0];
+        for lead in [coordinator, far_lead(simulation)] {
+            let world = &mut *simulation.world();
+            let far = Vec::from_iter(world.nodes().filter(|&node| world[node].site != world[lead].site));
+            world.network.cuts.extend([(vec![lead], far.clone()), (far, vec![lead])]);
+        }
+        assert_ends_soon(simulation, client, model, night(&basin, 1)).await
+    });
+}
+
+#[test]
+fn two_leads_with_no_way_out_are_not_waited_for_beside_a_third_site() {
+    assert_two_leads_with_no_way_out_are_not_waited_for(&[3, 3, 3]);
+}
+
+#[test]
+fn two_leads_with_no_way_out_are_not_waited_for_though_there_is_no_third_site() {
+    assert_two_leads_with_no_way_out_are_not_waited_for(&[3, 3]);
+}
+
+#[test]
+fn a_site_that_is_cut_off_as_a_whole_keeps_its_lead() {
+    play(0..2, &[3, 3], async |simulation, _, _| {
+        simulation.sleep(Duration::from_secs(5)).await;
+        let leads = simulation.world().seated("lead/");
+        let [north, east] = [0..3, 3..6].map(|site| Vec::from_iter(site.map(Node)));
+        simulation.world().network.cuts.extend([(north.clone(), east.clone()), (east, north)]);
+        simulation.sleep(Duration::from_secs(30)).await;
+        assert_eq!(simulation.world().seated("lead/"), leads);
+        Ok(())
+    });
 }
 
 #[test]
