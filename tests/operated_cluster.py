@@ -76,6 +76,14 @@ class OperatedCluster(LocalCluster):
         arguments = [f"--{option}={value}" for option, value in (options | changes).items()]
         return self.spawn(name, [program("freewheel"), "worker", *arguments])
 
+    def restart_all(self):
+        """Through `spawn`. `cluster up` cannot do the waiting: it would replace a worker whose wrapper had yet to start it."""
+        self.stop(*self.workers)
+        for name in self.workers:
+            self.start(name)
+        wait_until(lambda: all("is ready at" in self.log(name) for name in self.workers), "the workers to start")
+        self.up().json()
+
     def spawn(self, name, command):
         with open(self.folder / name / "log", "w") as log:
             self._children.append(child := subprocess.Popen(command, stdout=log, stderr=log))

@@ -1,0 +1,12 @@
+# N22 The name of a new folder is not synced
+
+Status: open
+
+Tests: `tests/test_every_writer.py::test_status_0_means_that_every_byte_and_every_name_is_synced`
+
+**How it showed.** The test of every writer follows each system call. `import`, `authority`, `gallery --out`, `series --out` and `simulate --out` to a folder each ended with 0, and had synced every file,
+but never the folder in which they had made their own. After a loss of power the whole output may be missing. No power was cut: this is read from the calls.
+
+**Cause.** They use `create_dir_all` or, in `import`, a rename, with no sync of the folder above. Only exports to Zarr do that.
+
+**Fix.** None has been tried. Proposed: one way to make a folder, beside `Draft`, that syncs each one above it; and a sync after the rename of `import`.

@@ -1,0 +1,124 @@
+"""The sequences of `random_changes`, at two sites whose copies of each store may differ.
+
+An answer is of the copy at the site that was asked, or is refused with the name of what differs.
+"""
+
+import os
+import shutil
+
+import pytest
+
+from operated_cluster import OperatedCluster
+from random_changes import Sequence
+from seeds import seeds
+from support import freewheel
+from valley import refusal
+
+
+class TwoSites(OperatedCluster):
+    """Each process finds its own site's files under /proc/self/cwd. This one is at the site that it asks."""
+
+    def __enter__(self):
+        super().__enter__()
+        self.restart_all()
+        return self
+
+    def copies(self, site):
+        return self.home / f"site{site}"
+
+    def spawn(self, name, command):
+        (folder := self.copies(self.plan["workers"][self.workers.index(name)]["site"])).mkdir(exist_ok=True)
+        return super().spawn(name, ["env", "-C", folder, *command])
+
+    def go_to(self, site):
+        os.chdir(self.copies(site))
+        self.apis = [f"https://{it['api']}" for it in self.plan["workers"] if it["site"] == site]
+
+    def run(self, *arguments):
+        if arguments[0] == "cluster":
+            return super().run(*arguments)
+        where = {"FREEWHEEL_API": ",".join(self.apis), "FREEWHEEL_CREDENTIALS": str(self.authority.parent)}
+        return freewheel(*arguments, "--json", FREEWHEEL_HOME=str(self.home), **where)
+
+
+class SequenceAtTwoSites(Sequence):
+    """`stores` are the copies at the site that is asked, and `far` those at the other."""
+
+    def __init__(self, cluster, seed):
+        super().__init__(cluster, None, seed)
+        self.site, self.far, self.needed = seed % 2, {}, []
+        cluster.go_to(self.site)
+
+    def path(self, kind):
+        return f"/proc/self/cwd/{self.names['days']}-{kind}.zarr"
+
+    def copy_across(self, kind):
+        there = self.cluster.copies(1 - self.site) / os.path.basename(self.path(kind))
+        shutil.rmtree(there, ignore_errors=True)
+        shutil.copytree(self.path(kind), there)
+        self.far[kind] = self.stores[kind]
+
+    def differs(self, kind):
+        return self.far[kind] is not self.stores[kind]
+
+    def write(self, kind):
+        super().write(kind)
+        if kind not in self.far:
+            self.copy_across(kind)
+
+    def rewrite(self):
+        super().rewrite()
+        for kind in filter(self.differs, self.stores):
+            if self.dice.random() < 0.5:
+                self.copy_across(kind)
+        if self.dice.random() < 0.3:
+            self.site, self.stores, self.far = 1 - self.site, self.far, self.stores
+            self.cluster.go_to(self.site)
+
+    def reload(self):
+        self.delete("valley")
+        if self.stores["valley"].seal == "broken":
+            self.write("valley")
+        load = ["load", self.path("valley"), "--name", self.names["valley"], "--blocks", 4]
+        if (outcome := self.cluster.run(*load)).status:
+            self.judge(outcome.lines[-1], None, None, self.excuses("valley"))
+            self.copy_across("valley")
+            self.cluster.run(*load).json()
+        self.loaded["valley"] = self.stores["valley"]
+
+    def excuses(self, *kinds):
+        """The far copy may be refused as it differs from the near one, from its own seal, or from what was loaded."""
+        variables = {"valley": ["recharge", "k"], "days": ["recharge", "k"], "night": ["recharge"]}
+        names = [name for kind in kinds if self.differs(kind) for name in variables.get(kind, ["multiplier"])]
+        phrases = ["differs in {} ", "{} has ", "the {} of ", "the store's {} is not"]
+        return [phrase.format(name) for name in names for phrase in phrases]
+
+    def member(self, kind):
+        asked, head, excuses = super().member(kind)
+        read = {"night": ["night"], "field": ["field", "valley"], "factor": ["valley"], "edits": []}[kind]
+        return asked, head, excuses + self.excuses(*read)
+
+    def simulate(self):
+        self.needed = self.excuses("days")
+        super().simulate()
+        self.needed = []
+        if self.names["days"] not in {model["name"] for model in self.cluster.ask("GET", "/v1/models")}:
+            self.loaded.pop("days", None)
+
+    def judge(self, line, found, head, excuses):
+        super().judge(line, found, head, excuses + self.needed)
+        self.tally["of which for a copy"] += "differs in" in refusal(line)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with TwoSites(tmp_path_factory.mktemp("home"), "--sites=2", "--workers=4") as cluster:
+        yield cluster
+
+
+@pytest.mark.parametrize("seed", seeds(range(2)))
+def test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has(cluster, monkeypatch, seed):
+    monkeypatch.chdir(cluster.home)
+    tally = SequenceAtTwoSites(cluster, seed).run()
+    print(dict(tally))
+    assert tally["right"] >= 3
