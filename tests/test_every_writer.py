@@ -174,7 +174,11 @@ IN_FOLDERS = list(WRITERS)
 EVERYWHERE = IN_FOLDERS + [f"{kind} at S3" for kind, writer in WRITERS.items() if writer.is_store]
 PYTHONS = ["modflow.solve(hds=)", "Nonlinear.save"]
 # A longer run has these too, where CI has not the time.
-SLOW = [] if len(seeds([0])) > 1 else [*PYTHONS, "import", "fetch --zone --out", "simulate --out .zarr", "fetch --out .zarr at S3"]
+SLOW = (
+    []
+    if len(seeds([0])) > 1
+    else [*PYTHONS, "import", "fetch --zone --out", "simulate --out .zarr", "fetch --out .zarr at S3"]
+)
 QUICK = [kind for kind in EVERYWHERE if kind not in SLOW]
 WITH_NEW_FOLDERS = ["series --out", "simulate --out", "gallery --out", "gallery web --out", "authority", "import"]
 
@@ -203,10 +207,7 @@ def test_the_table_has_every_option_that_writes():
     assert options == {(kind.split()[0], it) for kind in WRITERS for it in re.findall("--out|--table", kind)}
 
 
-@each(IN_FOLDERS, (UNSYNCED, # A longer run has these too, where CI has not the time.
-SLOW = [] if len(seeds([0])) > 1 else [*PYTHONS, "import", "fetch --zone --out", "simulate --out .zarr", "fetch --out .zarr at S3"]
-QUICK = [kind for kind in EVERYWHERE if kind not in SLOW]
-WITH_NEW_FOLDERS), (IN_PLACE, PYTHONS))
+@each(IN_FOLDERS, (UNSYNCED, WITH_NEW_FOLDERS), (IN_PLACE, PYTHONS))
 def test_status_0_means_that_every_byte_and_every_name_is_synced(workshop, kind):
     calm(workshop, kind)
     place, unsynced = Place(workshop, kind), set()

@@ -3,16 +3,18 @@
 An answer is of the copy at the site that was asked, or is refused with the name of what differs.
 """
 
+import contextlib
 import os
 import shutil
 
 import pytest
 
+from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from random_changes import Sequence
 from seeds import seeds
 from support import freewheel
-from valley import refusal
+from valley import refusal, valley, write
 
 
 class TwoSites(OperatedCluster):
@@ -90,6 +92,8 @@ class SequenceAtTwoSites(Sequence):
         """The far copy may be refused as it differs from the near one, from its own seal, or from what was loaded."""
         variables = {"valley": ["recharge", "k"], "days": ["recharge", "k"], "night": ["recharge"]}
         names = [name for kind in kinds if self.differs(kind) for name in variables.get(kind, ["multiplier"])]
+        # Of a sealed copy and an unsealed one, the first variable is named.
+        names += ["bottom" for kind in kinds if (self.far[kind].seal == "none") != (self.stores[kind].seal == "none")]
         phrases = ["differs in {} ", "{} has ", "the {} of ", "the store's {} is not"]
         return [phrase.format(name) for name in names for phrase in phrases]
 
@@ -100,7 +104,8 @@ class SequenceAtTwoSites(Sequence):
 
     def simulate(self):
         self.needed = self.excuses("days")
-        super().simulate()
+        with promised() if self.stores["days"].seal == "broken" and self.differs("days") else contextlib.nullcontext():
+            super().simulate()
         self.needed = []
         if self.names["days"] not in {model["name"] for model in self.cluster.ask("GET", "/v1/models")}:
             self.loaded.pop("days", None)
@@ -116,6 +121,26 @@ def cluster(tmp_path_factory):
         yield cluster
 
 
+# Not strict: it depends on the draws, and on which site gets the blocks.
+UNCHECKED = pytest.mark.xfail(
+    raises=Breach, reason="N24: a seal's word is taken for the copy at the site that is asked"
+)
+
+
+@UNCHECKED
+def test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over(cluster, monkeypatch):
+    monkeypatch.chdir(cluster.home)
+    for site in (0, 1):
+        cluster.go_to(site)
+        store = write(valley(), f"/proc/self/cwd/changed{site}.zarr", seal=True)
+        shutil.copytree(store, cluster.copies(1 - site) / os.path.basename(store))
+        write(valley(rain=2e-3)[["recharge"]], store, mode="r+")
+        line = cluster.run("simulate", store).lines[-1]
+        with promised():
+            assert "recharge has got other contents" in refusal(line)
+
+
+@UNCHECKED
 @pytest.mark.parametrize("seed", seeds(range(2)))
 def test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has(cluster, monkeypatch, seed):
     monkeypatch.chdir(cluster.home)

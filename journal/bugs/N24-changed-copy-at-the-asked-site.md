@@ -1,0 +1,14 @@
+# N24 A sealed copy that was changed at the site which is asked gives the old answer
+
+Status: open
+
+Tests: `tests/test_identity_across_sites.py::test_a_sealed_copy_that_was_changed_at_the_site_which_is_asked_is_not_passed_over`, `tests/test_identity_across_sites.py::test_every_answer_is_of_the_copy_that_was_meant_whatever_the_other_site_has`
+
+**How it showed.** In seed 73 of the random sequences at two sites. A sealed store was copied to both. At one its recharge was then doubled, and it was not sealed again. `simulate`, asked at that site, certified
+19.09 m, which is right for the old recharge, where the user's own copy gives 21.49 m. Asked and changed at the other site, it was refused. A transient store is refused only when it is run a second time.
+It is what [G11](G11-a-changed-sealed-store-gave-old-answers.md) left, where sites have copies.
+
+**Cause.** A load compares sealed copies by their seals, and checks only the chunks that it reads (`Seals::Trusted` in `client/load.rs`). A small model is read at one site, so nobody opened the changed chunk.
+By reading, the same holds for a large model, if the change lies in windows that only other sites read.
+
+**Fix.** None has been tried. Proposed: the site that is asked holds every file that it has against the seal, shared among its workers as for a night. That costs a load one more reading of that copy.
