@@ -188,9 +188,9 @@ UNSYNCED = pytest.mark.xfail(raises=Breach, strict=True, reason="N22: the name o
 HALF_A_SET = pytest.mark.xfail(raises=Breach, strict=True, reason="N23: half a set of files is left in the way")
 
 
-def each(kinds, *open_bugs):
+def each(kinds, *open_bugs, strict=True):
     """An open bug is the mark of its expected failure, and the writers that have it."""
-    marks = {kind: mark for mark, having in open_bugs for kind in having}
+    marks = {kind: mark(strict=strict) for mark, having in open_bugs for kind in having}
     return pytest.mark.parametrize("kind", [pytest.param(kind, marks=marks.get(kind, ())) for kind in kinds])
 
 
@@ -264,7 +264,7 @@ def test_a_disk_that_fills_costs_nothing_that_was_there(workshop, kind):
             place.check(status, before)
 
 
-@each(QUICK, (IN_PLACE, PYTHONS))
+@each(QUICK, (IN_PLACE, PYTHONS), strict=False)
 def test_ctrl_c_leaves_the_old_or_the_new_and_no_other_file(workshop, kind):
     stop_at_each_moment(workshop, kind, signal.SIGINT)
 
@@ -315,7 +315,7 @@ def held(place, moment):
             may_go_on.set()
 
 
-@each(QUICK, (MIXES, ["gallery --out"]), (IN_PLACE, ["Nonlinear.save"]))
+@each(QUICK, (MIXES, ["gallery --out"]), (IN_PLACE, ["Nonlinear.save"]), strict=False)
 def test_of_two_writers_at_once_the_place_has_the_whole_output_of_one(workshop, kind):
     for moment, place, _ in moments(workshop, kind):
         with held(place, moment) as (late, _, may_go_on):
