@@ -3,7 +3,9 @@
 import collections
 import json
 import os
+import re
 import shutil
+import signal
 import subprocess
 from pathlib import Path
 
@@ -31,6 +33,10 @@ class Worker:
         if self.process:
             self.process.kill()
             self.process.wait()
+
+    def has_a_handler_for_sigterm(self):
+        caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{self.process.pid}/status").read_text())[1]
+        return int(caught, 16) >> (signal.SIGTERM - 1) & 1
 
     def wipe(self):
         self.kill()

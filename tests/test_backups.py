@@ -2,46 +2,13 @@
 
 import json
 import os
-import shutil
-from pathlib import Path
 
 import pytest
 
+from backed_up_cluster import FORGOTTEN, BackedUp
 from lab import wait_until
-from open_bugs import Breach, promised
-from operated_cluster import OperatedCluster
 
 SLOW_JOB = "--method", "gauss-seidel", "--rtol", 1e-11, "--status-share", 0.5
-FORGOTTEN = "as if restored from a backup"
-
-
-class BackedUp(OperatedCluster):
-    def back_up(self):
-        with self.paused("etcd0"):
-            shutil.copytree(self.data("etcd0"), self.home / "backup")
-
-    def restore(self, copy="backup"):
-        """Touches no worker. The revision is carried past the true one, so that it gives nothing away."""
-        command = Path(f"/proc/{self.pid('etcd0')}/cmdline").read_text().split("\0")[:-1]
-        revision = self.revision()
-        self.stop("etcd0")
-        self.data("etcd0").rename(self.home / ("true" if copy == "backup" else "backup"))
-        (self.home / copy).rename(self.data("etcd0"))
-        self.spawn("etcd0", command)
-        wait_until(self.serves, "etcd to serve")
-        self.raise_revision(revision)
-
-    def serves(self):
-        try:
-            return self.revision()
-        except OSError:
-            return False
-
-    def answer(self, path, api):
-        try:
-            return self.call("GET", path, api=api)[0]
-        except OSError:
-            return None
 
 
 @pytest.fixture
@@ -106,7 +73,6 @@ def test_a_client_hears_of_nothing_that_no_workers_disk_has(cluster):
     assert all(FORGOTTEN in cluster.refusal(name) for name in cluster.workers)
 
 
-@pytest.mark.xfail(raises=Breach, reason="X9: a client is answered though a worker's disk lacks what it is told")
 @pytest.mark.parametrize(
     ("sicken", "sick"), [(os.mkfifo, ["worker1"]), (os.mkdir, ["worker0", "worker1"])], ids=["one hangs", "all fail"]
 )
@@ -127,8 +93,7 @@ def test_a_worker_whose_disk_was_sick_takes_back_nothing_that_a_client_was_told(
     cluster.restore()
     worker = cluster.start("worker1")
     wait_until(lambda: worker.poll() or cluster.answer(job, cluster.apis[1]) == 200, "it to stop or to answer")
-    with promised():
-        assert FORGOTTEN in cluster.log("worker1")
+    assert FORGOTTEN in cluster.log("worker1")
 
 
 def test_a_worker_that_was_down_and_ran_on_a_backup_is_told_how_to_return(cluster):

@@ -2,9 +2,7 @@
 
 import os
 import random
-import re
 import shutil
-import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -16,17 +14,12 @@ from lab import wait_until
 from one_site import OneSite
 
 
-def has_a_handler_for_sigterm(worker):
-    caught = re.search(r"SigCgt:\s*(\w+)", Path(f"/proc/{worker.process.pid}/status").read_text())[1]
-    return int(caught, 16) >> (signal.SIGTERM - 1) & 1
-
-
 def start_and_terminate(site, worker, *options):
     """Before it can join, since etcd does not answer. Gives its status, if it ends within two seconds."""
 
     with site.paused("etcd0"):
         worker.start(*options)
-        wait_until(lambda: has_a_handler_for_sigterm(worker), "it to begin starting")
+        wait_until(worker.has_a_handler_for_sigterm, "it to begin starting")
         worker.process.terminate()
         try:
             return worker.process.wait(2)
@@ -124,7 +117,7 @@ def test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_th
 
     def by_signal(leavers):
         for worker in leavers:
-            wait_until(lambda worker=worker: has_a_handler_for_sigterm(worker), "it to listen for signals")
+            wait_until(worker.has_a_handler_for_sigterm, "it to listen for signals")
             worker.process.terminate()
         return all([worker.process.wait(90) == 0 for worker in leavers])
 

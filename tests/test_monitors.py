@@ -1,6 +1,7 @@
 """`workers`, `status`, the doctor and the metrics say nothing that is not so."""
 
 import json
+import re
 import shutil
 import signal
 import ssl
@@ -8,11 +9,8 @@ import time
 import urllib.request
 from collections import Counter
 
-import pytest
-
 from lab import wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import freewheel
 
 
@@ -25,7 +23,6 @@ def problems(cluster):
     return [problem for finding in cluster.run("doctor").lines[-1] for problem in finding["problems"]]
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="O9: losses come only from sites that report")
 def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_path):
     with LocalCluster(tmp_path, "--sites=3", "--workers=6") as cluster:
         job = solved(cluster, blocks=12)["id"]
@@ -33,9 +30,21 @@ def test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten(tmp_pa
             cluster.kill(worker)
             shutil.rmtree(cluster.folder / worker / "data", ignore_errors=True)
         wait_until(lambda: cluster.run("forget", "site2").status == 0, "the site to be forgotten", pause=0.5)
-        with promised():
-            wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the loss to be told", 13)
-            assert any(f"job {job}" in problem for problem in problems(cluster))
+        wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the loss to be told", 13)
+        assert any(f"job {job} is lost" in problem for problem in problems(cluster))
+        assert {(it["job"], it["for_good"]) for it in cluster.ask("GET", "/v1/losses")} == {(None, True), (job, True)}
+        assert re.search(rb"\nfreewheel_losses(\{\})? 2\b", cluster.call("GET", "/metrics")[1])
+        assert "is lost" in cluster.run("fetch", job, "--out", tmp_path / "x.npy").lines[-1]["error"]["message"]
+
+
+def test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster(tmp_path):
+    with LocalCluster(tmp_path, "--sites=2", "--workers=4") as cluster:
+        job = solved(cluster, blocks=8)["id"]
+        cluster.kill("worker2"), cluster.kill("worker3")
+        wait_until(lambda: cluster.run("status", job, "--live").json().get("loss"), "the blocks to be missed")
+        assert not any(loss["for_good"] for loss in cluster.ask("GET", "/v1/losses"))
+        cluster.run("cluster", "up").json()
+        wait_until(lambda: not cluster.run("status", job, "--live").json().get("loss"), "them to be found")
 
 
 def test_workers_does_not_say_that_every_copy_is_in_place_while_a_block_has_none(tmp_path):

@@ -19,5 +19,5 @@ They were fetched later. The lead took what a worker had told it in an earlier t
 So that this costs no true verdict, a worker that is off the roster and has said nothing in the term is no longer waited for. The third test fails without that. The review's reproduction still says that the bug is gone, in 4 runs of 4. It did not recur in the outside check at `8e4aaeb`.
 
 **Attempt to break it.** An independent review ran the reproduction four times with each of the two fixes, and it was gone each time. It only read the second fix, and staged nothing against it.
-By reading, a worker that comes back without its disk still has an intact result called lost: that is [N8](N8-worker-started-without-its-disk.md).
+By reading, a worker that comes back without its disk still has an intact result called lost, since that cannot be told from a new disk: see [N8](N8-worker-started-without-its-disk.md).
 A second review read the last parts, the term and the workers that are off the roster, and staged nothing. Every worker on the roster must still say in this term that it lacks the block, and it found no way round that.

@@ -1,13 +1,17 @@
 # O9 With a site destroyed and forgotten, every monitor says that all is well
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_monitors.py::test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten`
+Tests: `tests/test_monitors.py::test_a_result_is_called_lost_once_its_site_is_destroyed_and_forgotten`,
+`tests/test_monitors.py::test_blocks_at_an_absent_site_are_missing_but_not_lost_while_it_is_on_the_roster`
 
 **How it showed.** After `forget SITE`, a result that had blocks there cannot be fetched. But `doctor` exits with 0, `status` shows no loss, `/v1/losses` is empty and `freewheel_losses` is 0. `fetch` waits out its patience and says "it is safe to ask again".
 
-**Cause.** Losses come only from sites that report (`coordinator/losses.rs`), and `json/cluster.rs` hides an absent site that has nobody on the roster.
+**Cause.** Losses came only from sites that report (`coordinator/losses.rs`), and `json/cluster.rs` hides an absent site that has nobody on the roster.
 
-**Proposed fix.** Count the blocks at an absent site as missing, and as lost once it has no worker on the roster.
+**Fix.** The blocks at an absent site count as missing, and those at a silent site with nobody on the roster as lost (`coordinator/losses.rs`). Every monitor takes its losses from there.
+A read that gets no answer from a site within a second looks at the roster, and fails at once if the site is not on it (`api/src/server/losses.rs`).
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** A request for the losses reads the roster, and names its sites on the wire. The list holds about 260,000 blocks of absent sites, and leaves out the oldest results beyond that; a read of one still says that it is lost.
+
+**Attempt to break it.** Not yet made.

@@ -16,4 +16,4 @@ If that passes, it ends with 1 and says to keep the folder. The first test fails
 **Cost.** Such a worker takes until it has drained, or up to `--drain-limit`, to stop. SIGINT still stops it at once.
 
 **Attempt to break it.** An independent review ran the reproduction again, and found a hole: a folder that went away while its worker started was taken for empty, and SIGTERM gave 0.
-Now the folder must be listed to count as empty. The third test fails without that. A folder that is away from the very start is [N8](N8-worker-started-without-its-disk.md).
+Now the folder must be listed to count as empty. The third test fails without that. A folder that is away from the very start is [N8](N8-worker-started-without-its-disk.md), since whose fix not even an empty folder gives 0 before its worker has joined.

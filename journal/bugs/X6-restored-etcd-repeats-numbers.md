@@ -10,7 +10,7 @@ Tests: `tests/test_backups.py::test_a_backup_that_would_take_numbers_back_is_ref
 
 **Fix.** Each reservation of numbers is a confirmation in the lineage, and a new coordinator has no numbers until it has made one. A backup from after a reservation goes on above it, and one from before is refused.
 That alone still let `status` go back to an earlier report of the same reservation, so every change to the catalog is now a confirmation too.
-By [X9](X9-confirmation-told-before-it-is-remembered.md), no client sees a number before the workers' disks have its reservation, but for the part of that bug which is open. The exception has left docs/guarantees.md.
+By [X9](X9-confirmation-told-before-it-is-remembered.md), no client sees a number before the workers' disks have its reservation. The exception has left docs/guarantees.md.
 All three cases of the test fail on `9350df9`, and the review's reproduction finds the backup refused.
 
 **Cost.** A new coordinator makes one more write to etcd before it begins. Every worker syncs its lineage after each report.

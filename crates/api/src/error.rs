@@ -69,8 +69,9 @@ impl Error {
     pub(crate) fn lost(BlobName { dataset, block, .. }: BlobName, site: &str) -> Self {
         let what = if block == Dataset::MANIFEST { "the manifest".into() } else { format!("block {block}") };
         let message = format!(
-            "{what} of dataset {dataset} is lost: no worker at site {site} has a sound copy. If it is of a \
-             result, solve that job again; if it is of a model, load that again under the same name"
+            "{what} of dataset {dataset} is lost: no worker at site {site} has a sound copy. Mount any disk \
+             that is away. Otherwise, if it is of a result, solve that job again; if it is of a model, load that \
+             again under the same name"
         );
         Self::new(ErrorKind::Storage, message)
     }

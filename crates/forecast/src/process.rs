@@ -79,6 +79,7 @@ impl Process {
             scrub_interval: Duration::from_secs(86_400),
             recent_jobs: Config::RECENT_JOBS,
             one_job_at_a_time: false,
+            folder: Default::default(),
             nonce: (index as u64) << 32,
         };
         // A brisk worker starts first and so leads. Waiting for a slow lead to abdicate would only take longer.

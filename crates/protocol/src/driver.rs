@@ -32,6 +32,7 @@ pub struct Config {
     pub recent_jobs: usize,
     /// Whether the jobs that it coordinates run strictly in turn, in the order in which they were submitted.
     pub one_job_at_a_time: bool,
+    pub folder: crate::FolderRecord,
     /// Drawn at random for each start.
     pub nonce: u64,
 }

@@ -71,12 +71,15 @@ pub enum Request {
         note: Option<String>,
     },
     /// Waits until every worker that is well and in reach has synced a [`Lineage`](crate::Lineage) with so many
-    /// confirmations: [`Reply::Done`]. Each of them will then refuse a backup of the store that has fewer.
+    /// confirmations, and enough machines of each site: [`Reply::Done`]. Each of them will then refuse a backup of the
+    /// store that has fewer, and the rest wait for them.
     Witness(u64),
     /// [`Reply::Cluster`].
     Cluster,
-    /// [`Reply::Losses`].
-    Losses,
+    /// [`Reply::Losses`]. A silent site that is not among those with workers on the roster is gone for good.
+    Losses {
+        enrolled_sites: Option<Vec<String>>,
+    },
     /// [`Reply::Workers`].
     Workers {
         site: String,
@@ -91,7 +94,10 @@ pub enum Request {
 impl Request {
     /// Whether its answer tells of the catalog, and so must outlast a restored store.
     pub fn is_of_the_catalog(&self) -> bool {
-        !matches!(self, Self::Witness(_) | Self::Cluster | Self::Losses | Self::Workers { .. } | Self::Locate { .. })
+        !matches!(
+            self,
+            Self::Witness(_) | Self::Cluster | Self::Losses { .. } | Self::Workers { .. } | Self::Locate { .. }
+        )
     }
 }
 
@@ -265,7 +271,7 @@ pub struct SiteView {
     pub free_disk_bytes: Option<u64>,
 }
 
-/// Blocks of a model or a result of which the sites that answer have no copy.
+/// Blocks of a model or a result that are at an absent site, or of which their site has no copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Loss {
     pub model: ModelId,

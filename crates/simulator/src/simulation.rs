@@ -87,6 +87,7 @@ impl Simulation {
             for sighting in std::mem::take(&mut world.sightings) {
                 auditor.judge(sighting, &world)?;
             }
+            auditor.judge_repairs(&world)?;
             if world.now > world.calm_from + TIME_TO_FINISH {
                 return Err(Promise::Progress.broken(format!("long after the last fault, {}", auditor.unfinished())));
             }

@@ -2,7 +2,7 @@
 
 use freewheel_simulator::{
     Breach, Statistics, VARIED_EVERY, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_series, simulate_sickness, simulate_switches,
+    simulate_repair, simulate_series, simulate_sickness, simulate_switches,
 };
 
 /// Runs them on two threads, and checks that they did not pass for want of these things to judge.
@@ -75,6 +75,17 @@ fn and_so_do_storms_with_disks_that_give_errors() {
         simulate_failing_disks,
         (0..100).collect(),
         &["faults: FailingDisk", "workers drained", "jobs archived"],
+    );
+}
+
+#[test]
+fn and_repair_does_not_wait_for_quiet() {
+    let losses =
+        ["losses: Destroyed", "losses: BackEmpty", "losses: HungDisk", "losses: FailedDisk", "losses: Drained"];
+    assert_clean(
+        simulate_repair,
+        (0..16).collect(),
+        &[&losses[..], &["jobs archived", "repairs while a job ran"]].concat(),
     );
 }
 

@@ -166,7 +166,7 @@ impl Cluster {
         let is_unknown =
             |name: &String| self.sites.iter().any(|it| it.name == *name && it.reachable && !answered.contains(name));
         let silent = roster.into_iter().filter(|it| !listed.contains(&it.id.to_string()) && !is_unknown(&it.site));
-        let worker = |Registration { id, site, machine, api }| Worker {
+        let worker = |Registration { id, site, machine, api, .. }| Worker {
             id: id.to_string(),
             site,
             machine,
@@ -179,7 +179,7 @@ impl Cluster {
 }
 
 impl From<Registration> for Enrolled {
-    fn from(Registration { id, site, machine, api }: Registration) -> Self {
+    fn from(Registration { id, site, machine, api, .. }: Registration) -> Self {
         Self { id: id.to_string(), site, machine, api }
     }
 }

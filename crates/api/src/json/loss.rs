@@ -4,7 +4,7 @@ use freewheel_protocol::{self as protocol, name_blocks};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// Blocks of a model or a result of which the sites that answer have no copy.
+/// Blocks of a model or a result that are at an absent site, or of which their site has no copy.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Loss {
     pub model: u64,
@@ -25,7 +25,7 @@ impl From<protocol::Loss> for Loss {
         };
         let named = name_blocks(&blocks);
         let message = if is_for_good {
-            format!("{what} is lost: no sound copy of {named} is left; {remedy}")
+            format!("{what} is lost: no sound copy of {named} is left, unless on a disk that is not mounted; {remedy}")
         } else {
             format!("{what} has no copy of {named} in reach; start the workers that are down, or {remedy}")
         };

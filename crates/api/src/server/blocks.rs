@@ -11,10 +11,10 @@ use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
 use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, StoredRhs, inspection::BlockFindings};
 use freewheel_node::MAX_BLOB_BYTES;
-use freewheel_protocol::{BlobName, DatasetId, Reply, Request};
+use freewheel_protocol::{BlobName, DatasetId};
 use utoipa_axum::routes;
 
-use super::{Gateway, Routes, Worker, gateway::ask};
+use super::{Gateway, Routes, Worker};
 use crate::{
     Error, Result, blocking,
     json::{Check, Checked, Extent, GetBlock, GetIds, Hashed, Place, Runs},
@@ -53,8 +53,7 @@ pub(super) async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
 #[utoipa::path(get, path = "/v1/datasets/{dataset}/sites/{site}", tag = "transfer",
     params(("dataset" = u64, Path), ("site" = String, Path)), responses((status = 200, body = Vec<Place>)))]
 async fn places(State(gateway): Worker, Path((dataset, site)): Path<(u64, String)>) -> Result<Json<Vec<Place>>> {
-    ask!(gateway, Request::Locate { site, dataset: DatasetId(dataset) },
-        Reply::Locations(locations) => Json(locations.into_iter().map(Place::from).collect()))
+    Ok(Json(gateway.locations(&site, DatasetId(dataset)).await?.into_iter().map(Place::from).collect()))
 }
 
 /// One block from this worker's disk, or part of one, if the whole has this hash.

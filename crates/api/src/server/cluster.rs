@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 use super::{
     Gateway, Routes, Worker,
     gateway::{PATIENCE, ask},
+    losses::ROSTER_PATIENCE,
 };
 use crate::{
     Error, ErrorKind, Result,
@@ -25,8 +26,6 @@ use crate::{
 const SITE_PATIENCE: Duration = Duration::from_millis(1500);
 /// A site that the coordinator cannot reach may still answer us, but the others' news should not wait long for it.
 const SILENT_SITE_PATIENCE: Duration = Duration::from_millis(300);
-
-const ROSTER_PATIENCE: Duration = Duration::from_millis(500);
 
 pub(super) fn routes() -> Routes {
     Routes::new()
@@ -71,7 +70,7 @@ pub(super) async fn survey(gateway: &Gateway) -> Result<Cluster> {
 /// The models and results that have blocks without a copy. A copy that has rotted counts until it is read or scrubbed.
 #[utoipa::path(get, path = "/v1/losses", tag = "cluster", responses((status = 200, body = Vec<Loss>)))]
 async fn losses(State(gateway): Worker) -> Result<Json<Vec<Loss>>> {
-    ask!(gateway, Request::Losses, Reply::Losses(losses) => Json(losses.into_iter().map(Loss::from).collect()))
+    Ok(Json(gateway.losses().await?.into_iter().map(Loss::from).collect()))
 }
 
 /// Answers if this process is running. Needs no token.

@@ -197,8 +197,7 @@ impl Gateway {
     }
 
     pub(super) async fn blob_at(&self, site: &str, name: BlobName) -> Result<Bytes> {
-        let locate = Request::Locate { site: site.into(), dataset: name.dataset };
-        let locations = ask!(self, locate, Reply::Locations(locations) => locations)?;
+        let locations = self.locations(site, name.dataset).await?;
         let location = locations.into_iter().find(|location| location.block == name.block);
         if location.as_ref().is_some_and(|location| location.is_lost) {
             return Err(Error::lost(name, site));

@@ -3,7 +3,7 @@
 use std::sync::atomic::AtomicU64;
 
 use axum::{extract::State, http::header, response::IntoResponse};
-use freewheel_protocol::{ArchiveIndex, Reply, Request, keys};
+use freewheel_protocol::{ArchiveIndex, keys};
 use prometheus_client::{
     encoding::text,
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -11,7 +11,7 @@ use prometheus_client::{
 };
 use utoipa_axum::routes;
 
-use super::{Routes, Worker, cluster::survey, gateway::ask};
+use super::{Routes, Worker, cluster::survey};
 use crate::json::{Cluster, Job, JobState, Link, Site};
 
 type Labels = Vec<(&'static str, String)>;
@@ -25,7 +25,7 @@ pub(super) fn routes() -> Routes {
     responses((status = 200, content_type = "application/openmetrics-text", body = String)))]
 async fn metrics(State(gateway): Worker) -> impl IntoResponse {
     let jobs = gateway.read_together(vec![keys::JOBS.into(), keys::ARCHIVE_INDEX.into()]);
-    let losses = async { ask!(gateway, Request::Losses, Reply::Losses(losses) => losses.len()) };
+    let losses = async { gateway.losses().await.map(|losses| losses.len()) };
     let (cluster, catalog, losses) = tokio::join!(survey(&gateway), jobs, losses);
     let mut page = Page(Registry::with_prefix("freewheel"));
     page.gauge(

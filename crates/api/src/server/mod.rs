@@ -10,6 +10,7 @@ mod guard;
 mod jobs;
 mod layered;
 mod listener;
+mod losses;
 mod makings;
 mod manifests;
 mod metrics;

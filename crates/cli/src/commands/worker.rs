@@ -105,6 +105,8 @@ struct ByHand {
 
 /// How many machines must have something before it counts as stored.
 const COPIES: usize = 2;
+/// How long a worker with an empty folder tries to join after SIGTERM.
+const EMPTY_WORKERS_PATIENCE: Duration = Duration::from_secs(30);
 
 fn address(text: &str) -> std::result::Result<SocketAddr, String> {
     let mut found =
@@ -177,20 +179,20 @@ impl Worker {
         let terminated = terminated.shared();
         let out_of_time = terminated.clone().then(|at| sleep(drain_limit.saturating_sub(at.elapsed()))).shared();
         let too_late = || Failure::from(Error::NotDrained("--drain-limit has passed".into()));
-        // One that has not joined may still have the last copy of something, and must then go on starting.
-        let has_nothing_to_hand_over = async {
+        // One that has not joined must go on starting. Even if its folder is empty, its real one may be on a disk that is
+        // not mounted, which only the roster can tell. But it is not kept for long over that.
+        let waits_in_vain = async {
             terminated.clone().await;
-            // A new folder may not have been made yet.
-            let look = |folder: PathBuf| spawn_blocking(move || is_seen_to_be_empty(&folder));
-            while !look(folder.clone()).await.unwrap_or(false) {
-                sleep(Duration::from_millis(100)).await;
+            sleep(EMPTY_WORKERS_PATIENCE).await;
+            if !spawn_blocking(move || is_seen_to_be_empty(&folder)).await.unwrap_or(false) {
+                std::future::pending().await
             }
         };
         // Dropping either would wait for the disk.
         let mut starting = ManuallyDrop::new(Box::pin(freewheel_node::start(options.clone())));
         let worker = tokio::select! {
             worker = starting.as_mut() => ManuallyDrop::new(worker?),
-            () = has_nothing_to_hand_over => return Ok(Exit::Done),
+            () = waits_in_vain => return Err(Error::NotDrained("it could not join, to learn whether it had another".into()).into()),
             () = out_of_time.clone() => return Err(too_late()),
         };
 

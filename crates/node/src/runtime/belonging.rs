@@ -3,7 +3,7 @@
 //! The label may be lost, or from before labels named a site. It is written only after this check, since a wrong one
 //! would keep the folder out of its own cluster.
 
-use freewheel_protocol::{Catalog, Outcome, Transaction, keys};
+use freewheel_protocol::{Catalog, FolderRecord, Outcome, Registration, Transaction, WorkerId, keys};
 
 use crate::{
     Error, Result,
@@ -42,6 +42,25 @@ pub async fn check(folder: &Folder, site: &str, etcd: &Etcd) -> Result<()> {
         }
     }
     elsewhere.map_or(Ok(()), |home| Err(Error::OtherSite { folder: folder.path().into(), home, site: site.into() }))
+}
+
+/// Compares the folder with the one that the roster has for this worker.
+pub async fn record_of(folder: &Folder, worker: WorkerId, etcd: &Etcd) -> Result<FolderRecord> {
+    let key = keys::worker(worker);
+    let entry = read(etcd, key.clone()).await?.entries.into_iter().find(|entry| entry.key == key);
+    let former = entry.and_then(|entry| serde_json::from_slice::<Registration>(&entry.value).ok()).map(|it| it.folder);
+    let is_same = |former: FolderRecord| former.id.map_or(folder.store_identity().is_some(), |id| id == folder.id());
+    if !former.is_none_or(is_same) {
+        let models = read(etcd, keys::MODELS.into()).await?;
+        if !models.entries.is_empty() {
+            tracing::warn!(
+                "{} is not the folder that this worker had before; if its disk is not mounted, mount it",
+                folder.path().display()
+            );
+            return Ok(FolderRecord::replacing(folder.id(), models.revision));
+        }
+    }
+    Ok(FolderRecord { id: Some(folder.id()), ..former.unwrap_or_default() })
 }
 
 async fn read(etcd: &Etcd, prefix: String) -> Result<Outcome> {

@@ -2,7 +2,7 @@
 
 use std::{net::SocketAddr, path::PathBuf, sync::Arc, time::Duration};
 
-use freewheel_protocol::{Config, Input, WorkerId};
+use freewheel_protocol::{Config, FolderRecord, Input, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
@@ -77,7 +77,7 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         measured.send(Speedometer::calibrate()).ok();
     })?;
     let opened = thread.runtime.spawn(open_services(options.clone()));
-    let (id, services, inbox) = opened.await.trying_to("start the worker")??;
+    let (id, folder, services, inbox) = opened.await.trying_to("start the worker")??;
     let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
 
     let surveyor = Surveyor::start(options.folder.clone(), options.memory_bytes, inbox.senders.completions.clone())?;
@@ -100,13 +100,14 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
         scrub_interval,
         recent_jobs: Config::RECENT_JOBS,
         one_job_at_a_time: options.one_job_at_a_time,
+        folder,
         nonce,
     };
     tracing::info!(%id, config.site, config.machine, config.speed, "the worker has started");
     Ok(launch(thread, config, services, inbox, compute, Some((speedometer, surveyor))))
 }
 
-async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbox)> {
+async fn open_services(options: NodeOptions) -> Result<(WorkerId, FolderRecord, Services, Inbox)> {
     let NodeOptions { listen, advertise, site, folder, credentials, etcd, prefix, .. } = options;
     let folder = Folder::open(&folder, credentials.authority(), &site)?;
     // Bound now to fail early, but refusing connections until the worker can answer them.
@@ -115,10 +116,16 @@ async fn open_services(options: NodeOptions) -> Result<(WorkerId, Services, Inbo
 
     let etcd = Etcd::join(&credentials, &etcd, &prefix, folder.store_identity()).await?;
     belonging::check(&folder, &site, &etcd).await?;
+    let record = belonging::record_of(&folder, id, &etcd).await?;
     let (inbox, identity) = (Inbox::new(), etcd.identity());
     let completions = inbox.senders.completions.clone();
     let shelf = Arc::new(off_thread(move || Shelf::on_disk(folder.adopt(identity)?, completions)).await?);
     let transport = Transport::new(id, &site, identity, &credentials, shelf.clone(), inbox.senders.frames.clone());
     transport.listen(socket, &credentials).trying_to(format_args!("listen on {listen}"))?;
-    Ok((id, Services { shelf, network: Network::Sockets(transport), store: Store::Etcd(Arc::new(etcd)) }, inbox))
+    Ok((
+        id,
+        record,
+        Services { shelf, network: Network::Sockets(transport), store: Store::Etcd(Arc::new(etcd)) },
+        inbox,
+    ))
 }

@@ -55,6 +55,7 @@ pub fn start_embedded(workers: usize) -> Result<Vec<Handle>> {
             scrub_interval: Duration::MAX,
             recent_jobs: Config::RECENT_JOBS,
             one_job_at_a_time: false,
+            folder: Default::default(),
             nonce: 0,
         };
         let services = Services {

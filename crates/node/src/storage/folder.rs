@@ -9,15 +9,17 @@ use std::{
     io::{self, Write},
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::Mutex,
 };
 
 use freewheel_model::Hash;
 use freewheel_protocol::Lineage;
 use serde::{Deserialize, Serialize};
 
-use super::{blobs_in, label::Label};
+use super::{blobs_in, label::Label, spare::Spare};
 use crate::{
     Error, Result,
+    credentials::random,
     error::Context,
     format::{self, FORMAT},
 };
@@ -26,12 +28,16 @@ pub const BLOBS: &str = "blobs";
 const LOCK: &str = "lock";
 const LABEL: &str = "cluster.json";
 const LINEAGE: &str = "lineage.json";
+/// Has a later lineage if that file could not be replaced. Without that file it counts for nothing.
+const SPARE: &str = "lineage.spare";
 
 pub struct Folder {
     path: PathBuf,
     authority: Hash,
     site: String,
     label: Option<Label>,
+    id: Hash,
+    spare: Mutex<Option<Spare>>,
     _lock: Lock,
 }
 
@@ -76,11 +82,24 @@ impl Folder {
         if label.is_none() && path.join(LABEL).exists() {
             tracing::warn!("{} is damaged, and will be written anew", path.join(LABEL).display());
         }
-        Ok(Self { path: path.into(), authority, site: site.into(), label, _lock: Lock(lock) })
+        let id = label.as_ref().and_then(|label| label.folder).unwrap_or_else(random);
+        Ok(Self {
+            path: path.into(),
+            authority,
+            site: site.into(),
+            label,
+            id,
+            spare: Mutex::default(),
+            _lock: Lock(lock),
+        })
     }
 
     pub fn path(&self) -> &Path {
         &self.path
+    }
+
+    pub fn id(&self) -> Hash {
+        self.id
     }
 
     /// `None` if the folder is new.
@@ -99,29 +118,61 @@ impl Folder {
         if !self.has_current_label() {
             write_label(&self.path, &label).trying_to(format_args!("write to {}", self.path.display()))?;
         }
-        Ok(Self { label: Some(label), ..self })
+        let spare = match self.path.join(LINEAGE).exists() {
+            true => self.spare_lineage()?.and_then(|(half, _)| Spare::reopen(&self.path.join(SPARE), half).ok()),
+            false => {
+                // It may be of a history that has been given up.
+                fs::remove_file(self.path.join(SPARE)).ok();
+                None
+            }
+        };
+        Ok(Self { label: Some(label), spare: spare.into(), ..self })
     }
 
     fn label_for(&self, store: Hash) -> Label {
-        Label::new(FORMAT, self.authority, store, Some(&self.site))
+        Label::new(FORMAT, self.authority, store, Some(&self.site)).of_folder(Some(self.id))
     }
 
     /// The last that was remembered. Like a label, one that is damaged counts as none.
     pub fn lineage(&self) -> Result<Lineage> {
-        let sealed = read(&self.path.join(LINEAGE))?.and_then(|text| serde_json::from_slice(&text).ok());
-        let sound = sealed.filter(|sealed: &SealedLineage| *sealed == SealedLineage::of(sealed.lineage.clone()));
-        Ok(sound.map(|sealed| sealed.lineage).unwrap_or_default())
+        let Some(text) = read(&self.path.join(LINEAGE))? else { return Ok(Lineage::default()) };
+        let sound = SealedLineage::open(&text).into_iter().chain(self.spare_lineage()?.map(|(_, lineage)| lineage));
+        Ok(sound.max_by_key(Lineage::confirmations).unwrap_or_default())
     }
 
-    pub fn remember(&self, lineage: Lineage) -> Result<()> {
+    /// The later of the spare file's two, and which half has it.
+    fn spare_lineage(&self) -> Result<Option<(usize, Lineage)>> {
+        let path = self.path.join(SPARE);
+        let halves = Spare::read(&path).trying_to(format_args!("read {}", path.display()))?;
+        let lineages = halves.iter().map(|text| SealedLineage::open(text).unwrap_or_default());
+        Ok(lineages.enumerate().max_by_key(|(_, lineage)| lineage.confirmations()))
+    }
+
+    pub fn remember(&self, lineage: &Lineage) -> Result<()> {
         let path = self.path.join(LINEAGE);
-        replace(&path, &SealedLineage::of(lineage)).trying_to(format_args!("write {}", path.display()))
+        replace(&path, &SealedLineage::of(lineage)).trying_to(format_args!("write {}", path.display()))?;
+        let mut spare = self.spare.lock().unwrap();
+        *spare = spare.take().or_else(|| Spare::reserve(&self.path.join(SPARE)).ok());
+        Ok(())
+    }
+
+    /// For a disk on which no file can be made. Returns whether it is synced.
+    pub fn remember_in_place(&self, lineage: &Lineage) -> bool {
+        let text = serde_json::to_vec(&SealedLineage::of(lineage)).expect("a lineage has a JSON form");
+        self.spare.lock().unwrap().as_mut().is_some_and(|spare| spare.write(text).is_ok())
     }
 }
 
 impl SealedLineage {
-    fn of(lineage: Lineage) -> Self {
-        Self { seal: Hash::of(&serde_json::to_vec(&lineage).expect("a lineage has a JSON form")), lineage }
+    fn of(lineage: &Lineage) -> Self {
+        let seal = Hash::of(&serde_json::to_vec(lineage).expect("a lineage has a JSON form"));
+        Self { seal, lineage: lineage.clone() }
+    }
+
+    /// `None` if it is damaged.
+    fn open(text: &[u8]) -> Option<Lineage> {
+        let sealed: Self = serde_json::from_slice(text).ok()?;
+        (sealed == Self::of(&sealed.lineage)).then_some(sealed.lineage)
     }
 }
 

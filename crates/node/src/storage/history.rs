@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use freewheel_protocol::{Input, Lineage};
-use tokio::{sync::watch, time::sleep};
+use tokio::{sync::watch, time::timeout};
 
 use super::Shelf;
 use crate::{Error, Result};
@@ -12,13 +12,13 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub(super) struct History {
     heard: watch::Sender<Arc<Lineage>>,
-    /// How many of its confirmations are on the disk.
-    synced: watch::Sender<u64>,
+    /// How many of its confirmations were on the disk when the worker started.
+    at_start: u64,
 }
 
 impl History {
     pub fn new(on_disk: Lineage) -> Self {
-        Self { synced: watch::Sender::new(on_disk.confirmations()), heard: watch::Sender::new(Arc::new(on_disk)) }
+        Self { at_start: on_disk.confirmations(), heard: watch::Sender::new(Arc::new(on_disk)) }
     }
 }
 
@@ -41,32 +41,28 @@ impl Shelf {
         if has_forked { Err(Error::StoreRolledBack) } else { Ok(()) }
     }
 
-    pub async fn has_synced(&self, confirmations: u64) {
-        self.history.synced.subscribe().wait_for(|&synced| synced >= confirmations).await.ok();
-    }
-
     /// Writes whichever lineage is the latest, for as long as the worker runs.
     pub async fn keep_history(self: Arc<Self>) {
         let (Some(disk), mut heard, mut is_failing) = (&self.disk, self.history.heard.subscribe(), false) else {
             return;
         };
-        while heard.wait_for(|heard| heard.confirmations() > *self.history.synced.borrow()).await.is_ok() {
-            let lineage = Lineage::clone(&self.lineage());
-            let confirmations = lineage.confirmations();
-            match disk.clone().run(move |disk| disk.folder.remember(lineage)).await {
-                Ok(()) => {
-                    is_failing = false;
-                    self.history.synced.send_replace(confirmations);
-                    self.tell(Input::Remembered(confirmations));
-                }
-                Err(error) => {
-                    if !std::mem::replace(&mut is_failing, true) {
-                        tracing::error!("{error}");
-                    }
-                    self.tell(Input::SaveFailed { reason: error.to_string() });
-                    sleep(RETRY).await;
-                }
+        let mut written = self.history.at_start;
+        while heard.wait_for(|heard| heard.confirmations() > written).await.is_ok() {
+            let lineage = self.lineage();
+            let (confirmations, again) = (lineage.confirmations(), lineage.clone());
+            let Err(error) = disk.clone().run(move |disk| disk.folder.remember(&lineage)).await else {
+                (written, is_failing) = (confirmations, false);
+                self.tell(Input::Remembered(confirmations));
+                continue;
+            };
+            if !std::mem::replace(&mut is_failing, true) {
+                tracing::error!("{error}");
             }
+            self.tell(Input::SaveFailed { reason: error.to_string() });
+            if disk.clone().run(move |disk| disk.folder.remember_in_place(&again)).await {
+                self.tell(Input::Remembered(confirmations));
+            }
+            timeout(RETRY, heard.wait_for(|heard| heard.confirmations() > confirmations)).await.ok();
         }
     }
 }

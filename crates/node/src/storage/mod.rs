@@ -13,6 +13,7 @@ mod label;
 mod parcel;
 mod queue;
 mod reading;
+mod spare;
 #[cfg(test)]
 pub mod tests;
 mod writer;

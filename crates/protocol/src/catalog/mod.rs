@@ -24,7 +24,8 @@ use freewheel_model::Layout;
 pub use index::{ArchiveIndex, ArchivedJob};
 pub use lineage::Lineage;
 pub use records::{
-    Checkpoint, Dataset, Enclosing, Event, JobRecord, JobState, Manifest, Milestone, ModelRecord, Registration, Report,
+    Checkpoint, Dataset, Enclosing, Event, FolderRecord, JobRecord, JobState, Manifest, Milestone, ModelRecord,
+    Registration, Report,
 };
 use serde::Serialize;
 pub use series::{Member, Membership, SeriesRecord, SeriesSpec, SeriesState};

@@ -54,6 +54,24 @@ pub struct Registration {
     pub site: String,
     pub machine: String,
     pub api: String,
+    #[serde(default)]
+    pub folder: FolderRecord,
+}
+
+/// Which data folder a worker has. One that it had before may be on a disk that is only away.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FolderRecord {
+    /// As on its label. The oldest format has none.
+    pub id: Option<Hash>,
+    /// Its former folders may have blobs of the datasets with lower numbers than this.
+    pub replaced_at: u64,
+}
+
+impl FolderRecord {
+    /// For a folder that has taken the place of another at this revision of the store.
+    pub fn replacing(id: Hash, revision: u64) -> Self {
+        Self { id: Some(id), replaced_at: crate::coordinator::reserved_by(revision).end }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -44,6 +44,8 @@ pub(super) struct Ledger {
     writing: Option<(TransactionId, Catalog)>,
     /// Whether that write reserves numbers.
     is_reserving: bool,
+    /// Whether the next is a confirmation even if it changes nothing.
+    must_confirm: bool,
     /// Changes to `wanted` since the last write began.
     changes: usize,
     /// Entries for the next write that are not kept in memory.
@@ -82,6 +84,7 @@ impl Ledger {
             wanted,
             writing: None,
             is_reserving: false,
+            must_confirm: false,
             changes: 0,
             attachments: BTreeMap::new(),
             writes_begun: 0,
@@ -96,8 +99,8 @@ impl Ledger {
 
     /// Whether the whole catalog has been read and numbers reserved, without which nothing else may be done. The nearest
     /// member of the store can answer the read by itself, since the guard shows that nothing has been written since the claim.
-    pub fn open(&mut self, out: &mut Outputs) -> bool {
-        if let Opening::Reserving = self.opening {
+    pub fn open(&mut self, may_write: bool, out: &mut Outputs) -> bool {
+        if may_write && self.has_been_read() {
             self.write(out);
         }
         if let Opening::Due = self.opening {
@@ -109,6 +112,11 @@ impl Ledger {
             out.push(Output::StoreUnreadable(entry.clone()));
         }
         matches!(self.opening, Opening::Done)
+    }
+
+    /// Whether it lacks only its first numbers.
+    pub fn has_been_read(&self) -> bool {
+        matches!(self.opening, Opening::Reserving)
     }
 
     /// Whether this job's record is in memory, if there is such a job. If not, it is read with the next write.
@@ -220,6 +228,12 @@ impl Ledger {
         self.changes = self.changes.max(1);
     }
 
+    /// Has the workers refuse every backup that was made until now.
+    pub fn outdate_backups(&mut self) {
+        self.must_confirm = true;
+        self.touch();
+    }
+
     /// Each state that the store may be in, now or later.
     pub fn possible_catalogs(&self) -> impl Iterator<Item = &Catalog> {
         [&self.agreed, &self.wanted].into_iter().chain(self.writing.as_ref().map(|(_, catalog)| catalog))
@@ -236,7 +250,7 @@ impl Ledger {
         self.is_reserving = self.is_short_of_numbers();
         let mut writes = self.wanted.changes_since(&self.agreed);
         // Even a report: a backup without it would show a client an earlier one again.
-        if self.is_reserving || !writes.is_empty() {
+        if std::mem::take(&mut self.must_confirm) || self.is_reserving || !writes.is_empty() {
             writes.push(self.wanted.confirm(self.token));
         }
         self.wanted.note_paging(&self.agreed);

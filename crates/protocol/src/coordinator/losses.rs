@@ -2,20 +2,56 @@
 //!
 //! The record of a job that has ended never changes, so what has become of its result since is told apart from it.
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use freewheel_model::{BlockId, Layout};
+
 use super::{Coordinator, sites::Sites};
 use crate::{DatasetId, Loss};
 
+/// An absent site has blocks of every result. The oldest of those are left out once so many blocks have been named.
+const MOST_BLOCKS: usize = 1 << 18;
+
 impl Coordinator {
-    pub(super) fn losses(&self, sites: &Sites) -> Vec<Loss> {
+    pub(super) fn losses(&self, sites: &Sites, enrolled_sites: Option<&[String]>) -> Vec<Loss> {
         let catalog = &self.ledger.agreed;
-        let loss = |model, job, datasets: &[DatasetId]| {
-            let layout = &catalog.layouts[&model];
-            let blocks = sites.missing(layout, datasets);
-            (!blocks.is_empty()).then(|| Loss { model, job, blocks, is_for_good: sites.has_lost(layout, datasets) })
+        let away = |(&model, layout): (_, &std::sync::Arc<Layout>)| (model, blocks_away(layout, sites, enrolled_sites));
+        let away = BTreeMap::from_iter(catalog.layouts.iter().map(away));
+        let (mut losses, mut named) = (Vec::new(), 0);
+        let mut note = |model, job, datasets: &[DatasetId]| {
+            let (layout, (away, is_forgotten)) = (&catalog.layouts[&model], &away[&model]);
+            let mut blocks = BTreeSet::from_iter(sites.missing(layout, datasets));
+            if named < MOST_BLOCKS || !blocks.is_empty() {
+                blocks.extend(away);
+            }
+            if !blocks.is_empty() {
+                named += blocks.len();
+                let is_for_good = *is_forgotten || sites.has_lost(layout, datasets);
+                losses.push(Loss { model, job, blocks: blocks.into_iter().collect(), is_for_good });
+            }
         };
-        let of_models = catalog.models.values().filter_map(|it| loss(it.id, None, &[it.rows.id, it.rhs.id]));
-        let archived = catalog.archive.jobs().filter_map(|it| loss(it.model, Some(it.id), &[it.result?]));
-        let recent = catalog.jobs.values().filter_map(|it| loss(it.model, Some(it.id), &[it.result?.id]));
-        of_models.chain(archived).chain(recent).collect()
+        catalog.models.values().for_each(|it| note(it.id, None, &[it.rows.id, it.rhs.id]));
+        let archived = catalog.archive.jobs().filter_map(|it| Some((it.model, it.id, it.result?)));
+        let recent = catalog.jobs.values().filter_map(|it| Some((it.model, it.id, it.result?.id)));
+        for (model, job, result) in Vec::from_iter(archived.chain(recent)).into_iter().rev() {
+            note(model, Some(job), &[result]);
+        }
+        losses.sort_by_key(|loss| loss.job);
+        losses
     }
+}
+
+/// The blocks at sites that are absent or forgotten, and whether any is at one that is forgotten.
+fn blocks_away(layout: &Layout, sites: &Sites, enrolled_sites: Option<&[String]>) -> (Vec<BlockId>, bool) {
+    let (mut blocks, mut is_any_forgotten) = (Vec::new(), false);
+    for name in layout.distinct_sites() {
+        let is_silent = !sites.0.get(name).is_some_and(|site| site.reachable);
+        let is_forgotten = is_silent && enrolled_sites.is_some_and(|all| !all.iter().any(|it| it == name));
+        if is_forgotten || sites.is_absent(name) {
+            let before = blocks.len();
+            blocks.extend(layout.blocks_at(name));
+            is_any_forgotten |= is_forgotten && blocks.len() > before;
+        }
+    }
+    (blocks, is_any_forgotten)
 }

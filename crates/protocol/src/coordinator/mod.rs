@@ -29,6 +29,7 @@ mod sites;
 mod snapshot;
 mod timing;
 mod tracks;
+mod trust;
 mod vigil;
 
 use std::{
@@ -45,6 +46,7 @@ use requests::Waiting;
 use run::Run;
 use sites::{LastWell, Sites};
 use tracks::Tracks;
+use trust::Trust;
 
 use crate::{
     Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, Term, Time, TransactionId, WorkerId,
@@ -61,12 +63,15 @@ pub(crate) struct Coordinator {
     recent_jobs: usize,
     one_job_at_a_time: bool,
     took_office: Time,
+    trust: Trust,
     /// Lower numbers were given out by earlier coordinators.
     first_number: u64,
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
     sites_last_well: BTreeMap<String, LastWell>,
+    /// How many the sites had when it last looked.
+    machines: u32,
     waiting: BTreeMap<ErrandKey, Waiting>,
     replies: BTreeMap<ErrandKey, (Time, Result<Reply, Refusal>)>,
     runs: BTreeMap<JobId, Run>,
@@ -86,11 +91,13 @@ impl Coordinator {
             recent_jobs: config.recent_jobs,
             one_job_at_a_time: config.one_job_at_a_time,
             took_office: now,
+            trust: Trust::Awaited,
             first_number: reserved_by(term.0).start,
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
             sites_last_well: BTreeMap::new(),
+            machines: 0,
             waiting: BTreeMap::new(),
             replies: BTreeMap::new(),
             runs: BTreeMap::new(),
@@ -111,10 +118,15 @@ impl Coordinator {
 
     /// Returns the errands that it has answered.
     pub fn poll(&mut self, now: Time, directory: &Directory, post: &mut Post, out: &mut Outputs) -> Vec<Errand> {
-        if !self.ledger.open(out) {
-            return Vec::new();
+        let may_write = self.seek_trust(now, directory, post);
+        if !self.ledger.open(may_write, out) {
+            return self.stand_by(now, directory, post);
         }
         let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
+        // A backup whose roster lacks a machine would not have it waited for as a witness, so it must be out of date.
+        if std::mem::replace(&mut self.machines, sites.machines()) < self.machines {
+            self.ledger.outdate_backups();
+        }
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);

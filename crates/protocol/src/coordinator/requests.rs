@@ -62,7 +62,7 @@ impl Coordinator {
                 Request::Watch { .. }
                     | Request::Witness(_)
                     | Request::Cluster
-                    | Request::Losses
+                    | Request::Losses { .. }
                     | Request::BeginUpload { .. }
             );
             match waiting.reply.take() {
@@ -84,6 +84,18 @@ impl Coordinator {
             }
         }
         answered
+    }
+
+    /// The other requests are dropped, and will be repeated.
+    pub(super) fn answer_monitors(&mut self, now: Time, sites: &Sites) -> Vec<Errand> {
+        let errands = std::mem::take(&mut self.waiting).into_values().map(|waiting| waiting.errand);
+        let answer = |errand: Errand| {
+            let request =
+                errand.request.as_ref().filter(|it| matches!(it, Request::Cluster | Request::Losses { .. }))?;
+            let reply = self.evaluate(now, request, sites).transpose()?;
+            Some(errand.answered(reply))
+        };
+        errands.filter_map(answer).collect()
     }
 
     /// A write that was in flight when the reply was decided may have been seen by the client before it asked.
@@ -122,7 +134,9 @@ impl Coordinator {
                 let activities = running.iter().map(|(_, id)| self.runs[id].activity(now)).collect();
                 Ok(Some(Reply::Cluster(ClusterView { coordinator: self.me, sites: sites.views(), activities })))
             }
-            Request::Losses => Ok(Some(Reply::Losses(self.losses(sites)))),
+            Request::Losses { enrolled_sites } => {
+                Ok(Some(Reply::Losses(self.losses(sites, enrolled_sites.as_deref()))))
+            }
             Request::Workers { .. } | Request::Locate { .. } => unreachable!("leads answer these"),
         }
     }

@@ -15,6 +15,8 @@ use crate::{
 
 /// A site that is silent for this long is *absent*. That is several times what it takes to replace a lead.
 const ABSENCE: Duration = Duration::from_secs(10);
+/// Time for a lead that answers to make its first report, when it or the coordinator is new.
+const REPORTING: Duration = Duration::from_secs(3);
 
 /// A site that has had trouble with storing for this long is *stuck*. Less may be a restart, or a disk that hesitates.
 const LASTING_TROUBLE: Duration = Duration::from_secs(2);
@@ -36,7 +38,8 @@ pub(super) struct Site {
     is_stuck: bool,
     pub round_trip: Duration,
     progress: Option<Arc<[Progress]>>,
-    witnessed: u64,
+    /// `None` if it is not waited for.
+    witnessed: Option<u64>,
 }
 
 impl Sites {
@@ -63,7 +66,9 @@ impl Sites {
                 last.stored_at = now;
             }
             let (is_absent, is_stuck) = (now >= last.heard_at + ABSENCE, now >= last.stored_at + LASTING_TROUBLE);
-            let witnessed = heard.and_then(|heard| heard.site_witnessed).unwrap_or(0);
+            let is_about_to_report = now < last.heard_at + REPORTING && !post.is_silent(now, lead.worker, 1);
+            let synced = heard.and_then(|heard| heard.site_witnessed).map_or(0, |it| it.synced);
+            let witnessed = (reachable || is_about_to_report).then_some(synced);
             (
                 name.clone(),
                 Site { lead: lead.worker, state, reachable, is_absent, is_stuck, round_trip, progress, witnessed },
@@ -97,7 +102,11 @@ impl Sites {
 
     /// How many confirmations every site in reach has on its disks.
     pub fn witnessed(&self) -> u64 {
-        self.0.values().filter(|site| site.reachable).map(|site| site.witnessed).min().unwrap_or(0)
+        self.0.values().filter_map(|site| site.witnessed).min().unwrap_or(0)
+    }
+
+    pub fn machines(&self) -> u32 {
+        self.0.values().flat_map(|site| &site.state).map(|state| state.machines).sum()
     }
 
     pub fn is_absent(&self, site: &str) -> bool {

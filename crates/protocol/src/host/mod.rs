@@ -49,6 +49,7 @@ use crate::{
 pub(crate) struct Host {
     machine: String,
     api: String,
+    folder_replaced_at: u64,
     speed: f64,
     room: Room,
     drain: Drain,
@@ -99,6 +100,7 @@ impl Host {
         Self {
             machine: config.machine.clone(),
             api: config.api.clone(),
+            folder_replaced_at: config.folder.replaced_at,
             speed: config.speed,
             room: Room::default(),
             drain: Drain::No,

@@ -17,7 +17,7 @@ impl Host {
         post.tell(lead.worker, Notice::Holdings(Holdings { term: lead.term, ..self.holdings.clone() }));
         post.tell(lead.worker, Notice::Profile(Arc::new(self.profile(now, lead, post))));
         post.tell(lead.worker, Notice::Tallied(self.troupes.values().filter_map(Troupe::tallied).collect()));
-        post.tell(lead.worker, Notice::Witnessed(self.shelf.witnessed));
+        post.tell(lead.worker, Notice::Witnessed(self.shelf.witness()));
         if beat {
             post.tell(lead.worker, Notice::Pulse(self.pulse(now)));
         }
@@ -31,6 +31,7 @@ impl Host {
             speed: self.speed,
             room: self.room.clone(),
             draining: self.drain != Drain::No,
+            folder_replaced_at: self.folder_replaced_at,
             trouble: self.shelf.trouble(now),
             doubts_its_disk: self.shelf.doubts.are_of_the_whole_disk(),
             has_unreadable_blobs: !self.shelf.doubts.unreadable.is_empty(),

@@ -13,7 +13,7 @@ use freewheel_model::{Hash, Patch};
 use super::doubts::Doubts;
 use crate::{
     BlobName, Dataset, DatasetId, Lineage, Manifest, Output, Time, WorkerId,
-    notice::{Live, Review, Warm, numbered},
+    notice::{Live, Review, Warm, Witnessed, numbered},
     worker::Outputs,
 };
 
@@ -30,6 +30,7 @@ pub(super) struct Shelf {
     pub lineage: Arc<Lineage>,
     /// How many of that history's confirmations the disk has.
     pub witnessed: u64,
+    is_new: bool,
     /// The horizon of the latest list that included that history. A list with a higher one is later, and must include it too.
     horizon: Option<u64>,
     saving: BTreeSet<BlobName>,
@@ -44,6 +45,7 @@ pub(super) struct Shelf {
 impl Shelf {
     pub fn new(holdings: Vec<BlobName>, lineage: Lineage) -> Self {
         Self {
+            is_new: holdings.is_empty() && lineage.confirmations() == 0,
             on_disk: holdings.into_iter().collect(),
             witnessed: lineage.confirmations(),
             doubts: Doubts::default(),
@@ -56,6 +58,12 @@ impl Shelf {
             offered: Default::default(),
             trouble: Default::default(),
         }
+    }
+
+    pub fn witness(&self) -> Witnessed {
+        let has_had_orders = self.horizon > Some(0);
+        let heard = if has_had_orders { self.lineage.confirmations() } else { 0 };
+        Witnessed { synced: self.witnessed, heard, is_new: self.is_new }
     }
 
     pub fn on_disk(&self) -> &BTreeSet<BlobName> {
@@ -186,6 +194,10 @@ impl Shelf {
         if live.lineage != self.lineage {
             self.lineage = live.lineage.clone();
             out.push(Output::Remember(live.lineage.clone()));
+        }
+        // Its coordinator does not trust the store yet.
+        if live.horizon == 0 {
+            return;
         }
         let files =
             |numbers: Range<u64>| self.numbered(numbers.clone()).chain(numbered(&self.doubts.unreadable, numbers));

@@ -67,7 +67,7 @@ impl Lead {
                     flaws.lost.extend(self.is_lost((dataset, block, None), post).then_some(block));
                 }
             }
-            repairs += self.hand_over(dataset, model, post, plan, &mut flaws.handover);
+            repairs += self.hand_over(dataset, model, true, post, plan, &mut flaws.handover);
             self.curator.record(now, dataset, flaws);
         }
         // A worker that died just before may not be suspected yet, so its standing word is not enough.

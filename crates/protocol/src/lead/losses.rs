@@ -63,8 +63,10 @@ impl Lead {
         let workers: Vec<Registration> =
             entries.iter().filter_map(|it| serde_json::from_slice(&it.value).ok()).collect();
         self.way_out.handle_roster(workers.iter());
-        let roster = workers.iter().filter(|worker| worker.site == self.site).map(|worker| worker.id).collect();
+        let roster =
+            workers.iter().filter(|worker| worker.site == self.site).map(|it| (it.id, it.machine.clone())).collect();
         self.plan_is_stale |= self.attendance.handle_roster(&roster);
+        let roster = roster.into_keys().collect();
         if self.losses.has_asked && self.losses.roster.replace(roster) != self.losses.roster {
             self.curator.look_again_at_gaps();
             self.plan_is_stale = true;

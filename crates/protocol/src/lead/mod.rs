@@ -210,7 +210,9 @@ impl Lead {
         if beat.is_some() || plan_is_due {
             self.keep_watch(now, beat, directory, post);
         }
-        directory.coordinator.into_iter().for_each(|coordinator| self.report_witnesses(coordinator.worker, post));
+        if let Some(coordinator) = directory.coordinator {
+            self.report_witnesses(coordinator.worker, directory.has_one_site(), post);
+        }
         if self.reduce(post) {
             (self.plan_is_stale, self.next_plan) = (true, now);
         }

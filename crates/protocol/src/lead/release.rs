@@ -3,14 +3,20 @@
 //! It is asked of the leaver's own blobs, so nothing else that goes on at the site can hold a drain up, or excuse one.
 //! That takes in the blobs that it cannot read, and every version of a block, since these orders may be too old to say
 //! which one counts.
+//!
+//! A worker that has another folder than it once had cannot tell a disk that was replaced from one that is not mounted.
+//! So it is taken to hold every block that the former folder could.
 
 use std::collections::BTreeSet;
 
+use freewheel_model::BlockId;
+
 use super::{
     Lead,
+    placement::Placement,
     plan::{Plan, ROUTINE_COPY},
 };
-use crate::{Dataset, DatasetId, ModelId, Time, WorkerId, notice::Orders, post::Post};
+use crate::{BlobName, Dataset, DatasetId, ModelId, Time, WorkerId, notice::Orders, post::Post};
 
 /// The leavers that some datasets keep from going.
 #[derive(Clone, Default, PartialEq)]
@@ -18,6 +24,8 @@ pub(super) struct Handover {
     pub kept: BTreeSet<WorkerId>,
     /// Those of them that have blocks which are not this site's, and which it would never repair.
     pub strangers: BTreeSet<WorkerId>,
+    /// Those whose former folders may have a block of which no copy is to be seen.
+    pub without_their_disks: BTreeSet<WorkerId>,
 }
 
 impl Lead {
@@ -29,7 +37,7 @@ impl Lead {
     pub(super) fn hand_over_working_set(&self, orders: &Orders, post: &Post, plan: &mut Plan) -> Handover {
         let mut handover = Handover::default();
         for (&dataset, order) in &orders.datasets {
-            self.hand_over(dataset, order.model, post, plan, &mut handover);
+            self.hand_over(dataset, order.model, order.pinned, post, plan, &mut handover);
         }
         handover
     }
@@ -39,6 +47,7 @@ impl Lead {
         &self,
         dataset: DatasetId,
         model: ModelId,
+        is_pinned: bool,
         post: &Post,
         plan: &mut Plan,
         handover: &mut Handover,
@@ -51,7 +60,16 @@ impl Lead {
                 continue;
             };
             let is_elsewhere = |&id: &WorkerId| self.members.machine_of(id) != self.members.machine_of(leaver);
-            for name in holdings.files_of(dataset) {
+            let mut names = BTreeSet::from_iter(holdings.files_of(dataset));
+            if is_pinned && dataset.0 < self.folder_replaced_at(leaver) {
+                let (seen, is_whole) = self.blobs_seen(dataset, placement, post);
+                names.extend(seen);
+                if !is_whole {
+                    handover.kept.insert(leaver);
+                    handover.without_their_disks.insert(leaver);
+                }
+            }
+            for name in names {
                 let place = placement.units.get(&name.block.into()).copied();
                 let Some(place) = place.or((name.block == Dataset::MANIFEST).then(Default::default)) else {
                     handover.kept.insert(leaver);
@@ -75,6 +93,25 @@ impl Lead {
         asked
     }
 
+    fn folder_replaced_at(&self, worker: WorkerId) -> u64 {
+        self.members.alive.get(&worker).map_or(0, |member| member.profile.folder_replaced_at)
+    }
+
+    /// The site's blobs of a dataset that some worker has, and whether every block is among them.
+    fn blobs_seen(&self, dataset: DatasetId, placement: &Placement, post: &Post) -> (Vec<BlobName>, bool) {
+        let manifest = post.library.manifests.get(&dataset);
+        let versions = |block: BlockId| {
+            let pinned = manifest.and_then(|manifest| manifest.get(block.index()));
+            let names = self.census.versions(dataset, block).iter().map(|&(name, _)| name);
+            names.filter(move |name| pinned.is_none_or(|hash| name.hash == *hash))
+        };
+        let blocks = || placement.units.keys().filter_map(|unit| unit.block());
+        // Only an archived dataset has its manifest among its blobs.
+        let is_archived = self.curator.archive.datasets.contains_key(&dataset) && placement.blocks() > 0;
+        let all = || blocks().chain(is_archived.then_some(Dataset::MANIFEST));
+        (all().flat_map(versions).collect(), all().all(|block| versions(block).next().is_some()))
+    }
+
     pub(super) fn has_handed_over(&self, worker: WorkerId, orders: &Orders, post: &Post) -> bool {
         let Some(holdings) = post.holdings_of(worker).filter(|_| self.leaving.contains_key(&worker)) else {
             return false;
@@ -85,11 +122,23 @@ impl Lead {
                 && self.curator.archive.edition >= orders.archive_edition
                 && self.curator.has_seen_up_to(newest)
         };
-        holdings.newest.is_none_or(are_all_accounted_for) && self.handovers().all(|it| !it.kept.contains(&worker))
+        let is_former_folder_accounted_for = self.folder_replaced_at(worker).checked_sub(1).is_none_or(|newest| {
+            self.curator.archive.edition >= orders.archive_edition && self.curator.has_seen_up_to(DatasetId(newest))
+        });
+        holdings.newest.is_none_or(are_all_accounted_for)
+            && is_former_folder_accounted_for
+            && self.handovers().all(|it| !it.kept.contains(&worker))
     }
 
     /// Why a drain will never end by itself.
     pub(super) fn obstacle_to_leaving(&self, worker: WorkerId) -> Option<String> {
+        if self.handovers().any(|handover| handover.without_their_disks.contains(&worker)) {
+            return Some(
+                "it cannot be drained, since it had another data folder before, which may have blocks that are now missing; \
+                 mount that disk, or delete or load again what is lost"
+                    .into(),
+            );
+        }
         let has_strange_blocks = self.handovers().any(|handover| handover.strangers.contains(&worker));
         has_strange_blocks.then(|| {
             format!(

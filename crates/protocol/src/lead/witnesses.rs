@@ -1,24 +1,60 @@
 //! How much of the store's history is on the disks of a site's workers, each of which would refuse a backup with less.
+//!
+//! A sick disk is not waited for, and after a restart its worker cannot tell what it has missed. So two rules meet: a
+//! client is told only what enough machines have synced, and after a stop of the whole cluster the coordinator
+//! [trusts](crate::coordinator) the store only once one of any such machines must have started, and so accepted it.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::Lead;
-use crate::{WorkerId, notice::Notice, post::Post};
+use crate::{
+    WorkerId,
+    notice::{Notice, SiteWitnessed},
+    post::Post,
+};
 
 /// A disk that has lately kept its worker waiting for so long is not waited for.
 const SLOW_DISK_S: f64 = 1.0;
 
 impl Lead {
-    pub(super) fn report_witnesses(&self, coordinator: WorkerId, post: &mut Post) {
-        if !self.mustering.is_empty() || self.members.alive.is_empty() {
-            return;
-        }
-        let is_prompt = |&id: &WorkerId| {
+    pub(super) fn report_witnesses(&self, coordinator: WorkerId, is_only_site: bool, post: &mut Post) {
+        let witnesses = || self.members.alive.keys().filter_map(|&id| post.heard(id)?.witnessed);
+        let Some(heard) = witnesses().map(|it| it.heard).max() else { return };
+        // Workers with empty disks have nothing to take back, and must be able to go on without those that are gone.
+        let vouches = heard > 0 || witnesses().all(|it| it.is_new) || self.has_enough_machines(is_only_site);
+        let synced = if self.mustering.is_empty() { self.synced_enough(is_only_site, post) } else { 0 };
+        post.tell(coordinator, Notice::SiteWitnessed(SiteWitnessed { synced, heard, vouches }));
+    }
+
+    /// How many confirmations are on every disk that is well, and on two machines.
+    fn synced_enough(&self, is_only_site: bool, post: &Post) -> u64 {
+        let is_prompt = |id: WorkerId| {
             let pulse = post.heard(id).and_then(|heard| heard.pulse.as_ref());
             !self.members.aside.contains_key(&id) && pulse.is_none_or(|pulse| pulse.disk_lately_s < SLOW_DISK_S)
         };
-        let witnessed = |id| post.heard(id).and_then(|heard| heard.witnessed).unwrap_or(0);
-        let able = self.members.alive.iter().filter(|(_, member)| member.profile.trouble.is_none()).map(|(&id, _)| id);
-        // If every disk is slow, one must do. If none can be written, the user must still be able to learn why.
-        let count = able.clone().filter(is_prompt).map(witnessed).min().or_else(|| able.map(witnessed).max());
-        post.tell(coordinator, Notice::SiteWitnessed(count.unwrap_or(u64::MAX)));
+        let (mut machines, mut on_well_disks) = (BTreeMap::new(), u64::MAX);
+        for (&id, member) in &self.members.alive {
+            let synced = post.heard(id).and_then(|heard| heard.witnessed).map_or(0, |it| it.synced);
+            machines.entry(&member.profile.machine).and_modify(|it| *it = synced.min(*it)).or_insert(synced);
+            if member.profile.trouble.is_none() && is_prompt(id) {
+                on_well_disks = on_well_disks.min(synced);
+            }
+        }
+        let mut counts = Vec::from_iter(machines.into_values());
+        counts.sort_by_key(|&count| Reverse(count));
+        // Of a pair one will do where there are other sites, since the other may not then start alone.
+        let enough = if counts.len() > 2 || is_only_site { 2.min(counts.len()) } else { 1 };
+        on_well_disks.min(counts[enough - 1])
+    }
+
+    /// Whether all but one of the machines on the roster are here, and two if there are other sites.
+    fn has_enough_machines(&self, is_only_site: bool) -> bool {
+        let Some(roster) = self.attendance.roster() else { return false };
+        let here = roster.iter().filter(|(id, _)| self.members.alive.contains_key(id));
+        let (present, all) = (BTreeSet::from_iter(here.map(|(_, it)| it)), BTreeSet::from_iter(roster.values()));
+        all.len() - present.len() <= usize::from(present.len() > 1 || is_only_site)
     }
 }

@@ -79,8 +79,8 @@ notices! {
     Holdings holdings: Holdings,
     Pulse pulse: Pulse,
     Tallied tallied: Arc<[Tallied]>,
-    Witnessed witnessed: u64,
-    SiteWitnessed site_witnessed: u64,
+    Witnessed witnessed: Witnessed,
+    SiteWitnessed site_witnessed: SiteWitnessed,
     SiteState site_state: Arc<SiteState>,
     SitePulse site_pulse: Arc<[Progress]>,
 }

@@ -28,6 +28,8 @@ pub(crate) struct Profile {
     pub speed: f64,
     pub room: Room,
     pub draining: bool,
+    /// See [`FolderRecord`](crate::FolderRecord).
+    pub folder_replaced_at: u64,
     /// Why it could not write to its disk, lately.
     pub trouble: Option<String>,
     /// Its disk has given an error, and it has yet to read all that it holds.
@@ -43,6 +45,27 @@ impl Profile {
     pub fn units(&self, track: TrackId) -> impl Iterator<Item = UnitId> {
         self.tracks.get(&track).into_iter().flat_map(|hosting| &hosting.units).map(|&(unit, _)| unit)
     }
+}
+
+/// How many of the store's confirmations a worker knows of.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Witnessed {
+    /// On its disk.
+    pub synced: u64,
+    /// From a coordinator that trusted the store, since it started, or 0.
+    pub heard: u64,
+    /// It started with an empty disk.
+    pub is_new: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct SiteWitnessed {
+    /// How many confirmations enough of its disks have.
+    pub synced: u64,
+    /// The most that any of its workers has [heard](Witnessed::heard) of.
+    pub heard: u64,
+    /// Whether they would know if the store were a backup.
+    pub vouches: bool,
 }
 
 /// The run that a worker has come to on one track, and its units there.

@@ -19,6 +19,11 @@ pub(crate) struct Holder {
 }
 
 impl Directory {
+    /// Whether the cluster has never had another.
+    pub fn has_one_site(&self) -> bool {
+        self.leads.len() <= 1
+    }
+
     pub fn of_site(site: &str, lead: Holder) -> Self {
         Self { coordinator: None, leads: [(site.to_owned(), lead)].into() }
     }

@@ -37,9 +37,9 @@ impl Registering {
         }
         if now >= self.next_attempt {
             self.next_attempt = now + IDLE_BEAT;
-            let Config { id, site, machine, api, .. } = self.config.clone();
+            let Config { id, site, machine, api, folder, .. } = self.config.clone();
             let registration =
-                serde_json::to_vec(&Registration { id, site, machine, api }).expect("it has a JSON form");
+                serde_json::to_vec(&Registration { id, site, machine, api, folder }).expect("it has a JSON form");
             let writes = vec![(keys::worker(id), Some(registration.into()))];
             let reads = vec![keys::SEATS.into(), keys::LINEAGE.into()];
             let register = || self.out.transact(|_| Transaction { writes, reads, ..Transaction::default() });

@@ -92,7 +92,7 @@ impl Auditor {
 }
 
 /// On how many machines some of these nodes have had a blob synced since a time.
-fn machines(name: BlobName, nodes: impl Iterator<Item = Node>, since: Duration, world: &World) -> usize {
+pub(super) fn machines(name: BlobName, nodes: impl Iterator<Item = Node>, since: Duration, world: &World) -> usize {
     let holders = nodes.map(|node| &world[node]).filter(|slot| {
         slot.disk.synced.contains_key(&name) || slot.disk.destroyed.get(&name).is_some_and(|(when, _)| *when >= since)
     });

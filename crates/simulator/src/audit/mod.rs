@@ -6,6 +6,7 @@ mod copies;
 mod error;
 mod jobs;
 mod queue;
+mod repairs;
 mod residual;
 mod series;
 mod setbacks;
@@ -92,6 +93,7 @@ pub(crate) struct Auditor {
     pub longest_stall: Duration,
     /// Blobs that workers were sent under a restored store. The true one has yet to reach their numbers and end them.
     pub strays: BTreeSet<BlobName>,
+    repairs: Option<repairs::Repairs>,
     committed_at: Duration,
     has_seen_a_fault: bool,
     /// The jobs that stepped down or gave up, by key and the method that failed. That is right only if they would have without faults too.

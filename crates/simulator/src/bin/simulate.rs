@@ -13,7 +13,7 @@ use std::{
 use clap::Parser;
 use freewheel_simulator::{
     Statistics, VARIED_EVERY, print_trace, simulate, simulate_chain, simulate_crowd, simulate_failing_disks,
-    simulate_series, simulate_sickness, simulate_switches,
+    simulate_repair, simulate_series, simulate_sickness, simulate_switches,
 };
 
 #[global_allocator]
@@ -46,6 +46,9 @@ struct Arguments {
     /// Adds to each seed's storm disks that give errors for a while.
     #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd"])]
     failing: bool,
+    /// Has each seed's fleet lose one machine, while it has an archive and a job that never stops.
+    #[arg(long, conflicts_with_all = ["series", "sick", "switches", "chain", "crowd", "failing"])]
+    repair: bool,
     /// Runs one seed, and prints what happens.
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -81,6 +84,7 @@ fn main() -> ExitCode {
         chain,
         crowd,
         failing,
+        repair,
         replay,
         level,
         threads,
@@ -95,6 +99,7 @@ fn main() -> ExitCode {
         (_, true, _) => (simulate_sickness, "simulate --sick"),
         (.., true) => (simulate_switches, "simulate --switches"),
         _ if failing => (simulate_failing_disks, "simulate --failing"),
+        _ if repair => (simulate_repair, "simulate --repair"),
         _ if crowd => (simulate_crowd, "simulate --crowd"),
         _ => (simulate, "simulate"),
     };

@@ -5,6 +5,7 @@ mod chain;
 mod crowd;
 mod failing;
 mod faults;
+mod repair;
 #[cfg(test)]
 mod scenes;
 mod series;
@@ -80,6 +81,11 @@ pub fn simulate_sickness(seed: u64) -> Result<Statistics, Breach> {
     })
 }
 
+/// The seed's fleet has an archive and a job that never stops, and loses one machine.
+pub fn simulate_repair(seed: u64) -> Result<Statistics, Breach> {
+    simulate_story(seed, repair::lose_a_machine)
+}
+
 fn simulate_story(
     seed: u64,
     story: impl AsyncFnOnce(&Simulation, &Client, Dice) -> Result<(), Breach> + UnwindSafe + 'static,
@@ -91,6 +97,7 @@ fn simulate_story(
         let (world_dice, mut story_dice) = (dice.fork(), dice.fork());
         let mut ending = Simulation::run(&fleet, world_dice, async move |simulation| {
             let client = Client::new(&simulation, story_dice.fork());
+            simulation.auditor().time_repairs();
             story(&simulation, &client, story_dice).await?;
             settle(&simulation).await?;
             delete_everything(&simulation, &client).await?;

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// Longer than any story.
-const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
+pub(super) const FOR_GOOD: Duration = Duration::from_secs(1_000_000);
 /// Two to keep the copies, besides the one that is sick.
 const LEAST_MACHINES: usize = 3;
 
@@ -89,12 +89,17 @@ impl Sickness {
     }
 }
 
-/// Users work while something sickens. Only when they are done is it mended.
-pub(super) async fn work_through(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+pub(super) fn add_spare_machines(simulation: &Simulation) {
     let sites = simulation.world().fleet.sites.clone();
     for (site, machines) in sites.iter().enumerate() {
         (machines.len()..LEAST_MACHINES).for_each(|_| simulation.world().add_machine(site, 1, 1.0));
     }
+}
+
+/// Users work while something sickens. Only when they are done is it mended.
+pub(super) async fn work_through(simulation: &Simulation, mut dice: Dice) -> Result<(), Breach> {
+    let sites = simulation.world().fleet.sites.clone();
+    add_spare_machines(simulation);
     let possible = Sickness::ALL.into_iter().filter(|&sickness| sickness != SitesCut || sites.len() == 3);
     let (sickness, begins) = (dice.pick(&Vec::from_iter(possible)), dice.seconds(0.1, 3.0));
     let work = users::work(simulation, begins + Duration::from_secs(2), dice.fork());

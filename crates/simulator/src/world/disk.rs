@@ -29,6 +29,8 @@ pub(crate) struct Disk {
     /// No read ends, and this is when the first began.
     pub reads_hang: bool,
     hung_read: Option<Duration>,
+    /// When a write of the lineage began, if one has stalled.
+    pub(super) remembering_since: Option<Duration>,
     /// With the time at which each write began.
     unsynced: BTreeMap<BlobName, (Duration, Bytes)>,
     /// Deletions are not synced either.
@@ -42,7 +44,7 @@ pub(crate) struct Image(BTreeMap<BlobName, Bytes>, Lineage);
 impl Disk {
     /// Each change that was not synced is as likely lost as not.
     pub(super) fn crash(&mut self, dice: &mut Dice) {
-        self.hung_read = None;
+        (self.hung_read, self.remembering_since) = (None, None);
         let unsynced = std::mem::take(&mut self.unsynced).into_iter().map(|(name, (_, bytes))| (name, bytes));
         let doubtful = unsynced.chain(self.unlinked.drain(..));
         self.synced.extend(doubtful.filter(|_| dice.chance(0.5)));
@@ -63,6 +65,7 @@ impl Disk {
             .values()
             .map(|(since, _)| *since)
             .chain(self.hung_read)
+            .chain(self.remembering_since)
             .min()
             .map_or(Duration::ZERO, |since| now - since)
     }
@@ -126,6 +129,7 @@ impl World {
     /// Writes that were stalled may end in any order, and the runtime's then all write the latest.
     pub(super) fn finish_remembering(&mut self, node: Node, lineage: Arc<Lineage>) -> Input {
         let disk = &mut self[node].disk;
+        disk.remembering_since = None;
         if !disk.lineage.includes(&lineage) {
             if disk.is_full {
                 self.schedule(Duration::from_secs(1), node, self.life(node), Happening::Remembered(lineage));

@@ -18,7 +18,6 @@ use futures::channel::oneshot;
 use network::Network;
 pub(crate) use process::Death;
 use process::Process;
-#[cfg(test)]
 pub(crate) use process::SCRUB_INTERVAL;
 use store::Store;
 
@@ -192,6 +191,7 @@ impl World {
     pub fn step(&mut self) {
         let (now, event) = self.agenda.next().expect("a story is always waiting for something");
         self.now = now;
+        self.forget_the_retired_if_they_are_awaited();
         match event {
             Event::At(node, life, happening) => {
                 trace::stamp(now, Some(node));

@@ -65,6 +65,7 @@ impl World {
             // Stories have few jobs, and some must reach the archive.
             recent_jobs: [0, 0, 1, Config::RECENT_JOBS][life as usize % 4],
             one_job_at_a_time: false,
+            folder: Default::default(),
             nonce: life << 32,
         };
         let (sound, unreadable) = self[node].disk.scrub(now);
@@ -257,6 +258,9 @@ impl World {
             Output::Remember(lineage) if slot.disk.lineage.includes(&lineage) => {}
             Output::Remember(lineage) => {
                 let took = self.fleet.sync + slot.disk.stalled_until.saturating_sub(now);
+                if slot.disk.stalled_until > now {
+                    slot.disk.remembering_since.get_or_insert(now);
+                }
                 self.schedule(took, node, Some(life), Happening::Remembered(lineage));
             }
             Output::Transact(id, transaction) => self.transact(node, life, id, transaction),

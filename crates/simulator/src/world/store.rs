@@ -15,7 +15,12 @@ pub(crate) struct Store {
     pub out_of_reach: Vec<Node>,
     /// The chance that a transaction's outcome is unknown.
     pub doubt: f64,
+    /// Who last wrote to the catalog, and when that process was last running.
+    reign: (Option<(Node, Life)>, Duration),
 }
+
+/// How long a cluster does nothing before its operator looks at the logs.
+const OPERATORS_PATIENCE: Duration = Duration::from_secs(8);
 
 impl World {
     pub(super) fn transact(&mut self, node: Node, life: Life, id: TransactionId, transaction: Transaction) {
@@ -37,15 +42,34 @@ impl World {
     pub(super) fn commit(&mut self, transaction: Transaction, sender: Option<(Node, Life, TransactionId)>) {
         let cues = [(keys::CATALOG, Cue::Committed), ("seat/", Cue::Elected)];
         let cue = cues.into_iter().find(|(prefix, _)| writes_under(&transaction, prefix));
+        let is_coordinating = writes_under(&transaction, keys::CATALOG);
         let (writes, outcome) = (transaction.writes.clone(), self.store.contents.transact(transaction));
         if let Some((_, cue)) = cue.filter(|_| outcome.held && self.store.set_aside.is_none()) {
             self.sightings.push(Sighting::Committed(writes));
             self.give(cue);
         }
         if let Some((node, life, id)) = sender {
+            if is_coordinating && outcome.held {
+                self.store.reign.0 = Some((node, life));
+            }
             let (delay, is_heard) = (self.half_a_transaction(), !self.store.out_of_reach.contains(&node));
             let outcome = Input::Transacted(id, is_heard.then_some(outcome));
             self.schedule(delay, node, Some(life), Happening::Input(outcome));
+        }
+    }
+
+    /// After a stop of the whole cluster, nothing is written while two machines of each site are missing.
+    pub(super) fn forget_the_retired_if_they_are_awaited(&mut self) {
+        let (claimant, seen_at) = self.store.reign;
+        if claimant.is_some_and(|(node, life)| self.life(node) == Some(life)) {
+            self.store.reign.1 = self.now;
+        } else if self.now > seen_at + OPERATORS_PATIENCE {
+            self.store.reign.1 = self.now;
+            let retired = self.all_nodes().filter(|&node| self[node].retired);
+            let writes = Vec::from_iter(retired.map(|node| (keys::worker(node.id()), None)));
+            if !writes.is_empty() {
+                self.store.contents.transact(Transaction { writes, ..Transaction::default() });
+            }
         }
     }
 

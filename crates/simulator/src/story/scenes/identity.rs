@@ -57,6 +57,36 @@ fn an_end_is_witnessed_only_once_it_is_on_every_disk() {
     });
 }
 
+/// Of a pair, the well one is enough where there are other sites. So the sick one may not start alone.
+#[test]
+fn a_worker_whose_disk_hung_waits_for_the_others_before_it_trusts_the_store() {
+    for sites in [&[3][..], &[2, 2], &[4, 3, 2]] {
+        play(0..2, sites, async |simulation, client, dice| {
+            let cube = problem(simulation, "cube:side=4,seed=1", 3);
+            let job = see_certified(client, submit(client, &order("deleted", &cube)).await?).await?;
+            simulation.sleep(Duration::from_secs(1)).await;
+            let nodes = Vec::from_iter(simulation.world().nodes());
+            let (sick, backup) = (dice.pick(&nodes), simulation.world().store.contents.clone());
+            simulation.world()[sick].disk.stalled_until = simulation.now() + Duration::from_secs(1000);
+            client.delete_job(job.id).await?;
+            assert!(client.ask(Request::Witness(catalog(simulation).lineage.confirmations())).await?.is_ok());
+            assert!(simulation.now() < Duration::from_secs(20), "the disk was waited for");
+
+            nodes.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
+            simulation.sleep(Duration::from_secs(1)).await;
+            {
+                let world = &mut *simulation.world();
+                world.store.set_aside = Some(std::mem::replace(&mut world.store.contents, backup));
+                world.start(sick);
+            }
+            let before = catalog(simulation).lineage;
+            simulation.sleep(Duration::from_secs(20)).await;
+            assert_eq!(catalog(simulation).lineage, before, "it has written to the backup");
+            Ok(())
+        });
+    }
+}
+
 #[test]
 fn blobs_of_another_history_are_not_taken_for_what_a_recipe_makes() {
     play(0..4, &[2], async |simulation, client, _| {

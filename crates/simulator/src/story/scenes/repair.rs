@@ -187,7 +187,9 @@ fn last_copies_that_cannot_be_read_are_not_called_lost_and_keep_their_worker_unt
         simulation.world().drain(keeper);
         simulation.world().note_fault(3 * BOUND);
         simulation.sleep(3 * BOUND).await;
-        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("nobody tells of losses") };
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses { enrolled_sites: None }).await? else {
+            panic!("nobody tells of losses")
+        };
         assert!(losses.len() >= 7 && losses.iter().all(|loss| !loss.is_for_good), "{losses:?}");
         assert!(!simulation.world()[keeper].retired);
 
@@ -258,7 +260,9 @@ fn nothing_is_called_lost_by_a_worker_that_leads_again() {
         simulation.sleep(Duration::from_secs(2)).await;
         (0..4).map(Node).filter(|&node| node != lead).for_each(|node| simulation.world().crash(node, Death::Killed));
         simulation.sleep(BOUND).await;
-        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("no losses were listed") };
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses { enrolled_sites: None }).await? else {
+            panic!("no losses were listed")
+        };
         assert!(!losses.iter().any(|it| it.job == Some(job.id) && it.is_for_good), "an intact result is called lost");
         (0..4).for_each(|node| simulation.world().start(Node(node)));
         Ok(())
@@ -283,7 +287,7 @@ fn nothing_is_called_lost_while_a_worker_on_the_roster_has_yet_to_start() {
             early.iter().for_each(|&node| simulation.world().crash(node, Death::Killed));
             early.iter().for_each(|&node| simulation.world().start(node));
         }
-        let is_lost = async || match client.ask(Request::Losses).await? {
+        let is_lost = async || match client.ask(Request::Losses { enrolled_sites: None }).await? {
             Ok(Reply::Losses(losses)) => Ok(losses.iter().find(|it| it.job == Some(job.id)).map(|it| it.is_for_good)),
             other => panic!("{other:?}"),
         };
@@ -321,7 +325,9 @@ fn a_worker_that_was_written_off_under_an_earlier_lead_holds_no_verdict_back() {
             simulation.world().start(node);
         }
         simulation.sleep(2 * BOUND).await;
-        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses).await? else { panic!("no losses were listed") };
+        let Ok(Reply::Losses(losses)) = client.ask(Request::Losses { enrolled_sites: None }).await? else {
+            panic!("no losses were listed")
+        };
         assert!(losses.iter().any(|it| it.job == Some(job.id) && it.is_for_good), "{losses:?}");
         Ok(())
     });

@@ -1,0 +1,37 @@
+//! What is lost with a whole site. No lead is left to say so, and only the roster tells that none will come.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use freewheel_protocol::{DatasetId, Location, Loss, Reply, Request};
+use tokio::time::{sleep, timeout};
+
+use super::{Gateway, gateway::ask};
+use crate::{Error, ErrorKind, Result};
+
+pub(super) const ROSTER_PATIENCE: Duration = Duration::from_millis(500);
+/// The roster is not read for a site that answers sooner.
+const SILENCE: Duration = Duration::from_secs(1);
+
+impl Gateway {
+    pub(super) async fn losses(&self) -> Result<Vec<Loss>> {
+        let roster = timeout(ROSTER_PATIENCE, self.handle.roster_nearby()).await.ok().and_then(|it| it.ok());
+        let enrolled_sites = roster.map(|all| Vec::from_iter(BTreeSet::from_iter(all.into_iter().map(|it| it.site))));
+        ask!(self, Request::Losses { enrolled_sites }, Reply::Losses(losses) => losses)
+    }
+
+    pub(super) async fn locations(&self, site: &str, dataset: DatasetId) -> Result<Vec<Location>> {
+        let locate = Request::Locate { site: site.into(), dataset };
+        let is_forgotten = async {
+            sleep(SILENCE).await;
+            self.handle.roster().await.is_ok_and(|roster| roster.iter().all(|worker| worker.site != site))
+        };
+        tokio::select! {
+            located = async { ask!(self, locate, Reply::Locations(locations) => locations) } => located,
+            true = is_forgotten => Err(Error::new(ErrorKind::Storage, format!(
+                "what site {site} had of dataset {dataset} is lost: all its workers have been forgotten. Start any \
+                 that still has its disk. Otherwise, if it is a result, solve that job again; if it is a model, load \
+                 that again under the same name"
+            ))),
+        }
+    }
+}

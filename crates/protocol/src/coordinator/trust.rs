@@ -1,0 +1,51 @@
+//! A coordinator does not trust the store until some site vouches that it is no backup.
+//!
+//! Until then it writes nothing, so it has no numbers, and its orders call nothing dead. It tells clients only of the
+//! workers and of what is missing, so that they can see whom it waits for.
+
+use std::time::Duration;
+
+use super::{Coordinator, sites::Sites};
+use crate::{
+    Time,
+    post::{Errand, Post},
+    worker::Directory,
+};
+
+/// The workers of a cluster seldom start further apart than this.
+const STARTING: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Trust {
+    Awaited,
+    /// And it has said so.
+    Overdue,
+    Given,
+}
+
+impl Coordinator {
+    /// A site that has heard of more than the store has is about to stop its workers.
+    pub(super) fn seek_trust(&mut self, now: Time, directory: &Directory, post: &Post) -> bool {
+        let sites = || directory.leads.values().filter_map(|lead| post.heard(lead.worker)?.site_witnessed);
+        let is_up_to_date = || sites().all(|site| site.heard <= self.ledger.agreed.lineage.confirmations());
+        if self.trust != Trust::Given && sites().any(|site| site.vouches) && is_up_to_date() {
+            (self.trust, self.took_office) = (Trust::Given, now);
+        }
+        self.trust == Trust::Given
+    }
+
+    pub(super) fn stand_by(&mut self, now: Time, directory: &Directory, post: &mut Post) -> Vec<Errand> {
+        if self.trust == Trust::Given || !self.ledger.has_been_read() || now < self.took_office + STARTING {
+            return Vec::new();
+        }
+        if std::mem::replace(&mut self.trust, Trust::Overdue) == Trust::Awaited {
+            tracing::warn!(
+                "waiting for more machines to start, since only they may know whether etcd is up to date; start the \
+                 silent ones in `freewheel workers`, or `freewheel forget` those that are gone for good"
+            );
+        }
+        let sites = Sites::survey(now, directory, post, self.copies, &mut self.sites_last_well);
+        self.give_orders(now, &sites, post);
+        self.answer_monitors(now, &sites)
+    }
+}

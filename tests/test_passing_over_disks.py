@@ -1,0 +1,73 @@
+"""A sick disk is not waited for, and its worker must not then be fooled by a backup of etcd."""
+
+import contextlib
+import json
+import os
+
+from backed_up_cluster import FORGOTTEN, BackedUp
+from lab import wait_until
+from operated_cluster import contents
+
+AWAITING = "waiting for more machines to start"
+
+
+def sicken_lineage(cluster, name, sicken):
+    def has_worked():
+        with contextlib.suppress(FileExistsError):
+            sicken(draft)
+            return True
+
+    draft = cluster.data(name) / "lineage.part"
+    wait_until(has_worked, "the last write to end")
+    return draft
+
+
+def test_a_deletion_is_confirmed_though_no_disk_can_take_a_new_file(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=2") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        for name in cluster.workers:
+            sicken_lineage(cluster, name, os.mkdir)
+        cluster.run("delete", "--job", job).json()
+
+
+def test_a_worker_that_was_not_waited_for_does_nothing_with_a_backup_until_others_have_started(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=3") as cluster:
+        cluster.run("load", "basin:side=40", "--blocks", 12).json()
+        kept = cluster.run("submit", "basin", "--wait").json()["id"]
+        lineage = cluster.data("worker1") / "lineage.json"
+        wait_until(lambda: json.loads(lineage.read_text())["lineage"] == cluster.lineage(), "it to hear of the end")
+        draft = sicken_lineage(cluster, "worker1", os.mkfifo)
+        cluster.back_up()
+        job = cluster.run("submit", "basin", "--night", 1, "--wait").json()["id"]
+
+        cluster.stop(*cluster.workers)
+        draft.unlink()
+        cluster.restore()
+        blobs = contents(cluster.data("worker1") / "blobs")
+        cluster.start("worker1")
+        wait_until(
+            lambda: AWAITING in cluster.log("worker1") or cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 404,
+            "it to wait or to answer",
+        )
+        assert cluster.answer(f"/v1/jobs/{job}", cluster.apis[1]) == 503
+        assert FORGOTTEN in cluster.refusal("worker0")
+        assert contents(cluster.data("worker1") / "blobs") == blobs
+
+        cluster.stop("worker1")
+        cluster.restore("true")
+        cluster.up().json()
+        assert all(cluster.run("verify", it).json()["verified"] for it in (kept, job))
+
+
+def test_a_cluster_starts_without_one_machine_and_without_more_once_they_are_forgotten(tmp_path):
+    with BackedUp(tmp_path, "--sites=1", "--workers=4") as cluster:
+        cluster.run("load", "basin:side=20").json()
+        job = cluster.run("submit", "basin", "--wait").json()["id"]
+        cluster.stop(*cluster.workers)
+        cluster.start("worker0"), cluster.start("worker1")
+        wait_until(
+            lambda: AWAITING in cluster.log("worker0") + cluster.log("worker1"), "the coordinator to say why it waits"
+        )
+        cluster.run("forget", "worker2").json()
+        assert cluster.run("status", job).json()["state"] == "converged"
