@@ -2,9 +2,9 @@
 
 Status: fixed
 
-Tests: `tests/test_failing_disks.py::test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies`,
-`tests/test_failing_disks.py::test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made`,
-`tests/test_failing_disks.py::test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted`,
+Tests: `tests/test_absent_disks.py::test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies`,
+`tests/test_absent_disks.py::test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made`,
+`tests/test_absent_disks.py::test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted`,
 `tests/test_random_drains.py::test_no_status_0_and_no_receipt_is_given_for_what_is_not_on_two_other_machines`
 
 **How it showed.** A worker was started while its disk was not mounted, and made a new folder. Another machine had lost its disk. `drain` ended with 0, with the last copies on the disk that was away.

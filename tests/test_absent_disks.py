@@ -1,0 +1,70 @@
+"""A disk that is not mounted looks like one that was replaced, and may have the last copy of something."""
+
+import signal
+
+from lab import wait_until
+from one_site import OneSite
+
+
+def start_without_its_disk(site, job):
+    """Gives a worker that has made a new folder, the place of its real one, and the blocks that are only there."""
+    keeper, loser, last = site.closest_pair(job)
+    loser.process.send_signal(signal.SIGSTOP)
+    keeper.kill(), loser.wipe()
+    away = keeper.data.rename(keeper.data.with_name("away"))
+    site.start(keeper, loser)
+    return keeper, away, last
+
+
+def test_a_worker_stops_when_its_disk_is_mounted_over_the_folder_that_it_has_made(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        keeper, away, last = start_without_its_disk(site, job)
+        keeper.data.rename(keeper.data.with_name("covered")), away.rename(keeper.data)
+        keeper.process.terminate()
+        assert keeper.process.wait(90) == 1 and "another folder has taken the place" in keeper.log()
+        site.start(keeper)
+        wait_until(lambda: site.fewest_copies(last) >= 2, "the copies to be made again")
+        assert site.verifies(job)
+
+        keeper.data.rename(away), keeper.data.with_name("covered").rename(keeper.data)
+        assert keeper.process.wait(60) == 1
+
+
+def test_a_worker_that_has_started_without_its_disk_is_not_drained_while_that_has_last_copies(tmp_path):
+    with OneSite(tmp_path, "abc") as site:
+        job = site.solve()
+        keeper, away, last = start_without_its_disk(site, job)
+        assert site.run("drain", keeper.machine, "--patience", 10).status != 0
+        assert any("mount that disk" in (it["trouble"] or "") for it in site.view()["workers"] if it["id"] == keeper.id)
+
+        # Nor at its next start, when the folder is no longer new, nor by a signal before it has joined.
+        keeper.kill()
+        with site.paused("etcd0"):
+            keeper.start("--drain-limit", 4)
+            wait_until(keeper.has_a_handler_for_sigterm, "it to begin starting")
+            keeper.process.terminate()
+        assert keeper.process.wait(60) == 1
+
+        keeper.wipe(), away.rename(keeper.data), site.start(keeper)
+        site.run("drain", keeper.machine).json()
+        assert site.fewest_copies(last, without=[keeper]) == 2 and site.verifies(job)
+
+
+def test_a_worker_with_a_new_disk_is_drained_once_the_archived_result_that_was_lost_is_deleted(tmp_path):
+    with OneSite(tmp_path, "abcd") as site:
+        job = site.solve()
+        for night in range(1, 7):
+            site.run("submit", "basin", "--night", night, "--wait").json()
+        leaver, *_ = site.closest_pair(job)
+        for worker in site.workers:
+            worker.kill()
+        away = leaver.data.rename(leaver.data.with_name("away"))
+        # Of all that it had, only this result has no other copy.
+        for path in (away / "blobs").glob(f"{job['snapshot']}-*"):
+            for worker in site.workers:
+                (worker.data / "blobs" / path.name).unlink(missing_ok=True)
+        site.start(*site.workers)
+        assert site.run("drain", leaver.machine, "--patience", 5).status != 0
+        site.run("delete", "--job", job["id"]).json()
+        assert leaver.process.wait(60) == 0
