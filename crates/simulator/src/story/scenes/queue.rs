@@ -95,7 +95,11 @@ fn jobs_that_cannot_store_their_results_keep_none_at_another_site_from_ending() 
         let small = order("small", &Rc::new(Problem::from_gallery("small", gallery, 2, &sites[home..=home])));
         let small = Order { options: JobOptions { priority: Priority::Low, ..small.options }, ..small };
         client.load(&small.problem).await?;
+        // Or the first of them may end before the last has been acknowledged.
+        let nodes = Vec::from_iter(simulation.world().nodes());
+        nodes.iter().for_each(|&node| simulation.world().set_slowdown(node, 10.0));
         let jobs = submit_nights(simulation, client, 3, 7).await?;
+        nodes.iter().for_each(|&node| simulation.world().set_slowdown(node, 1.0));
         let leads = simulation.world().seated("lead/");
         let victim = far.into_iter().find(|node| !leads.contains(node)).expect("the site has two workers");
         let life = simulation.world().pause(victim);
