@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import NOT_CERTIFIED, aquifer, freewheel, save_system
 
 
@@ -40,17 +39,14 @@ def test_the_witness_that_is_fetched_proves_its_own_jobs_bound(cluster, tmp_path
             assert v.max() * (abs(side - a @ x) / (a @ v)).max() <= 1.05 * job["error_bound"]
 
 
-@pytest.mark.xfail(raises=Breach, reason="K3: a job that adopts the model's amplification never tailors a witness")
 def test_a_second_job_proves_what_the_first_did(cluster):
     cluster.run("load", "contrast:side=60,seed=1", "--name", "model", "--blocks", 4).json()
     submit = ["submit", "model", "--method", "tiers", "--max-error", 0.003, "--wait"]
-    first = cluster.run(*submit, "--time-limit", 10).lines[-1]
-    second = cluster.run(*submit, "--time-limit", 10).lines[-1]
-    with promised():
-        assert second["certified"] or not first["certified"], second["message"]
+    first = cluster.run(*submit, "--time-limit", 100).lines[-1]
+    second = cluster.run(*submit, "--time-limit", 100).lines[-1]
+    assert first["certified"] and second["certified"], (first["message"], second["message"])
 
 
-@pytest.mark.xfail(raises=Breach, reason="K8: the advice is twice the rounding, which no snapshot has proved")
 def test_the_error_that_a_refusal_names_can_be_certified():
     def solve(max_error, *options):
         return freewheel(
@@ -58,7 +54,5 @@ def test_the_error_that_a_refusal_names_can_be_certified():
         )
 
     advice = re.search(r"an error of (\S+) or more can be certified", solve(1e-7).json(NOT_CERTIFIED)["message"])
-    if advice:
-        job = solve(advice[1], "--time-limit", 15).lines[-1]
-        with promised():
-            assert job["certified"], job["message"]
+    job = solve(advice[1], "--time-limit", 100).lines[-1]
+    assert job["certified"], job["message"]

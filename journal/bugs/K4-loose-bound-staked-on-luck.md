@@ -1,13 +1,19 @@
-# K4 A loose `max_error` is staked on luck at float64's floor
+# K4 A loose `max_error` was staked on luck at float64's floor
 
-Status: open
+Status: fixed
 
-Tests: `crates/strategy/tests/jobs/bounds.rs::fences_are_tried_round_the_best_vector_before_newtons_steps_are_given_up`
+Tests: `crates/strategy/tests/jobs/bounds.rs::fences_are_tried_round_the_best_vector_before_newtons_steps_are_given_up`, `crates/strategy/tests/jobs/bounds.rs::newtons_steps_go_back_for_a_finer_centre_and_blame_rounding_only_once_its_fences_have_been_tried_too`
 
 **How it showed.** A wetland that takes Newton's steps is asked for 0.2 to 5 m. Its heads are soon right to far less than a millimetre, and the job then gives up or steps down. Five seeds of the simulator fail so, among them `--crowd` 52726050 and 52733130. On real processes it came in 0 of 54 jobs.
 
 **Cause.** The centre must have its worst scaled row within `2 · 1.3ⁿ` roundings, whatever was asked (`strategy/src/enclosing.rs`). At the floor that figure is a draw, and after 20 lost draws `newton.rs` gives up with fences never tried.
 
-**Proposed fix.** Try fences round the best vector once the steps stop gaining, and go back for a finer centre only if they stand too far apart. The review's trial of two lines made all five seeds pass.
+**Fix.** Once a step at the floor has gained nothing, the next vector is the centre, however rough its worst row. Only if its fences stand too far apart does the job go back for a finer one, and then its last step is fenced before it gives up.
+It then blames rounding, and names an error. The five seeds pass.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+guarantees.md no longer says that a fault may decide how a job ends at the floor, or that a method which only just copes may be given up for one: by [K2](K2-faults-use-up-chances.md)'s rule, only an attempt with no fault in it can fail.
+Two runs in peace may still differ on a tolerance that is within a small factor of what float64 allows, since the rounding of an asynchronous iteration is never the same twice. No rule can remove that edge, but only move it.
+
+**Cost.** A loose `max_error` may get a looser bound than it did. One that is out of reach is refused after two pairs of fences, and not one.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,16 @@
-# K8 The tolerance that a refusal advises is then refused
+# K8 The tolerance that a refusal advised was then refused
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_witnesses.py::test_the_error_that_a_refusal_names_can_be_certified`
+Tests: `tests/test_witnesses.py::test_the_error_that_a_refusal_names_can_be_certified`, `crates/strategy/tests/jobs/bounds.rs::a_refusal_names_an_error_that_has_been_proved`
 
 **How it showed.** `channels:side=100` with `--max-error 1e-7` says "an error of 2e-5 or more can be certified". That job ended `not-certified` in 6 of 7 runs.
 
 **Cause.** The figure is twice the rounding and nothing more (`strategy/src/hopeless.rs`). Polishing then makes the bound 10 to 60 times worse than it was.
 
-**Proposed fix.** Name a bound that some snapshot has proved, and keep the vector that proved it from being polished into a worse one.
+**Fix.** The figure is three times the least bound that the job has proved, by its amplification or by a witness that it tailors before it refuses. The job that follows tailors one too if polishing does not help ([K3](K3-second-job-cannot-prove.md)).
+On `channels`, `contrast` and `basin`, 9 of 9 jobs with the advised error were certified, each in about a second or less. The advice on a residual was left as it was: 24 of 24 jobs that took it were certified, on six models in both norms.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** The advice is looser: 2e-4 for 2e-5 on that model. A refusal takes about one more solve.
+
+**Attempt to break it.** Not yet made.

@@ -8,7 +8,10 @@ use freewheel_certificate::{Clearance, Demand, Enclosure, Fence, Norm, Quantity,
 use freewheel_iteration::Method;
 
 use crate::{
-    Aim, Checkpoint, Enclosing, Next, Sighting, Strategy, hopeless, solving::from_scratch, witness::SEEKING_WITNESS,
+    Aim, Checkpoint, Enclosing, Next, Sighting, Strategy, hopeless,
+    solving::from_scratch,
+    tailoring::{TAILORING, limit_on_centre},
+    witness::SEEKING_WITNESS,
 };
 
 /// The relative residual of a witness's centre. Nothing is known yet of what would be enough, so it is the usual tolerance.
@@ -32,8 +35,11 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Only a quick method can afford digits that a loose bound would not need, and only on the witness's own set-up.
     pub(crate) fn can_tailor(&self) -> bool {
-        let is_plain = self.diagnosis.dominance().is_some_and(|matrix| !matrix.has_like_signs);
-        is_plain && self.layout.nonlinear.is_none() && self.stage.method.lets_blocks_rest() && !self.is_troubled()
+        self.is_its_own_comparison() && self.stage.method.lets_blocks_rest() && !self.is_troubled()
+    }
+
+    fn is_its_own_comparison(&self) -> bool {
+        self.layout.nonlinear.is_none() && self.diagnosis.dominance().is_some_and(|matrix| !matrix.has_like_signs)
     }
 
     /// Whether the job asks for a bound that only fences can give.
@@ -45,6 +51,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// By what factor the next centre may miss the floor.
     fn roughness(&self) -> f64 {
         if self.stage.method == Method::NonlinearTiers && !self.chances.needs_finest_centre { ROUGHNESS } else { 1.0 }
+    }
+
+    /// Whether this vector is to be the centre however rough its worst row is. At the floor that is a matter of luck, and may
+    /// not matter. So Newton's steps try fences as soon as they stop gaining, and again before they are given up.
+    fn makes_do_with(&self, residual: &Residual) -> bool {
+        let is_first_try = !self.chances.needs_finest_centre && self.newton.steps_since_stride > 0;
+        self.is_linearised()
+            && (is_first_try && hopeless::has_met_the_floor(residual)
+                || self.newton.is_on_its_last_step() && hopeless::is_within_polishing(residual))
     }
 
     /// A fence must be found to within half its shift, which should be no harder than the centre was allowed to be.
@@ -70,10 +85,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
             // Fences stand further from a worse centre, and are as sound.
             let (demand, lenience) =
                 (Fence::demand_on_centre(residual), LENIENCE.powf(self.newton.steps_since_stride.into()));
-            Demand { limit: demand.limit * lenience.max(self.roughness()), ..demand }
-        } else if self.needs_amplification() && self.can_tailor() {
-            let limit = (TAILORED_AT * residual.rhs_norm).max(2.0 * residual.rounding_bound);
-            Demand { on: Quantity::Residual(Norm::Two), size: residual.size(Norm::Two), limit }
+            let as_it_is = if self.makes_do_with(residual) { Fence::shift_around(residual) } else { 0.0 };
+            Demand { limit: as_it_is.max(demand.limit * lenience.max(self.roughness())), ..demand }
+        } else if self.needs_amplification() && self.can_tailor()
+            || self.chances.tailoring.is_wanted && self.is_its_own_comparison()
+        {
+            Demand {
+                on: Quantity::Residual(Norm::Two),
+                size: residual.size(Norm::Two),
+                limit: limit_on_centre(residual),
+            }
         } else {
             return None;
         };
@@ -84,16 +105,20 @@ impl<V: Copy + PartialEq> Strategy<V> {
     /// The checkpoint, which has this residual, is to be the centre.
     pub(crate) fn begin_enclosing(&mut self, centre: &Residual) -> Next {
         let (shift, news) = match self.diagnosis.dominance().filter(|_| self.layout.nonlinear.is_none()) {
+            Some(matrix) if self.chances.tailoring.is_wanted => (centre.tailoring_unit(matrix), TAILORING),
             Some(matrix) => (centre.tailoring_unit(matrix), SEEKING_WITNESS),
             None => (Fence::shift_around(centre).max(self.least_shift(centre)), SEEKING_FENCES),
         };
         self.news.push(news.into());
+        self.chances.tailoring.is_wanted = false;
         self.findings.enclosing = Some(Enclosing { shift, origin: None, above: None, enclosure: None });
         self.reconsider()
     }
 
     /// If the witness does not bound a centre closely enough, the job goes on by its amplification, as any later one does.
     pub(crate) fn handle_witness(&mut self, enclosure: Option<Enclosure>) -> Next {
+        let least = &mut self.chances.tailoring.radius;
+        *least = enclosure.map(|it| it.radius).into_iter().chain(*least).reduce(f64::min);
         let enclosure = enclosure.filter(|&enclosure| is_within(enclosure, self.tolerance.max_error));
         let enclosing = self.findings.enclosing.filter(|_| enclosure.is_some());
         self.findings.enclosing = enclosing.map(|enclosing| Enclosing { enclosure, ..enclosing });
@@ -133,7 +158,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
             Some((_, Some(found))) if is_within(found, self.tolerance.max_error) => {
                 self.enclosing().enclosure = Some(found)
             }
-            Some(_) if self.roughness() > 1.0 => {
+            Some(_) if self.roughness() > 1.0 || self.is_linearised() && !self.chances.needs_finest_centre => {
                 self.news.push("went back to solving, since fences need a finer answer to stand close enough".into());
                 (self.chances.needs_finest_centre, self.findings.enclosing) = (true, None);
             }
@@ -160,11 +185,9 @@ fn is_within(enclosure: Enclosure, limit: Option<f64>) -> bool {
 
 fn shortfall(found: Option<Enclosure>, above: Clearance) -> String {
     match found {
-        // The shift depends on the centre, and may be twice as large another time.
-        Some(Enclosure { radius, .. }) => format!(
-            "rounding in float64 keeps them too far apart; an error of {:.0e} or more can be certified",
-            3.0 * radius
-        ),
+        Some(Enclosure { radius, .. }) => {
+            format!("rounding in float64 keeps them too far apart; {}", hopeless::advice_on_error(radius))
+        }
         None => format!(
             "the equation of row {} may jump near the answer, or rise with another unknown, as it does in groundwater \
              where the head drops by more than the water is deep",

@@ -28,7 +28,8 @@ pub(crate) fn inconsistency(residual: &Residual, demands: &[Demand]) -> Option<S
     })
 }
 
-pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<String> {
+/// `radius` is a bound on the error that has been proved of another vector.
+pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand], radius: Option<f64>) -> Option<String> {
     let is_beyond = |Demand { size, limit, .. }: &&Demand| {
         size.rounding > *limit && size.computed <= NEAR_THE_FLOOR * size.rounding
     };
@@ -39,12 +40,19 @@ pub(crate) fn below_rounding(residual: &Residual, demands: &[Demand]) -> Option<
             format!("a relative tolerance of {:.0e} or more can be certified", least / residual.scale(norm))
         }
         Quantity::Residual(_) => format!("an absolute tolerance of {least:.0e} or more can be certified"),
-        Quantity::Error => format!("an error of {least:.0e} or more can be certified"),
+        Quantity::Error => {
+            advice_on_error((demand.size.computed + demand.size.rounding).min(radius.unwrap_or(f64::MAX)))
+        }
         Quantity::Scaled | Quantity::Imbalance | Quantity::Witness => {
             return Some("the matrix is too near to singular for float64".into());
         }
     };
     Some(format!("rounding in float64 alone may exceed the tolerance; {advice}"))
+}
+
+/// From a bound that has been `proved`. The next job's may be twice as large, and the figure is rounded.
+pub(crate) fn advice_on_error(proved: f64) -> String {
+    format!("an error of {:.0e} or more can be certified", 3.0 * proved)
 }
 
 /// Whether the 2-norm is as small as its rounding, so that only a demand on the worst rows can still be met.

@@ -2,12 +2,12 @@
 
 use freewheel_iteration::Method;
 
-use crate::{Next, Stage, Strategy, supervisor::Verdict};
+use crate::{Checkpoint, Next, Stage, Strategy, supervisor::Verdict, tailoring::Tailoring};
 
 /// A method that stalls with a residual this far below `b` has met rounding, and can gain more on the error that is left.
 const REFINED_BELOW: f64 = 1e-4;
 /// It may start again for as long as each start improves on the last by this factor.
-const REFINEMENT_GAIN: f64 = 0.1;
+pub(crate) const REFINEMENT_GAIN: f64 = 0.1;
 /// Gauss-Seidel itself may be what drives a vector from the floor, so the job does not go to and fro for ever.
 const MOST_POLISHINGS: u32 = 3;
 /// How often the nonlinear tiers may start again from a stored vector, before the job turns to Newton's steps.
@@ -26,7 +26,8 @@ pub(crate) struct Chances {
     is_reprieved: bool,
     /// The residual norm of the vector from which a stalled method last started again.
     refined_from: Option<f64>,
-    polishings: u32,
+    pub polishings: u32,
+    pub tailoring: Tailoring,
     reconciliations: u32,
     /// Some block of the vector that this run started from could not be found, and started from zero.
     is_guess_spoilt: bool,
@@ -135,14 +136,15 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// Iterative refinement: the same method starts again from its best vector, if that is far better than its last start.
     fn refine(&mut self) -> Option<Next> {
+        let (origin, method) = (self.vector_to_refine()?, self.stage.method);
+        self.chances.refined_from = Some(origin.residual_norm);
+        self.news.push(format!("the {method} method reached its floor, so it started again from its best vector"));
+        Some(self.restart(false))
+    }
+
+    pub(crate) fn vector_to_refine(&self) -> Option<Checkpoint<V>> {
         let to_beat = self.chances.refined_from.unwrap_or(f64::INFINITY).min(REFINED_BELOW * self.live.rhs);
-        let origin = self.origin().filter(|_| !self.stage.aim.is_witness())?;
-        (origin.residual_norm < REFINEMENT_GAIN * to_beat).then(|| {
-            let method = self.stage.method;
-            self.chances.refined_from = Some(origin.residual_norm);
-            self.news.push(format!("the {method} method reached its floor, so it started again from its best vector"));
-            self.restart(false)
-        })
+        self.origin().filter(|origin| !self.stage.aim.is_witness() && origin.residual_norm < REFINEMENT_GAIN * to_beat)
     }
 
     pub(crate) fn can_reconcile(&self) -> bool {
@@ -168,6 +170,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.chances.polishings <= MOST_POLISHINGS {
             self.news.push(format!("{news}, so sweeps of gauss-seidel began to polish them"));
             self.begin(Stage { method: Method::GaussSeidel, polishes: Some(method), ..self.stage }, false)
+        } else if self.methods_left().is_empty() {
+            self.condemn(|it| it.fail("stalled"))
         } else {
             self.condemn(|it| {
                 it.news.push(format!("{news} again, so the job stepped down to gauss-seidel"));

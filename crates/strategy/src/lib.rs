@@ -10,7 +10,7 @@
 //! | Refinement and polishing | a method has reached the floor that rounding sets for it | `ladder` |
 //! | Newton's method | a linearised run has gained enough | `newton` |
 //! | Coming down from above | a run has ended at what may be the lower of several solutions | `descent` |
-//! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing` |
+//! | Bounds on the error | a witness or a fence is needed, or has been found | `witness`, `enclosing`, `tailoring` |
 //!
 //! It gives up when the ladder runs out, or when one snapshot shows that no method can succeed (`hopeless`, `diagnosis`).
 //! It neither steps down nor gives up on anything that a fault has touched (`calm`).
@@ -34,6 +34,7 @@ mod solving;
 mod stage;
 mod strategy;
 mod supervisor;
+mod tailoring;
 mod target;
 mod witness;
 

@@ -131,6 +131,10 @@ impl Newton {
         self.has_stalled || live.rounds >= LEAST_ROUNDS && live.residual <= enough
     }
 
+    pub fn is_on_its_last_step(&self) -> bool {
+        self.futile_steps + 1 >= PATIENCE
+    }
+
     /// At the end of a step, says whether another is worth taking.
     fn goes_on(&mut self) -> bool {
         self.had_stalled = self.has_stalled;

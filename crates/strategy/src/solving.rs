@@ -50,14 +50,16 @@ impl<V: Copy + PartialEq> Strategy<V> {
         if self.is_linearised() {
             return self.ends_step(sighting);
         }
-        let may_be_last = self.is_troubled() || hopeless::below_rounding(residual, &self.demands(residual)).is_some();
+        let may_be_last =
+            self.is_troubled() || hopeless::below_rounding(residual, &self.demands(residual), None).is_some();
         let is_wanted = may_be_last || sighting.is_stored_anyway || sighting.purpose == Purpose::Checkpoint;
         is_wanted && residual.norm < self.fallback_norm(residual)
     }
 
     pub(crate) fn judge_solution(&mut self, sighting: &Sighting, stored: impl Fn() -> V) -> Next {
         let (residual, role) = (sighting.residual, self.role_of(sighting));
-        let verdict = self.supervise(&residual, &self.demands(&residual), self.fallback_norm(&residual));
+        let demands = self.demands(&residual);
+        let verdict = self.supervise(&residual, &demands, self.fallback_norm(&residual));
         if role == Role::LowerRoot {
             return self.descend(sighting.higher_root);
         }
@@ -71,6 +73,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.begin_enclosing(&residual)
         } else if self.needs_exact_zero() && self.live.has_guess && self.guess().is_none() {
             self.restart(false)
+        } else if self.turns_to_tailoring(&verdict, &residual, &demands) {
+            Next::CarryOn
         } else {
             self.follow_step(verdict, sighting)
         }

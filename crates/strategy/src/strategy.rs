@@ -218,7 +218,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
 
     /// A run with another aim. What the methods did on the comparison matrix says nothing of the matrix itself.
     pub(crate) fn turn_to(&mut self, aim: Aim<V>) -> Next {
-        let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { self.stage.method };
+        let own = self.stage.polishes.unwrap_or(self.stage.method);
+        let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { own };
         (self.earlier_sweeps, self.newton, self.shown_target) = (self.sweeps(), Newton::default(), None);
         self.chances.handle_new_aim();
         self.begin(Stage { aim, method, polishes: None }, false)
@@ -253,7 +254,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         // In mid-step the true residual may be far above the origin's. Going back would only begin the same step again.
         let fallback_norm = if self.is_linearised() { f64::INFINITY } else { fallback_norm };
-        let verdict = self.supervisor.judge(residual, demands, fallback_norm);
+        let verdict = self.supervisor.judge(residual, demands, fallback_norm, self.chances.tailoring.radius);
         let is_crawling = self.pace.condemns(residual.norm)
             && (self.has_a_second_choice() || self.can_reconcile())
             && hopeless::has_left_the_floor(residual);
@@ -276,7 +277,7 @@ fn methods_after(method: Method, ladder: &[Method]) -> &[Method] {
 
 fn supervisor_of<V: Copy>(stage: Stage<V>, ladder: &[Method], layout: &Layout) -> Supervisor {
     let (later, is_linear) = (methods_after(stage.method, ladder), layout.nonlinear.is_none());
-    let can_be_polished = is_linear && stage.aim.is_solution() && later.contains(&Method::GaussSeidel);
+    let can_be_polished = is_linear && stage.aim.is_solution() && stage.method != Method::GaussSeidel;
     // A flow that goes round in circles needs a coarse level, so nothing slow is put up with while one is left to try.
     let is_impatient = is_linear && layout.advective && later.contains(&Method::Tiers);
     let patience = if is_impatient { Patience::SHORTEST } else { Patience::with_methods_left(later.len()) };

@@ -158,8 +158,14 @@ impl Supervisor {
     }
 
     /// Judges the latest snapshot, which did not pass. `fallback_norm` is about that of the vector that a rewind
-    /// would go back to.
-    pub fn judge(&mut self, residual: &Residual, demands: &[Demand], fallback_norm: f64) -> Verdict {
+    /// would go back to, and `radius` any bound on the error that has been proved of another.
+    pub fn judge(
+        &mut self,
+        residual: &Residual,
+        demands: &[Demand],
+        fallback_norm: f64,
+        radius: Option<f64>,
+    ) -> Verdict {
         let norm = residual.norm;
         let has_grown_from = |former: f64| !residual.is_finite() || norm > RUINOUS_GROWTH * former;
         let Call { rounds, upset_since } = self.call;
@@ -175,10 +181,10 @@ impl Supervisor {
         if let Some(why) = hopeless::inconsistency(residual, demands).filter(|_| self.is_closed) {
             return Verdict::Hopeless(why);
         }
-        if let Some(why) = hopeless::below_rounding(residual, demands) {
+        if let Some(why) = hopeless::below_rounding(residual, demands, radius) {
             return if is_oversized(residual) { Verdict::Diverged } else { Verdict::Hopeless(why) };
         }
-        if self.can_be_polished && self.stays_rough(residual, demands, rounds) {
+        if self.can_be_polished && self.stays_rough(residual, demands) {
             return Verdict::Rough;
         }
         // A method's own floor may lie a little above that of rounding, and is polished all the same.
@@ -205,8 +211,8 @@ impl Supervisor {
     }
 
     /// Multigrid spreads the rounding of large rows over small ones, which a few sweeps of Gauss-Seidel put right.
-    fn stays_rough(&mut self, residual: &Residual, demands: &[Demand], rounds: u64) -> bool {
-        let miss = miss_of_worst_rows(demands);
+    pub fn stays_rough(&mut self, residual: &Residual, demands: &[Demand]) -> bool {
+        let (miss, rounds) = (miss_of_worst_rows(demands), self.call.rounds);
         let is_rough = miss > 1.0 && hopeless::has_met_the_floor(residual);
         self.roughness.take_if(|former| !is_rough || miss < former.norm / 2.0);
         is_rough && rounds >= self.roughness.get_or_insert(Anchor { norm: miss, rounds }).rounds + ROUNDS_TO_STAY_ROUGH

@@ -80,6 +80,12 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let demand = Amplification::demand_on_witness(trial);
         let verdict = self.supervise(trial, &[demand], from_scratch(trial));
         let disproved = || Verdict::Hopeless("the matrix is not an H-matrix, so it has none".into());
-        self.follow(if trial.meets(demand) { disproved() } else { verdict })
+        match verdict {
+            _ if trial.meets(demand) => self.follow(disproved()),
+            Verdict::CarryOn => Next::CarryOn,
+            // A job that has an amplification can do without a witness of its own, and leaves no method for its sake.
+            _ if self.findings.amplification.is_some() => self.handle_witness(None),
+            _ => self.follow(verdict),
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The premises of a tolerance: the starting residual, the amplification, witnesses and fences.
 
-use freewheel_certificate::{Dominance, Enclosure, Proof, Side, Tolerance};
+use freewheel_certificate::{Amplification, Dominance, Enclosure, Proof, Side, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
 use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting, Subject};
@@ -18,8 +18,6 @@ fn to_a_millimetre() -> Tolerance {
 /// The 2-norm is under its rounding, and the worst scaled row is some hundreds of roundings, as in
 /// `simulate --crowd --replay 72005150`. Fences round such a vector stand under a millimetre apart.
 #[test]
-// K4: a loose bound is staked on luck at float64's floor.
-#[should_panic(expected = "it gave up without trying")]
 fn fences_are_tried_round_the_best_vector_before_newtons_steps_are_given_up() {
     let tolerance = Tolerance::of(None, None, None, None, Some(0.25));
     let mut job = Job::resumed(WETLAND, tolerance, Some(Method::Tiers), Findings::default());
@@ -164,4 +162,56 @@ fn the_nonlinear_tiers_go_back_for_a_finer_centre_once_if_its_fences_stand_too_f
     assert_eq!((job.runs(std::iter::repeat_n(5.0 * ROUNDING, 10)), job.method()), (AGAIN, Method::NonlinearTiers));
     assert_eq!(job.sights(fence(Side::Above, 1e-2)), AGAIN);
     assert!(gives_up(job.sights(fence(Side::Below, 1e-2)), "too far apart"));
+}
+
+#[test]
+fn newtons_steps_go_back_for_a_finer_centre_and_blame_rounding_only_once_its_fences_have_been_tried_too() {
+    let (mut job, mut at_the_floor) = (taking_steps(), residual(0.1 * ROUNDING));
+    at_the_floor.scaled.computed = 5000.0 * ROUNDING;
+    let mut try_fences = || {
+        let steps = (0..30).take_while(|_| job.shows(at_the_floor, Purpose::Finish) != AGAIN).count();
+        assert_eq!(job.sights(fence(Side::Above, 1e-2)), AGAIN);
+        (steps, job.sights(fence(Side::Below, 1e-2)))
+    };
+    assert_eq!(try_fences(), (2, AGAIN));
+    let (steps, end) = try_fences();
+    assert!(steps == 20 && gives_up(end, "an error of 3e-2 or more"));
+}
+
+/// A job on a model whose amplification makes the error at the floor this large, and its rounding a sixth of it.
+fn later_job(chosen: Option<Method>, error: f64) -> Job {
+    let amplification =
+        Amplification { proof: Proof::Witness, factor: error / (6.0 * ROUNDING), matrix_hash: Hash::default() };
+    let findings = Findings { amplification: Some(amplification), ..Findings::default() };
+    let mut job = Job::resumed(BASIN, to_a_millimetre(), chosen, findings);
+    assert_eq!(job.strategy.handle_matrix(dominance(1.0), Vec::new()), Next::CarryOn);
+    job
+}
+
+/// Shows vectors at the floor until the job ends or turns to another aim.
+fn stay_at_the_floor(job: &mut Job) -> Next {
+    let mut decide = || (job.runs([5.0 * ROUNDING]), job.strategy.stage().aim.is_solution());
+    let mut decisions = std::iter::repeat_with(&mut decide).take(1000);
+    decisions.find(|(next, is_solving)| !is_solving || matches!(next, Next::GiveUp(_))).expect("it stood still").0
+}
+
+#[test]
+fn a_later_job_tailors_a_witness_if_polishing_is_not_enough_whatever_method_was_named() {
+    for chosen in [None, Some(Method::Tiers)] {
+        let mut job = later_job(chosen, 3e-3);
+        let own = job.method();
+        assert_eq!((stay_at_the_floor(&mut job), job.method()), (AGAIN, own));
+        assert!(job.has_said("polish") && matches!(job.strategy.stage().aim, Aim::TailoredWitness { .. }));
+        assert_eq!((job.sights(witness_of_radius(1e-4)), job.strategy.subject()), (Next::CarryOn, Subject::Centre));
+    }
+}
+
+#[test]
+fn a_refusal_names_an_error_that_has_been_proved() {
+    for (radius, advice) in [(1e-2, "an error of 3e-2 or more"), (10.0, "an error of 3e0 or more")] {
+        let mut job = later_job(None, 1.0);
+        assert_eq!((stay_at_the_floor(&mut job), job.sights(witness_of_radius(radius))), (AGAIN, AGAIN));
+        job.strategy.adopt_amplification(later_job(None, 1.0).strategy.findings().amplification, None);
+        assert!(gives_up(stay_at_the_floor(&mut job), advice));
+    }
 }
