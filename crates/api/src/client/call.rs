@@ -6,10 +6,12 @@ use axum::http::Method;
 use bytes::Bytes;
 use serde::Serialize;
 
+use super::detours::MOST_RELAYS;
+
 /// How long a worker has to show that it lives, while a call waits for its answer.
 const PROBE_LIMIT: Duration = Duration::from_secs(2);
 /// A probe may have to queue behind blocks on a slow link.
-const BULK_PROBE_LIMIT: Duration = Duration::from_secs(8);
+pub(super) const BULK_PROBE_LIMIT: Duration = Duration::from_secs(8);
 
 #[derive(Clone)]
 pub(super) struct Call {
@@ -18,6 +20,7 @@ pub(super) struct Call {
     pub body: Bytes,
     pub content_type: &'static str,
     pub probe_limit: Duration,
+    pub most_relays: u8,
 }
 
 impl Call {
@@ -28,6 +31,7 @@ impl Call {
             body: Bytes::new(),
             content_type: "application/json",
             probe_limit: PROBE_LIMIT,
+            most_relays: MOST_RELAYS,
         }
     }
 
@@ -51,6 +55,11 @@ impl Call {
 
     pub fn is_read(&self) -> bool {
         self.method == Method::GET
+    }
+
+    /// For a request that takes no detour, as when any other worker would do as well.
+    pub fn direct(self) -> Self {
+        Self { most_relays: 0, ..self }
     }
 
     /// For a request that keeps its worker busy.

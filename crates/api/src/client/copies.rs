@@ -6,7 +6,7 @@ use freewheel_layered::{Contents, Inventory, Seals};
 use freewheel_model::{Cutting, Layout, Tile};
 use futures::future::try_join_all;
 
-use super::{Call, Client, Layered, ReadBy, Transport};
+use super::{Call, Client, Layered, ReadBy};
 use crate::{
     Error, Result, blocking,
     json::{TakeInventory, Worker},
@@ -36,14 +36,13 @@ impl Client {
     /// Cuts a model, compares the copies of its store, and notes in the layout what they hold.
     pub(super) async fn cut_and_compare(&self, model: Layered, cutting: Cutting, seals: Seals) -> Result<Layout> {
         let mut origin = model.origin.clone();
-        let (layout, contents) =
-            if model.read_by == ReadBy::Client || matches!(self.shared.transport, Transport::Embedded(_)) {
-                let layout = self.cut_layered(model, cutting).await?;
-                let contents = self.contents_here(&layout, &origin.store, seals).await?;
-                (layout, contents)
-            } else {
-                self.cut_and_compare_sites(model, cutting, Survey { seals, with_asked_site: true }).await?
-            };
+        let (layout, contents) = if model.read_by == ReadBy::Client || self.is_embedded() {
+            let layout = self.cut_layered(model, cutting).await?;
+            let contents = self.contents_here(&layout, &origin.store, seals).await?;
+            (layout, contents)
+        } else {
+            self.cut_and_compare_sites(model, cutting, Survey { seals, with_asked_site: true }).await?
+        };
         let is_other = |(name, hash): &(&String, &Option<_>)| {
             contents.variables.get(*name).is_none_or(|found| hash.is_some_and(|hash| hash != *found))
         };

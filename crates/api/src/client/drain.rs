@@ -67,6 +67,6 @@ impl Client {
     }
 }
 
-fn roster_call() -> Call {
+pub(super) fn roster_call() -> Call {
     Call::get("/v1/workers")
 }

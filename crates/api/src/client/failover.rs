@@ -37,6 +37,7 @@ impl Client {
 
     /// Asks the endpoint in use, and turns to the next if it is of no help. A read that is slow is hedged.
     pub(super) async fn ask_once<T: DeserializeOwned>(&self, call: &Call) -> Result<T> {
+        let call = &call.clone().direct();
         let (first, hedged) = (self.endpoint().turn, MOST_ASKED.min(self.endpoints().len()));
         let attempt = |turn| async move {
             let endpoint = self.endpoint_at(turn);

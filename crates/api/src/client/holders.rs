@@ -9,8 +9,9 @@ use std::{
 use axum::http::Method;
 use bytes::Bytes;
 use freewheel_model::{BlockId, Grid, Hash, Layout, Slab, Tile};
+use freewheel_protocol::BlobName;
 
-use super::{Call, Client, escaped};
+use super::{Call, Client, detours::Way, escaped};
 use crate::{
     Error, ErrorKind, Result, blocking, hedge,
     json::{Extent, GetBlock, GetIds, Hashed, Pinned, Place, Runs},
@@ -28,6 +29,24 @@ pub(super) struct Holders {
 
 pub(super) fn places_call(dataset: u64, site: &str) -> Call {
     Call::get(format!("/v1/datasets/{dataset}/sites/{}", escaped(site)))
+}
+
+impl Client {
+    /// A blob that a worker is fetching from the peer with this API. The peers' own port has no detours for blobs.
+    pub(crate) async fn blob_round_a_cut(
+        &self,
+        api: &str,
+        BlobName { dataset, block, hash }: BlobName,
+        fetch: impl Future<Output = Result<Bytes>>,
+    ) -> Result<Bytes> {
+        let by_detour = async {
+            let call = Call::get(format!("/v1/datasets/{dataset}/blocks/{block}")).query(Hashed { hash });
+            let bytes = self.bytes_from(api, &call.bulk(Bytes::new())).await.map_err(Error::unavailable)?;
+            let wrong = Error::unavailable(format!("{api} gave the wrong bytes"));
+            blocking(move || if Hash::of(&bytes) == hash { Ok(bytes) } else { Err(wrong) }).await
+        };
+        self.or_by_detour(&Way::direct(api), fetch, |_| Some(by_detour)).await
+    }
 }
 
 impl Holders {
@@ -166,11 +185,11 @@ impl Holders {
         accept: impl FnOnce(Bytes) -> Option<T> + Send + 'static,
     ) -> Result<T> {
         let begin = |at: usize| async move { Ok((at, self.client.stream_from(&holders[at], call).await?)) };
-        let (winner, body) = hedge::first_success((0..holders.len()).map(begin).collect()).await?;
+        let (winner, begun) = hedge::first_success((0..holders.len()).map(begin).collect()).await?;
         self.suspect(&holders[..winner]);
-        let (api, wrong) = (&holders[winner], Error::unavailable(format!("{} gave the wrong bytes", holders[winner])));
+        let wrong = Error::unavailable(format!("{} gave the wrong bytes", holders[winner]));
         let answer = async {
-            let bytes = self.client.rest_from(api, call, body).await?;
+            let bytes = self.client.rest_of(begun, call).await?;
             blocking(move || accept(bytes).ok_or(wrong)).await
         };
         answer.await.inspect_err(|_| self.suspect(&holders[winner..=winner]))

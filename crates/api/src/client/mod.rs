@@ -9,6 +9,7 @@ mod commission;
 mod copies;
 mod cutting;
 mod derived;
+mod detours;
 mod drain;
 mod edited;
 mod export;
@@ -81,6 +82,7 @@ struct Shared {
     endpoints: Vec<String>,
     /// Counts the endpoints given up on, and so picks the one in use.
     failovers: AtomicUsize,
+    detours: detours::Detours,
     file_lists: pinning::RecentLists,
 }
 
@@ -110,19 +112,30 @@ impl Client {
     /// A client of workers in this process, which stop when it and its clones are dropped.
     pub fn embedded(workers: Vec<Handle>) -> Self {
         let endpoints: Vec<_> = workers.iter().map(|worker| worker.config().api.clone()).collect();
-        let routers = endpoints.iter().cloned().zip(workers.into_iter().map(|worker| router(Gateway::new(worker))));
+        let routers =
+            endpoints.iter().cloned().zip(workers.into_iter().map(|worker| router(Gateway::new(worker, None))));
         Self::over(Transport::Embedded(routers.collect()), endpoints)
     }
 
     fn over(transport: Transport, endpoints: Vec<String>) -> Self {
         assert!(!endpoints.is_empty(), "a client has a worker to ask");
-        let shared = Shared { transport, endpoints, failovers: 0.into(), file_lists: Default::default() };
+        let shared = Shared {
+            transport,
+            endpoints,
+            failovers: 0.into(),
+            detours: Default::default(),
+            file_lists: Default::default(),
+        };
         Self { shared: Arc::new(shared), patience: DEFAULT_PATIENCE }
     }
 
     /// How long to go on trying when nothing gets through.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
+    }
+
+    fn is_embedded(&self) -> bool {
+        matches!(self.shared.transport, Transport::Embedded(_))
     }
 
     pub fn endpoints(&self) -> &[String] {
@@ -142,9 +155,9 @@ impl Client {
         self.ask(Call::get("/v1/losses")).await
     }
 
-    /// Has the worker at this address examine itself, and its paths to the workers with these ids. It is asked only once.
+    /// Has the worker at this address examine itself, and its paths to the workers with these ids. It is asked only once, and directly.
     pub async fn checkup(&self, api: &str, peers: &[String]) -> Result<Checkup> {
-        self.json_from(api, &Call::get("/v1/checkup").query(Examination { peers: peers.join(",") })).await
+        self.json_from(api, &Call::get("/v1/checkup").query(Examination { peers: peers.join(",") }).direct()).await
     }
 
     pub async fn models(&self) -> Result<Vec<Model>> {

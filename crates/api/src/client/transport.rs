@@ -1,14 +1,16 @@
 //! One request to one worker: over TLS, or by a function call if the worker is in this process.
 
-use std::{collections::BTreeMap, error::Error as _, time::Duration};
+use std::{collections::BTreeMap, error::Error as _, future::Ready, time::Duration};
 
+use async_stream::try_stream;
 use axum::{
     Router,
     body::Body,
-    http::{self, header},
+    http::{self, HeaderValue, Method, header},
 };
 use bytes::Bytes;
 use freewheel_node::{Credentials, MAX_BLOB_BYTES};
+use futures::{FutureExt, StreamExt, stream::BoxStream};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
     client::legacy::{self, connect::HttpConnector},
@@ -19,12 +21,22 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use tower::ServiceExt;
 
-use super::{Access, Call};
-use crate::{Client, Error, Result, json::Failure};
+use super::{
+    Access, Call,
+    call::BULK_PROBE_LIMIT,
+    detours::{MOST_RELAYS, Way},
+};
+use crate::{
+    Client, Error, Result,
+    json::{Failure, Onward},
+};
 
 /// A worker that is slow to answer is asked whether it lives, and given up on if it does not say so.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
 const ANSWER_LIMIT: Duration = Duration::from_secs(300);
+/// A larger request takes a detour only once its own way has been given up, since its link may just be full.
+const MOST_SENT_TWICE_BYTES: usize = 1 << 20;
+const HEALTH: &str = "/v1/health";
 
 pub(super) enum Transport {
     Tls { pool: Box<legacy::Client<HttpsConnector<HttpConnector>, Body>>, authorization: String },
@@ -50,68 +62,126 @@ impl Transport {
     }
 }
 
+/// An answer that has begun.
+pub(super) struct Answer {
+    pub body: Body,
+    way: Way,
+}
+
 impl Client {
     /// One try at one worker.
     pub(super) async fn bytes_from(&self, api: &str, call: &Call) -> Result<Bytes> {
-        self.rest_from(api, call, self.stream_from(api, call).await?).await
+        self.rest_of(self.stream_from(api, call).await?, call).await
     }
 
     pub(super) async fn json_from<T: DeserializeOwned>(&self, api: &str, call: &Call) -> Result<T> {
         parse(&self.bytes_from(api, call).await?)
     }
 
-    pub(super) async fn stream_from(&self, api: &str, call: &Call) -> Result<Body> {
-        self.while_alive(api, call, self.send(api, call)).await
+    /// Every call passes through here, and so goes round a cut.
+    pub(super) async fn stream_from(&self, api: &str, call: &Call) -> Result<Answer> {
+        let attempt = |way: Way| async move {
+            let body = self.while_alive(&way, call.probe_limit, self.send(&way, call)).await?;
+            Ok(Answer { body, way })
+        };
+        let way = self.way_to(api, call.most_relays);
+        let again = |detour| (call.body.len() <= MOST_SENT_TWICE_BYTES).then(|| attempt(detour));
+        self.or_by_detour(&way, attempt(way.clone()), again).await
     }
 
-    pub(super) async fn rest_from(&self, api: &str, call: &Call, body: Body) -> Result<Bytes> {
-        self.while_alive(api, call, read_all(api, body)).await
+    pub(super) async fn rest_of(&self, Answer { body, way }: Answer, call: &Call) -> Result<Bytes> {
+        self.while_alive(&way, call.probe_limit, read_all(&way.api, body)).await
     }
 
-    /// Whether the process at this address answers at all.
-    async fn probe(&self, api: &str, limit: Duration) -> Result<()> {
-        let health = async { read_all(api, self.send(api, &Call::get("/v1/health")).await?).await };
-        timeout(limit, health).await.unwrap_or_else(|_| Err(silent(api))).map(drop)
+    /// A relay's part in another client's call.
+    pub(crate) async fn pass_on(&self, onward: Onward, request: http::Request<Body>) -> Result<http::Response<Body>> {
+        let way = self.way_to(&onward.to, onward.most_relays.min(MOST_RELAYS - 1));
+        // Any other request is streamed, and so cannot be sent again when a detour is found.
+        if onward.path == HEALTH {
+            let knock = Call { most_relays: way.most_relays, ..Call::get(HEALTH).slow() };
+            return Ok(http::Response::new(self.bytes_from(&way.api, &knock).await?.into()));
+        }
+        let (head, body) = request.into_parts();
+        let answer =
+            self.exchange(&way, &head.method, &onward.path, head.headers.get(header::CONTENT_TYPE).cloned(), body);
+        let answer = self.while_alive(&way, BULK_PROBE_LIMIT, answer);
+        let (head, body) = self.or_by_detour(&way, answer, |_| None::<Ready<_>>).await?.into_parts();
+        let (client, mut chunks) = (self.clone(), body.into_data_stream());
+        let chunks: BoxStream<Result<_>> = Box::pin(try_stream! {
+            while let Some(chunk) = client.while_alive(&way, BULK_PROBE_LIMIT, chunks.next().map(Ok)).await? {
+                yield chunk.map_err(Error::unavailable)?;
+            }
+        });
+        Ok(http::Response::from_parts(head, Body::from_stream(chunks)))
+    }
+
+    /// Whether the process at the end of this way answers at all.
+    pub(super) async fn probe(&self, way: &Way, limit: Duration) -> Result<()> {
+        let health = async { read_all(&way.api, self.send(way, &Call::get(HEALTH)).await?).await };
+        timeout(limit, health).await.unwrap_or_else(|_| Err(silent(&way.api))).map(drop)
     }
 
     /// No one time limit suits a status, a load and a block on a slow link. A paused process is what matters.
-    async fn while_alive<T>(&self, api: &str, call: &Call, answer: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn while_alive<T>(
+        &self,
+        way: &Way,
+        probe_limit: Duration,
+        answer: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let death = async {
             loop {
                 sleep(PROBE_INTERVAL).await;
-                if let Err(error) = self.probe(api, call.probe_limit).await {
+                if let Err(error) = self.probe(way, probe_limit).await {
                     return error;
                 }
             }
         };
         tokio::select! {
             biased;
-            answer = timeout(ANSWER_LIMIT, answer) => answer.unwrap_or_else(|_| Err(silent(api))),
+            answer = timeout(ANSWER_LIMIT, answer) => answer.unwrap_or_else(|_| Err(silent(&way.api))),
             error = death => Err(error),
         }
     }
 
-    async fn send(&self, api: &str, call: &Call) -> Result<Body> {
-        let request = http::Request::builder().method(&call.method).header(header::CONTENT_TYPE, call.content_type);
-        let (body, malformed) = (Body::from(call.body.clone()), |why| Error::invalid(format!("{api}: {why}")));
-        let response = match &self.shared.transport {
-            Transport::Tls { pool, authorization } => {
-                let request = request.uri(format!("{api}{}", call.path)).header(header::AUTHORIZATION, authorization);
-                let response = pool.request(request.body(body).map_err(malformed)?).await;
-                response.map_err(|error| unreachable(api, &error))?.map(Body::new)
-            }
-            Transport::Embedded(routers) => {
-                let request = request.uri(&call.path).extension(self.clone()).body(body).map_err(malformed)?;
-                let Ok(response) = routers.get(api).ok_or_else(|| silent(api))?.clone().oneshot(request).await;
-                response
-            }
-        };
+    async fn send(&self, way: &Way, call: &Call) -> Result<Body> {
+        let (api, content_type) = (&way.api, Some(HeaderValue::from_static(call.content_type)));
+        let response = self.exchange(way, &call.method, &call.path, content_type, call.body.clone().into()).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(response.into_body());
         }
         let failure = serde_json::from_slice::<Failure>(&read_all(api, response.into_body()).await?);
         Err(failure.map_or_else(|_| Error::unavailable(format!("{api} answered {status}")), |failure| failure.error))
+    }
+
+    async fn exchange(
+        &self,
+        Way { api, via, most_relays }: &Way,
+        method: &Method,
+        path: &str,
+        content_type: Option<HeaderValue>,
+        body: Body,
+    ) -> Result<http::Response<Body>> {
+        let request = http::Request::builder().method(method);
+        let request = content_type.into_iter().fold(request, |request, it| request.header(header::CONTENT_TYPE, it));
+        let malformed = |why| Error::invalid(format!("{api}: {why}"));
+        match &self.shared.transport {
+            Transport::Tls { pool, authorization } => {
+                let onward = || Onward { to: api.clone(), path: path.into(), most_relays: most_relays - 1 };
+                let (next, path) = match via {
+                    Some(relay) => (relay, Call::get(Onward::PATH).query(onward()).path),
+                    None => (api, path.into()),
+                };
+                let request = request.uri(format!("{next}{path}")).header(header::AUTHORIZATION, authorization);
+                let response = pool.request(request.body(body).map_err(malformed)?).await;
+                Ok(response.map_err(|error| unreachable(next, &error))?.map(Body::new))
+            }
+            Transport::Embedded(routers) => {
+                let request = request.uri(path).extension(self.clone()).body(body).map_err(malformed)?;
+                let Ok(response) = routers.get(api).ok_or_else(|| silent(api))?.clone().oneshot(request).await;
+                Ok(response)
+            }
+        }
     }
 }
 

@@ -74,7 +74,7 @@ impl Client {
     /// `None` is a heartbeat. The stream ends only with an error.
     fn news<'a>(&'a self, api: &'a str, call: Call) -> impl Stream<Item = Result<Option<News>>> + 'a {
         try_stream! {
-            let mut body = self.stream_from(api, &call).await?.into_data_stream();
+            let mut body = self.stream_from(api, &call.direct()).await?.body.into_data_stream();
             let chunks = stream! {
                 while let Ok(Some(Ok(chunk))) = timeout(SILENCE_LIMIT, body.next()).await {
                     yield Ok::<_, Error>(chunk);

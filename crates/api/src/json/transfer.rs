@@ -282,3 +282,17 @@ impl From<Location> for Place {
         }
     }
 }
+
+/// The query of a call that a relay is to pass on.
+#[derive(Serialize, Deserialize)]
+pub struct Onward {
+    /// The API of the worker that it is for.
+    pub to: String,
+    pub path: String,
+    /// How many more it may pass.
+    pub most_relays: u8,
+}
+
+impl Onward {
+    pub const PATH: &str = "/v1/relay";
+}

@@ -9,13 +9,13 @@ use freewheel_layered::Intake;
 use freewheel_model::{BlockId, Hash, Layout, Outline, Patch};
 use freewheel_node::Handle;
 use freewheel_protocol::{
-    BlobName, Catalog, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
+    BlobName, Catalog, Contact, JobId, JobRecord, Manifest, ModelId, ModelRecord, Refusal, Reply, Request, keys,
 };
-use futures::future::Either;
+use futures::{TryFutureExt, future::Either};
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Error, Result, blocking, hedge};
+use crate::{Client, Error, Result, blocking, hedge};
 
 /// How long a route waits for the cluster before it answers "unavailable".
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -36,6 +36,10 @@ pub(super) use ask;
 
 pub(crate) struct Gateway {
     pub(super) handle: Handle,
+    /// The worker's own. One that is embedded has no paths that could be cut.
+    client: Option<Client>,
+    /// The APIs that have been found on the roster.
+    pub(super) colleagues: Cache<String, ()>,
     /// Bounds how many blocks are in memory on behalf of clients.
     pub(super) turns: Semaphore,
     /// The same for those that come straight from this worker's disk. Apart, since the others may wait for a lead or
@@ -61,9 +65,11 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub(super) const MAKINGS: usize = 4;
 
-    pub(crate) fn new(handle: Handle) -> Arc<Self> {
+    pub(crate) fn new(handle: Handle, client: Option<Client>) -> Arc<Self> {
         Arc::new(Self {
             handle,
+            client,
+            colleagues: Cache::new(4096),
             turns: Semaphore::new(4),
             loads: Semaphore::new(4),
             windows: Semaphore::new(2),
@@ -203,8 +209,14 @@ impl Gateway {
             return Err(Error::lost(name, site));
         }
         let copies = location.into_iter().flat_map(|location| location.copies);
-        let fetch = |holder| async move { self.handle.fetch(holder, name).await.map_err(Error::unavailable) };
-        let holders = copies.filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder.worker);
+        let fetch = |Contact { worker, api, .. }| async move {
+            let fetch = self.handle.fetch(worker, name).map_err(Error::unavailable);
+            match &self.client {
+                Some(client) => client.blob_round_a_cut(&api, name, fetch).await,
+                None => fetch.await,
+            }
+        };
+        let holders = copies.filter(|(hash, _)| *hash == name.hash).map(|(_, holder)| holder);
         hedge::first_success(holders.map(fetch).collect()).await
     }
 }

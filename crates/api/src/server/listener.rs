@@ -24,7 +24,7 @@ use tokio::{
 use tokio_rustls::TlsAcceptor;
 use tower::{BoxError, ServiceExt};
 
-use super::{Gateway, feeder::feed_series, guard, page, router};
+use super::{Gateway, feeder::feed_series, guard, page, relay, router};
 use crate::{Access, Client};
 
 /// Connections that have shown the token. While there are so many, further ones wait in the kernel's queue.
@@ -48,8 +48,9 @@ impl Server {
         let credentials = &options.credentials.clone();
         let own_client = Client::new(vec![handle.config().api.clone()], &Access::from(credentials));
         let token = Hash::of(credentials.token().as_bytes());
-        let gateway = Gateway::new(handle);
+        let gateway = Gateway::new(handle, Some(own_client.clone()));
         let router = router(gateway.clone())
+            .merge(relay::router(gateway.clone()))
             .layer(Extension(own_client.clone()))
             .layer(Extension(Arc::new(options)))
             .layer(middleware::from_fn_with_state(token, guard::require_token))

@@ -16,6 +16,7 @@ mod manifests;
 mod metrics;
 mod models;
 mod page;
+mod relay;
 mod simulations;
 mod uploads;
 mod vectors;
