@@ -4,6 +4,7 @@
 //! steps, such as loading, fetching or verifying, is the [`Client`]'s work, and the routes that offer it in one call
 //! run a client of their own. An [embedded](Client::embedded) client calls the same routes with no sockets between.
 
+mod advancing;
 mod client;
 mod error;
 mod hedge;
@@ -15,13 +16,14 @@ pub use client::{
     Source, TimeSlot, Vectors,
 };
 pub use error::{Error, ErrorKind, Result};
+use freewheel_layered::Pulse;
 use freewheel_node::containment::{Suspect, contain};
 pub use server::{Server, openapi};
 
 /// Runs arithmetic or file access off the runtime's thread.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let suspect = Suspect::of_this_thread();
-    let outcome = tokio::task::spawn_blocking(move || contain(suspect, work)).await;
+    let (suspect, pulse) = (Suspect::of_this_thread(), Pulse::of_this_thread());
+    let outcome = tokio::task::spawn_blocking(move || contain(suspect, || pulse.enter(work))).await;
     outcome.map_err(|_| Error::unavailable("the process is stopping"))??
 }
 pub use freewheel_protocol::name_bytes;

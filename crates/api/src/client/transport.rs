@@ -9,6 +9,7 @@ use axum::{
     http::{self, HeaderValue, Method, header},
 };
 use bytes::Bytes;
+use freewheel_layered::{Occupation, Pulse};
 use freewheel_node::{Credentials, MAX_BLOB_BYTES};
 use futures::{FutureExt, StreamExt, stream::BoxStream};
 use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
@@ -33,7 +34,9 @@ use crate::{
 
 /// A worker that is slow to answer is asked whether it lives, and given up on if it does not say so.
 const PROBE_INTERVAL: Duration = Duration::from_millis(700);
-const ANSWER_LIMIT: Duration = Duration::from_secs(300);
+/// A connection may be lost while its worker still answers on others.
+const KEEPALIVE: Duration = Duration::from_secs(30);
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(300);
 /// A larger request takes a detour only once its own way has been given up, since its link may just be full.
 const MOST_SENT_TWICE_BYTES: usize = 1 << 20;
 const HEALTH: &str = "/v1/health";
@@ -48,6 +51,10 @@ impl Transport {
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);
+        tcp.set_keepalive(Some(KEEPALIVE));
+        tcp.set_keepalive_interval(Some(KEEPALIVE));
+        #[cfg(target_os = "linux")]
+        tcp.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT));
         let connector = HttpsConnectorBuilder::new()
             .with_tls_config(ClientConfig::clone(&access.tls))
             .https_only()
@@ -121,13 +128,15 @@ impl Client {
         timeout(limit, health).await.unwrap_or_else(|_| Err(silent(&way.api))).map(drop)
     }
 
-    /// No one time limit suits a status, a load and a block on a slow link. A paused process is what matters.
+    /// No one time limit suits a status, a load and a block on a slow link. A paused process is what matters. One that
+    /// runs gives up for itself whatever [stands still](crate::advancing).
     async fn while_alive<T>(
         &self,
         way: &Way,
         probe_limit: Duration,
         answer: impl Future<Output = Result<T>>,
     ) -> Result<T> {
+        let _awaiting = Pulse::occupy(Occupation::Awaiting);
         let death = async {
             loop {
                 sleep(PROBE_INTERVAL).await;
@@ -138,7 +147,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            answer = timeout(ANSWER_LIMIT, answer) => answer.unwrap_or_else(|_| Err(silent(&way.api))),
+            answer = answer => answer,
             error = death => Err(error),
         }
     }

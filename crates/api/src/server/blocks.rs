@@ -9,9 +9,12 @@ use axum::{
 };
 use bytes::Bytes;
 use freewheel_certificate::{Equations, Frozen};
+use freewheel_layered::Pulse;
 use freewheel_model::{BlockId, Hash, Outline, Patch, Slab, StoredRhs, inspection::BlockFindings};
 use freewheel_node::MAX_BLOB_BYTES;
 use freewheel_protocol::{BlobName, DatasetId};
+use futures::TryStreamExt;
+use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker};
@@ -21,7 +24,7 @@ use crate::{
 };
 
 /// A client that stalls in mid-block must give up its turn.
-const BODY_LIMIT: Duration = Duration::from_secs(120);
+const SILENCE_LIMIT: Duration = Duration::from_secs(120);
 
 pub(super) type BlockPath = Path<(u64, u32)>;
 
@@ -42,11 +45,18 @@ pub(super) fn name((dataset, block): (u64, u32), hash: Hash) -> BlobName {
 }
 
 pub(super) async fn receive(body: Body, max_bytes: usize) -> Result<Bytes> {
-    match tokio::time::timeout(BODY_LIMIT, axum::body::to_bytes(body, max_bytes)).await {
-        Ok(Ok(bytes)) => Ok(bytes),
-        Ok(Err(_)) => Err(Error::invalid(format!("the body was cut short, or is longer than {max_bytes} bytes"))),
-        Err(_) => Err(Error::unavailable("the body took too long to arrive")),
+    let unfit = || Error::invalid(format!("the body was cut short, or is longer than {max_bytes} bytes"));
+    let stalled = |_| Error::unavailable("the rest of the body did not arrive");
+    let (mut chunks, mut received, mut length) = (body.into_data_stream(), Vec::new(), 0);
+    while let Some(chunk) = timeout(SILENCE_LIMIT, chunks.try_next()).await.map_err(stalled)?.map_err(|_| unfit())? {
+        Pulse::beat();
+        length += chunk.len();
+        if length > max_bytes {
+            return Err(unfit());
+        }
+        received.push(chunk);
     }
+    Ok(if received.len() == 1 { received.remove(0) } else { received.concat().into() })
 }
 
 /// Where a site's blocks of a dataset are, or should go.

@@ -12,20 +12,19 @@ use freewheel_model::{Slab, Tile};
 use freewheel_node::containment::{Suspect, contain_future};
 use freewheel_protocol::ModelId;
 use futures::{FutureExt, TryFutureExt};
-use tokio::time::timeout;
 use utoipa_axum::routes;
 
 use super::{Gateway, Routes, Worker, blocks::row_ids};
 use crate::{
-    Client, Error, Result, blocking,
+    Client, Error, Result,
+    advancing::while_advancing,
+    blocking,
     json::{ExportOrder, ExportPart, Extent, GetPieces, Piece, Runs, Which, Written},
 };
 
-/// After this long an order begins no more chunks, and gives the rest back. So a slow store is not taken for one that
-/// hangs, and a worker's death undoes little.
+/// After this long an order begins no more chunks, and gives the rest back. So other orders get a turn, and a worker's death
+/// undoes little.
 const SHIFT: Duration = Duration::from_secs(5);
-/// After this long a worker's way to the store is taken to hang, and the client turns to another.
-const WRITING_LIMIT: Duration = Duration::from_secs(240);
 
 pub(super) fn routes() -> Routes {
     Routes::new().routes(routes!(export)).routes(routes!(pieces))
@@ -41,8 +40,7 @@ async fn export(State(gateway): Worker, Extension(client): Extension<Client>, Js
     let suspect = Suspect::of_this_thread();
     let outcome = async move {
         let work = async { contain_future(suspect, carry_out(&gateway, client, order)).await? };
-        let outcome = timeout(WRITING_LIMIT, work).await;
-        outcome.unwrap_or(Err(Error::unavailable("writing takes too long"))).map_err(|error| gateway.locate(error))
+        while_advancing(work).await.flatten().map_err(|error| gateway.locate(error))
     };
     Body::from_stream(outcome.map(|outcome| Ok::<_, Infallible>(serde_json::json!(outcome).to_string())).into_stream())
 }
@@ -69,10 +67,8 @@ async fn carry_out(gateway: &Arc<Gateway>, client: Client, order: ExportOrder) -
             let reader = client.reader(job, Which { snapshot: Some(snapshot), ..Which::default() }).await?;
             let vector = reader.hash();
             let writer = blocking(move || Ok(export.writer(nonce, state, vector)?)).await?;
-            match timeout(WRITING_LIMIT / 4, gateway.windows.acquire()).await {
-                Ok(_turn) => reader.write_chunks(writer, groups, Instant::now() + SHIFT).await,
-                Err(_) => Ok(Written { left: groups, ..nothing }),
-            }
+            let _turn = gateway.windows.acquire().await;
+            reader.write_chunks(writer, groups, Instant::now() + SHIFT).await
         }
         ExportPart::Record { state, vector, record } => {
             blocking(move || Ok(export.record(nonce, state, vector, record).map(|()| nothing)?)).await

@@ -15,7 +15,7 @@ use futures::{TryFutureExt, future::Either};
 use quick_cache::sync::Cache;
 use tokio::sync::{Notify, Semaphore};
 
-use crate::{Client, Error, Result, blocking, hedge};
+use crate::{Client, Error, Result, advancing::Turns, blocking, hedge};
 
 /// How long a route waits for the cluster before it answers "unavailable".
 pub(crate) const PATIENCE: Duration = Duration::from_secs(4);
@@ -46,9 +46,9 @@ pub(crate) struct Gateway {
     /// for another worker, and a plain read must not queue behind that.
     pub(super) loads: Semaphore,
     /// The same for ranges of results. Apart, since a range waits for blocks.
-    pub(super) windows: Semaphore,
+    pub(super) windows: Turns,
     /// And for blocks that are being made, which may wait for ranges.
-    pub(super) makings: Semaphore,
+    pub(super) makings: Turns,
     pub(super) drained: Notify,
     /// Models, by name and by number. A model may since have been deleted, but its number is never used again.
     pub(super) models: Cache<String, Arc<ModelRecord>>,
@@ -72,8 +72,8 @@ impl Gateway {
             colleagues: Cache::new(4096),
             turns: Semaphore::new(4),
             loads: Semaphore::new(4),
-            windows: Semaphore::new(2),
-            makings: Semaphore::new(Self::MAKINGS),
+            windows: Turns::new(2),
+            makings: Turns::new(Self::MAKINGS),
             drained: Notify::new(),
             models: Cache::new(256),
             offered_layouts: Cache::new(8),

@@ -11,7 +11,7 @@ use freewheel_model::Hash;
 use freewheel_node::containment::{Suspect, contain_future};
 
 use super::MAX_JSON_BYTES;
-use crate::{Error, ErrorKind, Result};
+use crate::{Error, ErrorKind, Result, advancing::while_advancing};
 
 /// Hashes are compared, so the time that it takes says nothing about the token.
 pub(super) fn shows_token(headers: &HeaderMap, expected: Hash) -> bool {
@@ -27,7 +27,7 @@ pub(super) async fn require_token(State(expected): State<Hash>, request: Request
     ([(header::WWW_AUTHENTICATE, "Bearer")], Error::new(ErrorKind::Unauthorized, advice)).into_response()
 }
 
-/// A handler that panics answers with the reason, and a request that keeps crashing this worker is refused.
+/// A handler that panics or stands still answers with the reason, and a request that keeps crashing this worker is refused.
 pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Response> {
     let (head, mut body) = request.into_parts();
     let (mut text, length) = (Default::default(), body.size_hint().exact());
@@ -40,7 +40,7 @@ pub(super) async fn contain_failures(request: Request, next: Next) -> Result<Res
     }
     let line = format!("{} {} {length:?}", head.method, head.uri);
     let suspect = Suspect::request(&[line.as_bytes(), &text]);
-    Ok(contain_future(suspect, next.run(Request::from_parts(head, body))).await?)
+    Ok(while_advancing(contain_future(suspect, next.run(Request::from_parts(head, body)))).await??)
 }
 
 /// Gives the framework's own refusals, such as of a malformed body, the same shape as ours.

@@ -25,7 +25,7 @@ use super::{
     answers::{Vetting, code_in, takes_no_conditions},
     contended, if_present,
 };
-use crate::invalid;
+use crate::{Occupation, Pulse, invalid};
 
 /// How long a request is repeated while the server fails or cannot be reached. That outlasts a restart, and a try
 /// that hangs until it is given up after 30 seconds.
@@ -73,6 +73,8 @@ impl Bucket {
         });
         let path = Path::parse(format!("{}/{file}", self.prefix)).map_err(io::Error::other)?;
         let (request, (sender, answer)) = (request(self.client.clone(), path), mpsc::channel());
+        // A request is limited in its silences.
+        let _awaiting = Pulse::occupy(Occupation::Awaiting);
         RUNTIME.spawn(async move { sender.send(request.await).ok() });
         answer.recv().map_err(io::Error::other)?.map_err(plainly)
     }

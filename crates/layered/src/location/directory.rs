@@ -20,6 +20,10 @@ use cap_std::{
 use rustix::fs::OFlags;
 
 use super::{DRAFT, Files, Holds, Listing, MOST_TRIES, contended, if_present, private, random};
+use crate::Pulse;
+
+/// A file is read and written in parts, so that a slow file system is seen to advance.
+const PART_BYTES: usize = 4 << 20;
 
 pub(super) struct Directory(Dir);
 
@@ -103,6 +107,7 @@ impl Directory {
         let (mut listing, mut links) = (Listing::default(), BTreeSet::new());
         for entry in self.0.read_dir(Path::new(".").join(folder)).map_err(explained)? {
             let entry = entry?;
+            Pulse::beat();
             let (name, mut kind) = (entry.file_name().to_string_lossy().into_owned(), entry.file_type()?);
             // Not every file system gives the kind with the name. A draft may have gone since it was listed.
             if !kind.is_file() && !kind.is_dir() {
@@ -127,7 +132,14 @@ impl Directory {
 
     fn write_new(&self, file: &str, bytes: &[u8]) -> io::Result<()> {
         let mut file = self.0.open_with(file, OpenOptions::new().write(true).create_new(true))?;
-        file.write_all(bytes).and_then(|()| file.sync_all())
+        for (at, part) in bytes.chunks(PART_BYTES).enumerate() {
+            if at > 0 {
+                file.sync_data()?;
+                Pulse::beat();
+            }
+            file.write_all(part)?;
+        }
+        file.sync_all()
     }
 }
 
@@ -139,7 +151,10 @@ impl Files for Directory {
         crate::memory::check_one("it", wanted).map_err(io::Error::other)?;
         bytes.try_reserve_exact(wanted as usize)?;
         file.seek(io::SeekFrom::Start(start))?;
-        file.take(wanted).read_to_end(&mut bytes)?;
+        let mut rest = file.take(wanted);
+        while rest.by_ref().take(PART_BYTES as u64).read_to_end(&mut bytes)? > 0 {
+            Pulse::beat();
+        }
         Ok(Some(bytes.into()))
     }
 

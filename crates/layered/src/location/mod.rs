@@ -24,7 +24,7 @@ use directory::Directory;
 use freewheel_model::{Error, Hash, Result};
 pub use private::keep_stores_apart_from;
 
-use crate::invalid;
+use crate::{Pulse, invalid};
 
 /// Begins the name of each file at the top of a store that only a writer which is still at work needs.
 pub(crate) const SCAFFOLDING: &str = "freewheel-unfinished";
@@ -154,8 +154,9 @@ impl Location {
         if !is_at_object_store(&self.name) || names.len() > MOST_AT_ONCE {
             return names.iter().map(read).collect();
         }
+        let pulse = Pulse::of_this_thread();
         std::thread::scope(|scope| {
-            let readers = Vec::from_iter(names.iter().map(|name| scope.spawn(|| read(name))));
+            let readers = Vec::from_iter(names.iter().map(|name| scope.spawn(|| pulse.enter(|| read(name)))));
             readers.into_iter().map(|reader| reader.join().expect("no reader panics")).collect()
         })
     }
@@ -165,6 +166,7 @@ impl Location {
         if file.split('/').any(|part| ["", ".", ".."].contains(&part)) {
             return Err(invalid!("{file} is no name for a file within {}", self.name));
         }
+        Pulse::beat();
         operation(&*self.files).map_err(|cause| failed(Path::new(&self.name).join(file), cause))
     }
 }
