@@ -2,13 +2,17 @@
 
 import itertools
 import json
+import socket
 import subprocess
+import urllib.parse
 
+import numpy as np
 import pytest
+import xarray as xr
 
 from lab import Cluster, Fleet, Lab, Link, wait_until
-from open_bugs import Breach, promised
-from test_zarr import plain, write
+from local_cluster import LocalCluster
+from test_zarr import imbalance, plain, write
 
 PATIENCE_S = 8
 """In peace each of these takes about a second."""
@@ -35,6 +39,30 @@ def cut_from_the_next(cluster, site):
     return cluster.clients[(site + 2) % 3]
 
 
+def coordinator_and_another_have_no_way_out(cluster):
+    """Between those two a call needs two relays."""
+    coordinator = cluster.coordinator()
+    coordinator.lose_route_out()
+    quickest_follower(cluster, coordinator.site + 1).lose_route_out()
+    return cluster.clients[(coordinator.site + 2) % 3]
+
+
+def coordinator_is_cut_from_a_neighbour(cluster):
+    coordinator = cluster.coordinator()
+    coordinator.isolate(other=quickest_follower(cluster, coordinator.site).address)
+    return cluster.clients[coordinator.site]
+
+
+def two_sites_are_cut_apart(cluster):
+    return cut_from_the_next(cluster, cluster.coordinator().site)
+
+
+def quickest_follower(cluster, site):
+    """It is the likeliest to be given a part of a store to hash."""
+    speeds, leads = {it["machine"]: it["speed"] for it in cluster.client("workers")["workers"]}, cluster.leads()
+    return max((it for it in at(cluster, site) if it not in leads), key=lambda it: speeds[it.name])
+
+
 def assert_ends_in_time(client, *arguments):
     command = client.spawn(*arguments, stdout=subprocess.DEVNULL)
     try:
@@ -43,7 +71,6 @@ def assert_ends_in_time(client, *arguments):
         command.kill()
 
 
-@pytest.mark.xfail(raises=Breach, reason="P4: the feeder calls each block's home directly")
 def test_a_batch_goes_round_a_cut_between_the_coordinators_site_and_another(cluster, tmp_path):
     user = cut_from_the_next(cluster, cluster.coordinator().site)
     assert user("submit", "valley", "--wait")["certified"]
@@ -54,21 +81,17 @@ def test_a_batch_goes_round_a_cut_between_the_coordinators_site_and_another(clus
     def state():
         return next(it["state"] for it in user("batches") if it["id"] == batch)
 
-    with promised():
-        wait_until(lambda: state() == "finished", "the batch to finish", PATIENCE_S, pause=0.3)
+    wait_until(lambda: state() == "finished", "the batch to finish", PATIENCE_S, pause=0.3)
 
 
-@pytest.mark.xfail(raises=Breach, reason="P3: every quick worker is given a part of the store to hash")
 def test_a_load_from_zarr_goes_round_a_worker_that_has_no_way_out(cluster, tmp_path):
     speeds, leads = {it["machine"]: it["speed"] for it in cluster.client("workers")["workers"]}, cluster.leads()
     max((it for it in at(cluster, 1) if it not in leads), key=lambda it: speeds[it.name]).lose_route_out()
     assert cluster.client("submit", "valley", "--wait")["certified"]
     second = write(plain(60, seed=2), tmp_path / "second.zarr")
-    with promised(subprocess.TimeoutExpired):
-        assert_ends_in_time(cluster.client, "load", second, "--blocks", 9)
+    assert_ends_in_time(cluster.client, "load", second, "--blocks", 9)
 
 
-@pytest.mark.xfail(raises=Breach, reason="P10: the writer of a chunk asks the other sites' holders directly")
 def test_an_export_goes_round_a_cut_between_two_sites(cluster, tmp_path):
     """The one chunk has cells of every site. Each pair is cut in turn, so it does not matter who writes it."""
     job = cluster.client("submit", "valley", "--wait")["id"]
@@ -76,8 +99,7 @@ def test_an_export_goes_round_a_cut_between_two_sites(cluster, tmp_path):
     for site in range(3):
         user = cut_from_the_next(cluster, site)
         user("fetch", job, "--out", tmp_path / "x.npy")
-        with promised(subprocess.TimeoutExpired):
-            assert_ends_in_time(user, "fetch", job, "--out", tmp_path / f"{site}.zarr")
+        assert_ends_in_time(user, "fetch", job, "--out", tmp_path / f"{site}.zarr")
         cluster.lab.heal()
 
 
@@ -89,3 +111,65 @@ def test_a_job_goes_round_two_leads_that_have_no_way_out(cluster):
     for lead in (coordinator, rival):
         lead.lose_route_out()
     assert_ends_in_time(cluster.clients[well.site], "submit", "valley", "--wait")
+
+
+@pytest.mark.parametrize(
+    "cut", [coordinator_and_another_have_no_way_out, coordinator_is_cut_from_a_neighbour, two_sites_are_cut_apart]
+)
+def test_a_simulation_and_a_batch_of_nights_go_round(cluster, tmp_path, cut):
+    years = plain(305).assign(specific_storage=1e-4, initial_head=20.0).assign_coords(time=[30.0, 60, 90])
+    nights = [plain(60).assign(recharge=plain(60, seed).recharge) for seed in (2, 3)]
+    stores = [write(night, tmp_path / f"night{number}.zarr") for number, night in enumerate(nights)]
+    (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": [{"stresses": str(it)} for it in stores]}))
+
+    coordinator, user = cluster.coordinator(), cut(cluster)
+    user("simulate", write(years, tmp_path / "years.zarr"), "--detach")
+    batch = user("series", "valley", plan, "--detach")["id"]
+
+    def if_finished(path):
+        series = json.loads(user.request("GET", path, via=near)[1])
+        return series.get("state") == "finished" and series
+
+    near = next(it for it in at(cluster, user.machine.site) if it is not coordinator)
+    wait_until(lambda: if_finished("/v1/simulations/years"), "the simulation to finish", 60, pause=0.3)
+    members = wait_until(lambda: if_finished(f"/v1/batches/{batch}"), "the batch to finish", 60, pause=0.3)["members"]
+    user("fetch", members[1]["job"], "--out", tmp_path / "heads.zarr")
+    assert imbalance(nights[1], xr.open_zarr(tmp_path / "heads.zarr", consolidated=False)["head"]) < 1e-6
+
+
+def test_a_user_whose_site_is_cut_from_the_data_uploads_and_reads_an_archived_result(cluster, tmp_path):
+    """The asked worker fetches the manifest, which has left etcd, from the disks of the other site."""
+    small = cluster.client("load", "basin:side=12", "--name", "small")["id"]
+    layout = json.loads(cluster.client.request("GET", f"/v1/models/{small}/layout")[1])
+    home = int(layout["sites"][layout["blocks"][0]["site"]].removeprefix("site"))
+    first, user = cluster.clients[home], cluster.clients[(home + 1) % 3]
+    with_recent_jobs = cluster.etcd.usage()["manifests_in_etcd"] + 4 * 2
+    jobs = [first("submit", "small", "--night", night, "--wait")["id"] for night in range(1, 6)]
+    first("fetch", jobs[0], "--out", tmp_path / "in-peace.npy")
+    wait_until(lambda: cluster.etcd.usage()["manifests_in_etcd"] <= with_recent_jobs, "the first job to be archived")
+
+    cut_from_the_next(cluster, home)
+    for worker in at(cluster, home):
+        worker.isolate(other=user.machine.address)
+    user("fetch", jobs[0], "--out", tmp_path / "x.npy")
+    assert np.array_equal(np.load(tmp_path / "x.npy"), np.load(tmp_path / "in-peace.npy"))
+    assert user("submit", "small", "--rhs", tmp_path / "x.npy", "--wait")["certified"]
+
+
+def test_a_relay_calls_only_other_workers_and_only_for_who_has_the_token(tmp_path):
+    """Its certificate would open etcd."""
+    with LocalCluster(tmp_path, "--sites=1", "--workers=2") as local, socket.create_server(("127.0.0.1", 0)) as other:
+
+        def relay(to, path, **options):
+            query = urllib.parse.urlencode({"to": to, "path": path, "most_relays": 0})
+            return local.call("GET", f"/v1/relay?{query}", **options)
+
+        worker, elsewhere = local.apis[1], f"127.0.0.1:{other.getsockname()[1]}"
+        wait_until(lambda: relay(worker, "/v1/models") == (200, b"[]"), "a call to be passed on")
+        assert relay(worker, "/v1/jobs/7")[0] == 404
+        assert relay(worker, "/v1/health", token="wrong")[0] == 401
+        assert relay(worker, f"@{elsewhere}/v1/health")[0] == relay(worker, "/v1/relay")[0] == 400
+        assert b"is not known as a worker" in relay(f"https://{elsewhere}", "/v1/health")[1]
+        other.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            other.accept()

@@ -1,13 +1,15 @@
 # P10 An export waits while two sites are cut apart
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_detours.py::test_an_export_goes_round_a_cut_between_two_sites`
+Tests: `tests/test_detours.py::test_an_export_goes_round_a_cut_between_two_sites`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`
 
 **How it showed.** Two sites cannot reach each other, and the user is at the third. `fetch --out x.npy` works, and `fetch --out heads.zarr` waits for as long as the cut lasts. The outside check (`sick`, seed 27010801) also saw an export wait when one worker had no route out of its site, which by reading is the same.
 
-**Cause.** A chunk on a border between sites has one writer, which asks the other site's holders directly (`api/src/client/export.rs`).
+**Cause.** A chunk on a border between sites has one writer, which asked the other site's holders directly (`api/src/client/export.rs`).
 
-**Proposed fix.** As for P4.
+**Fix.** The writer's calls now go round the cut, as [P4](P4-series-wait-for-a-cut.md) says. The tests fail on `9350df9`, and the review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** As for P4.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,15 @@
 # P3 A load from Zarr waits for one worker that is cut off
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_detours.py::test_a_load_from_zarr_goes_round_a_worker_that_has_no_way_out`
+Tests: `tests/test_detours.py::test_a_load_from_zarr_goes_round_a_worker_that_has_no_way_out`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`
 
 **How it showed.** One worker of three loses its route to the other sites. A plain job is certified. A load from Zarr, a night with `--stresses` and a batch of nights wait for as long as the cut lasts.
 
-**Cause.** `inventories` (`api/src/client/copies.rs`) gives every quick worker of a site a part of the store to hash, and waits for all. A worker that is reached by a detour counts as well.
+**Cause.** `inventories` (`api/src/client/copies.rs`) gives every quick worker of a site a part of the store to hash, and waits for all. It called each directly, even one that was reached only by a detour.
 
-**Proposed fix.** Give the part of a worker that has failed to another, as `Homes::go_round_failures` does for blocks.
+**Fix.** The call now reaches that worker through another, as [P4](P4-series-wait-for-a-cut.md) says. The tests fail on `9350df9`, and the review's reproduction now passes.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test shows the load.
+**Cost.** As for P4.
+
+**Attempt to break it.** Not yet made.

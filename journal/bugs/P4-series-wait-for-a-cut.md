@@ -1,15 +1,22 @@
 # P4 Batches and simulations wait for a cut between sites that plain jobs go round
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_detours.py::test_a_batch_goes_round_a_cut_between_the_coordinators_site_and_another`
+Tests: `tests/test_detours.py::test_a_batch_goes_round_a_cut_between_the_coordinators_site_and_another`, `tests/test_detours.py::test_a_simulation_and_a_batch_of_nights_go_round`, `tests/test_detours.py::test_a_user_whose_site_is_cut_from_the_data_uploads_and_reads_an_archived_result`, `tests/test_detours.py::test_a_relay_calls_only_other_workers_and_only_for_who_has_the_token`
 
 **How it showed.** The coordinator's site and one other cannot reach each other, and the third reaches both. A batch submits none of its members, and a simulation stops after its first step. Both say `running`, with no obstacle.
 
-**Cause.** The feeder runs beside the coordinator as an ordinary client, and calls each block's home directly (`api/src/client/commission.rs`). Only the workers' own letters take detours.
+**Cause.** The feeder runs beside the coordinator as an ordinary client, and called each block's home directly (`api/src/client/commission.rs`). Only the workers' own letters took detours.
 
-**Proposed fix.** Let a worker's client pass a call through a third worker, which mends P3 and P10 too. Show a wait of some seconds as the series' obstacle.
+**Also seen.** In [the outside check](../../docs/promises.md#the-outside-check) at `53ee90c` (`sick`, seed 27011101), a batch waited while the coordinator was cut from one worker of its own site.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test shows the batch.
+**Fix.** Every call to a particular worker, a user's or a worker's, passes through one function, which goes round a cut (`api/src/client/detours.rs`). When a call is late the client knocks directly and through two machines of each site,
+and then takes the way that answered. The relay streams the call on (`api/src/server/relay.rs`), and may use one more relay itself. It wants the token, and calls only APIs that are on the roster, since its certificate would open etcd.
+A blob that one worker fetches from another, such as an archived result's manifest, takes the same way. The tests of cuts fail on `9350df9`, and the review's reproduction now passes.
 
-**Also seen.** In [the outside check](../../docs/promises.md#the-outside-check) at `53ee90c` (`sick`, seed 27011101), a batch waited while the coordinator was cut from one worker of its own site. The test lacks that case.
+The first version sent a waiting call again only when a new detour was found. When the cut moved on to the relay, the call waited 9 s although the direct path was back. It is now sent again by any new way.
+
+**Cost.** The first call across a cut takes about two seconds more, and one with a body of over a megabyte nine. A call that takes over 0.3 s causes up to one more request for health a second.
+A direct path that is silent for over a second, while another answers, is left too, so on a link that is badly overloaded some bulk may cross a third site.
+
+**Attempt to break it.** Not yet made.

@@ -1,19 +1,20 @@
 # X3 A slow but working object store is given up
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_slow_stores.py::test_a_chunk_that_takes_over_two_minutes_to_come_is_read`, `tests/test_claims.py::test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer_dies`, `tests/test_slow_stores.py::test_a_model_whose_chunk_takes_over_five_minutes_to_come_is_solved`
+Tests: `tests/test_slow_stores.py::test_a_chunk_that_takes_over_two_minutes_to_come_is_read`, `tests/test_claims.py::test_what_a_slow_object_store_has_taken_is_not_written_again_when_the_writer_dies`, `tests/test_slow_stores.py::test_a_model_whose_chunk_takes_over_five_minutes_to_come_is_solved`, `tests/test_slow_stores.py::test_a_chunk_that_takes_over_four_minutes_to_write_is_written`, `crates/api/src/advancing.rs::slow_work_and_those_who_queue_behind_it_go_on_while_work_that_hangs_beside_them_is_given_up`, `crates/api/src/advancing.rs::work_that_hangs_with_a_turn_is_not_excused_by_waiting_for_another`
 
 **How it showed.** A load whose one chunk came steadily over 80 s failed after 60 s. An export whose PUTs took 0.1 s each, with 1,600 chunks in a block, failed after 120 s and said that a worker "gave the wrong bytes". Each new try wrote the same chunks again from the first.
 
 **Cause.** The client's limit of 30 s was on a whole request, and the worker's of 120 s on a whole order. The worker's own error was dropped.
 
-**Fix, of the cases above.** A read is limited in its silences. An upload, during which a server says nothing, gets 30 s and a second more for each 10 kB. An order begins no chunk after 5 s, and gives back the rest, which the client orders again.
-So the worker's limit, now 240 s, is in effect on one chunk. The worker's error is passed on. The first two tests fail on `9350df9`, and in the review's reproduction both the export and the read finish.
+**Fix.** A read is limited in its silences. An upload, during which a server says nothing, gets 30 s and a second more for each 10 kB. An order begins no chunk after 5 s, and gives back the rest, which the client orders again.
+The worker's error is passed on. The first two tests fail on `9350df9`, and in the review's reproduction both the export and the read finish.
 
-**What is left.** A client gives any call to a worker 300 s in all (`ANSWER_LIMIT` in `client/transport.rs`). So a load still fails if one call must read for longer, which the third test shows. By reading, so does an export whose one chunk takes over 240 s.
-The cure is for a call to report its own progress. A count for the whole worker would be simpler, but one simulation's reading would then keep every hung call to that worker waiting. Neither has been tried.
+That left two limits on the whole: 300 s for any call, and 240 s for an order. Both are gone. Each request has a *pulse* of its own (`layered/src/pulse.rs`), which beats as a file is read or written, and the worker gives the request up only
+when that has been still for 240 s (`api/src/advancing.rs`). Waiting for an object store, for another worker or for a turn is not standing still, since each of those is limited in the same way. A block's upload is limited in its silences too.
+A client's patience now counts from about its first failure, so that a long try still leaves time to ask another worker. The third and fourth tests fail on `6996431`. Only the last two, which use no store, show work that hangs.
 
-**Cost.** A worker whose way to the store hangs is passed over after 240 s, and no longer 120.
+**Cost.** A worker whose way to the store hangs is passed over after 240 s, and no longer 120. A file of over 4 MB is synced as it is written.
 
-**Attempt to break it.** An independent review read the fixed part for an order that could be given back for ever, and ran the tests. An order that gets its turn always writes a chunk. It found nothing. The first test lost only its mark of an expected failure.
+**Attempt to break it.** An independent review read the first part for an order that could be given back for ever, and ran the tests. An order that gets its turn always writes a chunk. It found nothing. The first test lost only its mark of an expected failure. No attempt has yet been made on the second part.

@@ -79,7 +79,7 @@ impl Client {
         way.through(self.route(&way).and_then(|route| route.via.borrow().clone()))
     }
 
-    /// Waits for an attempt that has gone this way. If a detour is found meanwhile, `again` may make another by that.
+    /// Waits for an attempt that has gone this way. If another way is found meanwhile, `again` may make one by that.
     pub(super) async fn or_by_detour<T, F: Future<Output = Result<T>>>(
         &self,
         way: &Way,
@@ -92,11 +92,11 @@ impl Client {
                 self.search_soon(way, &route);
             }
         }));
-        let (detour, attempt) = match select(attempt, pin!(self.another_detour(way, &route))).await {
+        let (other, attempt) = match select(attempt, pin!(self.another_way(way, &route))).await {
             Either::Left((outcome, _)) => return outcome,
             Either::Right(found) => found,
         };
-        let Some(second) = again(detour) else { return attempt.await };
+        let Some(second) = again(other) else { return attempt.await };
         // The first goes on, since its way may only be slow.
         match select(attempt, pin!(second)).await {
             Either::Left((Err(error), second)) if error.is_passing() => second.await,
@@ -105,15 +105,15 @@ impl Client {
         }
     }
 
-    async fn another_detour(&self, way: &Way, route: &Arc<Route>) -> Way {
+    async fn another_way(&self, way: &Way, route: &Arc<Route>) -> Way {
         let mut changes = route.via.subscribe();
         loop {
             let via = changes.borrow_and_update().clone();
             if via.is_some() {
                 self.search_soon(way, route);
-                if via != way.via {
-                    return way.through(via);
-                }
+            }
+            if via != way.via {
+                return way.through(via);
             }
             if timeout(LATE, changes.changed()).await.is_err() {
                 self.search_soon(way, route);

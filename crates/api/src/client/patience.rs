@@ -10,15 +10,18 @@ use crate::{Error, ErrorKind, Result};
 pub(super) struct Patience {
     limit: Duration,
     since: Instant,
+    has_failed: bool,
     pause: Duration,
 }
 
 impl Patience {
     const FIRST_PAUSE: Duration = Duration::from_millis(2);
     const LONGEST_PAUSE: Duration = Duration::from_millis(200);
+    /// No more of the first try counts. One that took longer was at work, or hung where another worker may not.
+    const LONGEST_FIRST_TRY: Duration = Duration::from_secs(10);
 
     pub fn new(limit: Duration) -> Self {
-        Self { limit, since: Instant::now(), pause: Self::FIRST_PAUSE }
+        Self { limit, since: Instant::now(), has_failed: false, pause: Self::FIRST_PAUSE }
     }
 
     /// Something got through.
@@ -30,6 +33,9 @@ impl Patience {
     pub async fn endure(&mut self, error: Error) -> Result<()> {
         if !error.is_passing() {
             return Err(error);
+        }
+        if !std::mem::replace(&mut self.has_failed, true) {
+            self.since += self.since.elapsed().saturating_sub(Self::LONGEST_FIRST_TRY);
         }
         if self.since.elapsed() >= self.limit {
             return Err(Error::unavailable(format!(

@@ -92,7 +92,7 @@ impl Client {
             Ok(Answer { body, way })
         };
         let way = self.way_to(api, call.most_relays);
-        let again = |detour| (call.body.len() <= MOST_SENT_TWICE_BYTES).then(|| attempt(detour));
+        let again = |other| (call.body.len() <= MOST_SENT_TWICE_BYTES).then(|| attempt(other));
         self.or_by_detour(&way, attempt(way.clone()), again).await
     }
 
