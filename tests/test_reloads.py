@@ -9,7 +9,6 @@ import pytest
 from lab import wait_until
 from lab.build import program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import aquifer, save_system
 from test_exports import opened, transient
 from test_nights import varied, write_stresses
@@ -28,7 +27,6 @@ def switch_off_a_site(cluster):
         cluster.kill(worker)
 
 
-@pytest.mark.xfail(raises=Breach, reason="D13: a job is moved though its own vectors lie at the absent site")
 def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(cluster, tmp_path):
     a, b = aquifer(60)
     load = ["load", save_system(tmp_path / "aquifer", a, b), "--blocks", 6]
@@ -44,18 +42,22 @@ def test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload(
     assert cluster.run(*load).json()["id"] != model
     wait_until(lambda: state() == "paused", "the job to pause")
     cluster.run("cluster", "up").json()
-    with promised():
-        wait_until(lambda: state() == "running", "the job to resume", 6)
+    wait_until(lambda: state() == "running", "the job to resume")
 
 
-@pytest.mark.xfail(raises=Breach, reason="N16: a moved job's own vectors are counted at a site that never had them")
 def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(cluster, tmp_path):
     a, b = aquifer(60)
     load = ["load", save_system(tmp_path / "aquifer", a, b), "--blocks", 6]
     model = cluster.run(*load).json()["id"]
     np.save(tmp_path / "b.npy", 2 * b)
     endless = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
-    job = cluster.run("submit", "aquifer", "--rhs", tmp_path / "b.npy", *endless).json()["id"]
+    stays = cluster.run("submit", "aquifer", "--rhs", tmp_path / "b.npy", *endless).json()["id"]
+    repeated = ["submit", "aquifer", "--rhs", tmp_path / "b.npy", "--x0", tmp_path / "b.npy", *endless, "--key", "both"]
+    guessing = ["submit", "aquifer", "--x0", tmp_path / "b.npy", *endless, "--key", "guess"]
+    moved_by_repeat, moves = (cluster.run(*submit).json()["id"] for submit in (repeated, guessing))
+
+    def model_of(job):
+        return cluster.ask("GET", f"/v1/jobs/{job}")["model"]
 
     def is_whole():
         sites = cluster.ask("GET", "/v1/cluster")["sites"]
@@ -63,14 +65,15 @@ def test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back(clu
 
     switch_off_a_site(cluster)
     assert cluster.run(*load).json()["id"] != model
-    wait_until(lambda: cluster.ask("GET", f"/v1/jobs/{job}")["model"] != model, "the job to move")
+    wait_until(lambda: model_of(moves) != model, "the job to move")
+    assert [cluster.run(*submit).json()["id"] for submit in (repeated, guessing)] == [moved_by_repeat, moves]
+    assert model_of(moved_by_repeat) != model == model_of(stays)
     cluster.run("cluster", "up").json()
-    cluster.run("cancel", job).json()
-    with promised():
-        wait_until(is_whole, "every copy to be in place", 6)
+    for job in (stays, moved_by_repeat, moves):
+        cluster.run("cancel", job).json()
+    wait_until(is_whole, "every copy to be in place")
 
 
-@pytest.mark.xfail(raises=Breach, reason="D9: a plan holds the old model's number")
 def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
     load = ["load", "basin:side=24", "--name", "valley", "--blocks", 6]
     model = cluster.run(*load).json()["id"]
@@ -84,8 +87,7 @@ def test_a_batch_goes_on_once_its_model_is_loaded_again(cluster, tmp_path):
     before = submitted()
     assert cluster.run(*load).json()["id"] != model
     cluster.run("submit", "valley", "--wait").json()
-    with promised():
-        wait_until(lambda: submitted() >= min(120, before + 20), "more members to be submitted", 6)
+    wait_until(lambda: submitted() >= min(120, before + 20), "more members to be submitted")
 
 
 def test_a_night_with_a_model_of_its_own_can_be_repeated_after_a_reload(cluster, tmp_path):

@@ -57,20 +57,39 @@ def test_edited_wells_count_as_their_parents_and_no_other_job_or_model_goes(clus
     assert {it["id"] for it in cluster.run("models").json()} == parents | {it["model"] for it in kept}
 
 
-@pytest.mark.xfail(raises=Breach, reason="D8: each member looks the origin up anew, and nothing holds it")
 def test_a_batch_goes_on_when_keep_last_has_passed_the_job_that_it_starts_from(cluster, tmp_path):
     cluster.run("load", "basin:side=16", "--name", "valley").json()
     nightly = ["submit", "valley", "--from-job", "last", "--keep-last", 1, "--priority", "high", "--wait"]
-    cluster.run(*nightly, "--night", 1, "--key", "monday").json()
+    origin = cluster.run(*nightly, "--night", 1, "--key", "monday").json()["id"]
     (plan := tmp_path / "plan.json").write_text(json.dumps({"scenarios": [{"night": 100 + at} for at in range(150)]}))
     batch = cluster.run("series", "valley", plan, "--from-job", "last", "--detach").json()
     cluster.run(*nightly, "--night", 2, "--key", "tuesday").json()
     members = ended(cluster, f"/v1/batches/{batch['id']}")["members"]
-    with promised():
-        assert {member["outcome"] for member in members} == {"converged"}
+    assert {member["outcome"] for member in members} == {"converged"}
+    # It is still found by what it is, though the job that it started from has gone.
+    assert cluster.run("series", "valley", plan, "--from-job", origin, "--detach").json()["members"] == members
 
 
-@pytest.mark.xfail(raises=Breach, reason="P9: a new attempt forgets the members that had no answer")
+def test_a_batch_does_without_a_deleted_origin_unless_its_tolerance_is_measured_from_that(cluster):
+    cluster.run("load", "basin:side=16", "--name", "valley").json()
+    origin = cluster.run("submit", "valley", "--wait").json()["id"]
+
+    def start(count, **options):
+        members = [{"night": 1 + at} for at in range(count)]
+        plan = {"each": {"model": "valley", "from_job": origin} | options, "members": members}
+        return f"/v1/batches/{cluster.ask('POST', '/v1/batches', plan)['id']}"
+
+    endless = start(1, reduction=1e-30, method="gauss-seidel", status_share=0)
+    assert "is measured from job" in cluster.run("delete", "--job", origin).json(2)["error"]["message"]
+    cluster.ask("POST", f"{endless}/cancel")
+    batch = start(60)
+    cluster.ask("DELETE", f"/v1/jobs/{origin}")
+    assert {member["outcome"] for member in ended(cluster, batch)["members"]} == {"converged"}
+    # A new batch would not start where it was asked to.
+    plan = {"each": {"model": "valley", "from_job": origin}, "members": [{}]}
+    assert cluster.call("POST", "/v1/batches", plan)[0] == 404
+
+
 def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(cluster, tmp_path):
     cluster.run("load", write(varied("table"), tmp_path / "valley.zarr"), "--blocks", 4).json()
     members = [{"name": f"m{at}", "conductivity": [{"layer": 0, "factor": 1.1 + at / 10}]} for at in range(8)]
@@ -86,9 +105,8 @@ def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(clu
     cluster.ask("POST", "/v1/batches", plan)
     assert ended(cluster, path)["state"] == "finished"
     assert cluster.call("DELETE", path)[0] < 300
-    with promised():
-        wait_until(lambda: not cluster.ask("GET", "/v1/jobs"), "its jobs to go", 4)
-        wait_until(lambda: len(cluster.ask("GET", "/v1/models")) == 1, "its models to go", 4)
+    wait_until(lambda: not cluster.ask("GET", "/v1/jobs"), "its jobs to go")
+    wait_until(lambda: len(cluster.ask("GET", "/v1/models")) == 1, "its models to go")
 
 
 @pytest.mark.xfail(raises=Breach, strict=True, reason="W4: a key is forgotten with its job")

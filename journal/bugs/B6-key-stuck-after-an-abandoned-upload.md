@@ -1,6 +1,6 @@
 # B6 After an abandoned upload, its key takes no other vector for hours
 
-Status: open
+Status: fixed
 
 Tests: `crates/simulator/src/story/scenes/uploads.rs::a_key_whose_upload_was_abandoned_takes_another_vector`
 
@@ -8,6 +8,8 @@ Tests: `crates/simulator/src/story/scenes/uploads.rs::a_key_whose_upload_was_aba
 
 **Cause.** A job's draft expires, but its key's reserved datasets stay (`coordinator/drafts.rs`). The second vector gets the same number and another manifest, and the leads keep the first.
 
-**Proposed fix.** Drop the reservation whenever its draft is dropped, so that a number never has two manifests.
+**Fix.** One function gives up a draft, and it frees the datasets for which that draft had a manifest. So no number ever has two. The test fails without the fix, and the reproduction finds the bug gone. It is in the simulator, where the minute costs nothing.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test is in the simulator, where the minute costs nothing.
+**Cost.** A client that is still sending to those datasets begins its upload again.
+
+**Attempt to break it.** Not yet made.

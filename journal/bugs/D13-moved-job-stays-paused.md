@@ -1,13 +1,17 @@
 # D13 A job that was moved to a reloaded model stays paused, though every copy is back
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_reloads.py::test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload`
+Tests: `tests/test_reloads.py::test_a_job_with_its_own_vector_resumes_when_its_site_returns_after_a_reload`, `tests/test_series_without_a_site.py::test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs`
 
 **How it showed.** A job with an uploaded right-hand side is running when a site is switched off. Somebody loads the model again. The site comes back with all its disks, and the job stays paused. So do the members of a batch, as the check of the promises found (P1).
 
 **Cause.** `coordinator/relocation.rs` moves a job whose own vectors lie at the absent site. Their blocks are then sought at another site, and copies never cross sites.
 
-**Proposed fix.** Move such a job only once its vectors have been sent again, or move it back when its first model's sites are all present.
+**Fix.** A job moves by itself only if it needs nothing that lies at the absent site. One with a right-hand side of its own, an unmeasured guess under `reduction`, or audited vectors stays, and resumes when the site returns.
+Repeating its submission on the twin moves it, in the write that pins the new copies of its vectors, so a repeat that is interrupted changes nothing. The cluster does that for the paused members of a batch.
+The first step of a simulation no longer moves without the others, and a draft that waits for an absent site no longer holds its key. The tests fail without the fix, and the reproductions of D13 and P1 find the bug gone.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** A job with audited vectors now needs a repeat to move. A job's record has a new field, `former_guess`, which older records may lack.
+
+**Attempt to break it.** Not yet made.

@@ -1,13 +1,19 @@
 # D9 A batch never goes on after a lost site's model is loaded again
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_reloads.py::test_a_batch_goes_on_once_its_model_is_loaded_again`
+Tests: `tests/test_reloads.py::test_a_batch_goes_on_once_its_model_is_loaded_again`, `tests/test_series_without_a_site.py::test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs`, `tests/test_series_without_a_site.py::test_a_batch_that_keeps_only_what_is_observed_ends_without_the_site`, `tests/test_series_without_a_site.py::test_a_batch_whose_tolerance_is_measured_at_the_lost_site_stays_and_says_so`, `tests/test_series_without_a_site.py::test_a_simulation_stays_and_its_advice_works`
 
 **How it showed.** Plain jobs run again after the load. The batch stays `running` for ever, and its obstacle advises the very load that was just done. By reading, a simulation stays too.
 
 **Cause.** A plan holds the old model's number (`api/src/server/batches.rs`), and `relocate_jobs` moves only jobs.
 
-**Proposed fix.** Move a running batch with its jobs, dropping its guess as they do. End a series that cannot move, with advice that works.
+**Fix.** The coordinator moves a running batch to the twin, as it does a job. Later members are submitted there, without their guess, and paused ones are submitted again, which [moves them](D13-moved-job-stays-paused.md).
+It does not wait for an extract of a result at the absent site. That job is kept instead.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+A simulation cannot move, since each step needs all of the heads before it, nor can a batch whose `reduction` is measured from a result at that site. Ending them would lose work if the site returned, so they wait, and say
+what helps. `simulate` again begins anew at the other sites. The tests fail without the fix, and the reproduction finds the bug gone.
+
+**Cost.** The record of a series has a new field, `moved_to`. The members that were certified before the move have blocks at the absent site, like any result. `series` on the new model is another batch, which solves them again.
+
+**Attempt to break it.** Not yet made.

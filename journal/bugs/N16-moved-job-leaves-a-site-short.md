@@ -1,6 +1,6 @@
 # N16 A moved job leaves a site short of copies until it is deleted
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_reloads.py::test_no_copy_is_short_once_a_moved_job_is_cancelled_and_its_site_is_back`
 
@@ -11,6 +11,9 @@ The test failed in three runs of three, and **passed on `9350df9`** in three of 
 **Cause.** By reading: the job's own vectors are sought where its new model has their blocks, at a site that never had them. Since the fix of [O13](O13-monitors-say-what-is-not-so.md), `short_of_copies` counts such blocks (`coordinator/sites.rs`).
 The count goes once the job is deleted. It does not come if the job has no vector of its own, or if there is no job.
 
-**Proposed fix.** With D13: seek a dataset by the layout of the model for which it was stored. The fix of O13 should stay, since its false "every copy in place" was worse than this false alarm.
+**Fix.** With [D13](D13-moved-job-stays-paused.md): a job takes along only what is whole at its new sites. Its guess, its checkpoint and its audited vectors are dropped when it moves, and a gallery's right-hand side
+is made at the new sites even if the job is cancelled first. The test's job used to move by itself, and now stays. So the test has two more, of which one moves by itself and one by a repeat. It fails without the fix.
 
-**So far.** No fix has been made.
+**Cost.** A job that moves starts from zero, where it had the part of its guess or checkpoint that was at the other sites.
+
+**Attempt to break it.** Not yet made.

@@ -12,7 +12,7 @@ Tests: `tests/test_monitors.py::test_workers_does_not_say_that_every_copy_is_in_
 One that is silent and still on it did not finish its drain, and the doctor and the page, which passed over it, now name it. Since the fix of D1 (`24c45b3`) the doctor names the alarm.
 The tests fail without these changes, and the review's reproduction says that the bug is gone. The first test used to wait for `short_of_copies` to be 0, and now waits for the files of the other repairs.
 
-**Cost.** A site stays short of copies until what it has lost is loaded again or deleted. It also brought in a false alarm, [N16](N16-moved-job-leaves-a-site-short.md).
+**Cost.** A site stays short of copies until what it has lost is loaded again or deleted. It also brought in a false alarm, [N16](N16-moved-job-leaves-a-site-short.md), which has since been fixed.
 
 **Attempt to break it.** An independent review read the fixes, and reran the tests but that of the alarm. It staged nothing else, and found nothing.
 The changed first test is as strict: it still fails on `9350df9`, where it sees "every copy in place", and it now looks ten times and demands the opposite words too.

@@ -1,6 +1,6 @@
 # P9 A batch that was cancelled, finished and deleted leaves jobs behind
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_repeats.py::test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted`
 
@@ -8,6 +8,10 @@ Tests: `tests/test_repeats.py::test_a_batch_that_was_cancelled_and_finished_leav
 
 **Cause.** A new attempt forgets the members that have no answer (`coordinator/series.rs`), and `delete_batch` deletes only those in the record.
 
-**Proposed fix.** Delete those jobs, and their models, when the next attempt begins. Or find a batch's jobs by their `member`.
+**Fix.** Deleting a batch, or collecting it with `--discard`, finds the jobs of its earlier attempts by their keys, and deletes them and then their models. The test fails without the fix, and the reproduction finds the bug gone.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+Deleting them when the next attempt begins was tried first. The simulator rightly objected that a job was removed unasked.
+
+**Cost.** Deleting a batch that was run again lists every job since it began.
+
+**Attempt to break it.** Not yet made.

@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use super::{Afterwards, Call, Client};
 use crate::{
     Error, Result,
-    json::{Batch, BatchMember, BatchPlan, Extract, SimulationState, owner_named},
+    json::{Batch, BatchMember, BatchPlan, Extract, Job, MemberKey, SimulationState, owner_named},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
@@ -73,12 +73,27 @@ impl Client {
                 heard += 1;
             }
             if heard == batch.members.len() {
+                if afterwards == Afterwards::Discard {
+                    self.discard_remains(batch.id, batch.attempt).await?;
+                }
                 return Ok(());
             } else if is_waiting {
                 sleep(POLL_INTERVAL).await;
                 batch = self.batch(batch.id).await?;
             }
         }
+    }
+
+    /// Deletes what a batch leaves besides its members: the jobs of the attempts before this one, and models that no job uses.
+    pub(crate) async fn discard_remains(&self, batch: u64, attempt: u32) -> Result<()> {
+        if attempt > 0 {
+            let earlier =
+                |job: Job| MemberKey::of(&job).filter(|it| it.series == batch && it.attempt < attempt).map(|_| job.id);
+            for job in self.pick_jobs_after(batch, earlier).await? {
+                self.discard_job(job).await?;
+            }
+        }
+        self.discard_models_of(&owner_named(SeriesId(batch))).await
     }
 
     async fn extract(&self, batch: u64, index: usize, member: Option<BatchMember>) -> Result<Extract> {

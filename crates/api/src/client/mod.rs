@@ -185,6 +185,17 @@ impl Client {
         self.ask(Call::get("/v1/jobs").query(page)).await
     }
 
+    /// Goes through all jobs that are newer than this job, model or series.
+    async fn pick_jobs_after<T>(&self, after: u64, pick: impl Fn(Job) -> Option<T>) -> Result<Vec<T>> {
+        let (mut picked, mut page) = (Vec::new(), JobPage { after: Some(after), ..JobPage::default() });
+        loop {
+            let jobs = self.jobs(page).await?;
+            let Some(first) = jobs.first() else { return Ok(picked) };
+            page.before = Some(first.id);
+            picked.extend(jobs.into_iter().filter_map(&pick));
+        }
+    }
+
     pub async fn job_with_key(&self, key: &str) -> Result<Option<Job>> {
         Ok(self.ask::<Vec<Job>>(Call::get("/v1/jobs").query([("key", key)])).await?.pop())
     }

@@ -105,24 +105,19 @@ impl Client {
         let mut plan =
             series.as_batch(Submission { model: model.id.to_string(), from_job: Some(origin), ..usual.clone() });
         self.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
-        match self.status(origin).await {
-            Err(Error { kind: ErrorKind::NotFound, .. }) => Ok(last),
-            found => found.map(|_| if json!(plan) == json!(earlier) { origin } else { last }),
-        }
+        Ok(if json!(plan) == json!(earlier) { origin } else { last })
     }
 
     /// For a series that has been [prepared](Self::prepare_series), and starts from the job `origin`.
     pub async fn open_series<'a>(
         &self,
-        origin: &Job,
+        origin: Option<&Job>,
         usual: Submission,
         series: &'a Series,
         afterwards: Afterwards,
     ) -> Result<SeriesRun<'a>> {
         let mut run = SeriesRun { usual, series, afterwards, stores: BTreeMap::new(), trail: None };
-        if self.is_batch(series) {
-            return Ok(run);
-        }
+        let Some(origin) = origin.filter(|_| !self.is_batch(series)) else { return Ok(run) };
         let Series { scenarios, steps, storage, observe, .. } = series;
         for members in [scenarios, steps] {
             self.pin_stores(&run.usual.model, members, &mut run.stores).await?;
@@ -205,21 +200,28 @@ impl Client {
     }
 
     /// Checks a series, and finds the job that it starts from: `usual.from_job`, or else one that solves the model as it is.
-    /// Returns that job, which may have failed, and what all members share.
-    pub async fn prepare_series(&self, usual: Submission, series: &Series) -> Result<(Job, Submission)> {
+    /// Returns that job, which may have failed, and what all members share. A batch that is run again may have outlived it.
+    pub async fn prepare_series(&self, usual: Submission, series: &Series) -> Result<(Option<Job>, Submission)> {
         let checked = async {
             let model = self.model(&usual.model).await?;
             series.check(&model, &*self.layout(model.id).await?).map(|()| model.id)
         };
         let given = async {
             let Some(job) = usual.from_job else { return Ok(None) };
-            self.watch(job, false, |_| {}).await.map(Some)
+            match self.watch(job, false, |_| {}).await {
+                // The cluster refuses the batch if it is a new one.
+                Err(Error { kind: ErrorKind::NotFound, .. }) if self.is_batch(series) => Ok(None),
+                job => job.map(Some),
+            }
         };
         let (model, given) = tokio::try_join!(checked, given)?;
         let usual = Submission { model: model.to_string(), ..usual };
-        let origin = if let Some(job) = given { job } else { self.run_once("", usual.clone()).await? };
+        if usual.from_job.is_some() {
+            return Ok((given, usual));
+        }
+        let origin = self.run_once("", usual.clone()).await?;
         let from_job = Some(origin.id);
-        Ok((origin, Submission { from_job, ..usual }))
+        Ok((Some(origin), Submission { from_job, ..usual }))
     }
 }
 

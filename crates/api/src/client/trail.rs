@@ -11,7 +11,7 @@ use serde_json::Value;
 use super::{Client, Vectors};
 use crate::{
     Result,
-    json::{EDITION, Job, JobPage, Submission},
+    json::{EDITION, Job, Submission},
 };
 
 pub(super) struct Trail {
@@ -50,13 +50,8 @@ impl Client {
     /// Finds what the latest attempt has left, all of which is newer than the job or model `after`. A job of it that
     /// failed is deleted, to be tried again.
     pub(super) async fn take_up(&self, trail: &mut Trail, after: u64) -> Result<()> {
-        let (mut found, mut page) = (BTreeMap::new(), JobPage { after: Some(after), ..JobPage::default() });
-        loop {
-            let jobs = self.jobs(page).await?;
-            let Some(first) = jobs.first() else { break };
-            page.before = Some(first.id);
-            found.extend(jobs.into_iter().filter_map(|job| Some((trail.place_of(&job.key)?, job))));
-        }
+        let found = self.pick_jobs_after(after, |job| Some((trail.place_of(&job.key)?, job))).await?;
+        let mut found = BTreeMap::from_iter(found);
         trail.attempt = found.keys().last().map_or(0, |&(attempt, _)| attempt);
         for ((_, index), job) in found.split_off(&(trail.attempt, 0)) {
             if job.certified {

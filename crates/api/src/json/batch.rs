@@ -49,6 +49,7 @@ pub struct Scenario {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Batch {
     pub id: u64,
+    /// It changes if the model is loaded again while a site is away.
     pub model: u64,
     /// It is `finished` once every member has ended, with a certificate or without.
     pub state: SimulationState,
@@ -79,6 +80,25 @@ pub struct Extract {
     pub values: Option<Vec<f64>>,
     /// Why it has no job, or no values.
     pub refusal: Option<Error>,
+}
+
+/// What the key of a member's job says. A job whose place a later attempt has filled anew is known by nothing else.
+#[derive(Clone, Copy)]
+pub(crate) struct MemberKey {
+    pub series: u64,
+    pub attempt: u32,
+    pub index: u32,
+}
+
+impl MemberKey {
+    pub fn of(job: &Job) -> Option<Self> {
+        let ["series", series, attempt, "member", index] = Vec::from_iter(job.key.split('-'))[..] else { return None };
+        Some(Self { series: series.parse().ok()?, attempt: attempt.parse().ok()?, index: index.parse().ok()? })
+    }
+
+    pub fn text(self) -> String {
+        format!("series-{}-{}-member-{}", self.series, self.attempt, self.index)
+    }
 }
 
 impl Scenario {
@@ -163,7 +183,7 @@ impl From<&SeriesRecord> for Batch {
         };
         Self {
             id: series.id.0,
-            model: series.spec.model.0,
+            model: series.model().0,
             state: series.state.into(),
             attempt: series.spec.attempt,
             obstacle: series.note.as_ref().and_then(|note| serde_json::from_str(note).ok()),

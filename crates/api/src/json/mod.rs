@@ -17,6 +17,7 @@ mod simulation;
 mod submission;
 mod transfer;
 
+pub(crate) use batch::MemberKey;
 pub use batch::{Batch, BatchMember, BatchPlan, Extract, Scenario};
 pub use checkup::{Checkup, Disk, EtcdMember, Examination};
 pub(crate) use cluster::Leaver;

@@ -11,7 +11,7 @@ use axum::{
 };
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    JobId, Member, Membership, Reply, Request, SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys,
+    JobId, Member, Membership, ModelId, Reply, Request, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys,
 };
 use serde_json::json;
 use utoipa_axum::routes;
@@ -50,6 +50,8 @@ async fn start_batch(
     plan.check(&(&*model).into(), &*gateway.layout(model.id).await?)?;
     client.pin_stores(&plan.each.model, &plan.members, &mut plan.stores).await?;
     let catalog = gateway.read(keys::SERIES).await?;
+    let is_needed = plan.each.reduction.is_some_and(|reduction| reduction > 0.0);
+    let start = plan.each.from_job.map(|job| Start { job: JobId(job), is_needed });
     let (length, plan) = (plan.members.len() as u32, SeriesPlan::Batch(plan).text());
     let name = format!("batch {EDITION}-{:.32}", Hash::of(plan.as_bytes()));
     let old = catalog.series.values().find(|series| series.spec.name == name);
@@ -65,7 +67,7 @@ async fn start_batch(
         };
     }
     let attempt = old.map_or(0, |old| old.spec.attempt + 1);
-    let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false };
+    let spec = SeriesSpec { name, attempt, model: model.id, plan, length, is_chain: false, start };
     Ok(Json(Batch::from(&*gateway.begin_series(spec).await?)))
 }
 
@@ -119,7 +121,7 @@ async fn delete_batch(
             .await?;
     }
     if batch.is_over() {
-        client.discard_models_of(&owner_named(batch.id)).await?;
+        client.discard_remains(batch.id.0, batch.spec.attempt).await?;
     }
     ask!(gateway, Request::DeleteBatch(batch.id), Reply::Done => Json(()))
 }
@@ -163,6 +165,10 @@ impl Gateway {
         let SeriesPlan::Batch(plan) = &*plan else { return Ok(()) };
         let job = Job { history: Vec::new(), events: Vec::new(), ..client.status(member.job.0).await? };
         if !member.has_extract {
+            // The batch must not wait for the site that it has left. The job stays, like any whose result is there.
+            if job.certified && batch.moved_to.is_some() && self.is_at_an_absent_site(ModelId(job.model)).await? {
+                return Err(Error::conflict(format!("the result of job {} is at a site that is absent", job.id)));
+            }
             let read = async { client.reader(job.id, Which::default()).await?.zones(&plan.keep_only).await };
             let values = if job.certified { Some(read.await?) } else { None };
             self.note_extract(&batch, index, &Extract { job: Some(job.clone()), values, refusal: None }).await?;
@@ -172,6 +178,12 @@ impl Gateway {
         let own = &plan.members[index as usize];
         let is_needed = |difference| unended.clone().any(|(other, _)| own.shares_model_with(other, difference));
         client.discard(&job, &owner_named(batch.id), is_needed).await
+    }
+
+    async fn is_at_an_absent_site(&self, model: ModelId) -> Result<bool> {
+        let layout = self.layout(model).await?;
+        let sites = ask!(self, Request::Cluster, Reply::Cluster(cluster) => cluster.sites)?;
+        Ok(sites.iter().any(|site| site.absent && layout.sites.contains(&site.name)))
     }
 
     async fn note_extract(&self, batch: &SeriesRecord, index: u32, extract: &Extract) -> Result<()> {

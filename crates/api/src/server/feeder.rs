@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use freewheel_node::containment::{Suspect, contain, contain_future};
-use freewheel_protocol::{JobState, Member, Membership, SeriesRecord, SeriesState};
+use freewheel_protocol::{JobState, Member, Membership, RunningSeries, SeriesRecord, SeriesState};
 use futures::FutureExt;
 use tokio::{
     task::JoinSet,
@@ -18,30 +18,34 @@ use super::Gateway;
 use crate::{
     Client, Error, ErrorKind, Result,
     client::rows_of_step,
-    json::{SeriesPlan, Submission, owner_named},
+    json::{MemberKey, SeriesPlan, Submission, owner_named},
 };
 
 /// How often a worker asks itself whether it has series to see to, and how far they have come.
 const INTERVAL: Duration = Duration::from_millis(50);
 /// An obstacle such as a full disk does not go away in a moment.
 const OBSTACLE_PAUSE: Duration = Duration::from_secs(2);
+/// Repeating a member's submission makes its data again, and may not be what it lacks.
+const REPEAT_PAUSE: Duration = Duration::from_secs(10);
 
 /// Never returns.
 pub(super) async fn feed_series(gateway: Arc<Gateway>, client: Client) {
     let mut feeders = BTreeMap::new();
     loop {
         let mut former = std::mem::take(&mut feeders);
-        for series in gateway.handle.running_series().await {
-            let attempt = (series.id, series.spec.attempt);
+        for running in gateway.handle.running_series().await {
+            let series = &running.record;
+            // What was under way for a batch that has moved would wait for the site that it has left.
+            let attempt = (series.id, series.spec.attempt, series.moved_to);
             let mut feeder = match former.remove(&attempt) {
                 Some(feeder) => feeder,
-                None => match gateway.plan_of(&series).await {
+                None => match gateway.plan_of(series).await {
                     Err(error) if is_obstacle(&error) => continue,
-                    plan => Feeder::new(&gateway, &client, &series, plan),
+                    plan => Feeder::new(&gateway, &client, series, plan),
                 },
             };
             // Every later coordinator would meet the same panic, so the series must end.
-            if let Err(defect) = contain(Suspect::Nobody, || feeder.look_at(&series)) {
+            if let Err(defect) = contain(Suspect::Nobody, || feeder.look_at(&running)) {
                 feeder.plan = Err(defect.into());
             }
             feeder.collect_outcomes();
@@ -69,6 +73,7 @@ struct Feeder {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Submit(u32),
+    Repeat(u32),
     Refuse(u32),
     Discard(u32),
     Report,
@@ -93,7 +98,7 @@ impl Feeder {
         }
     }
 
-    fn look_at(&mut self, series: &Arc<SeriesRecord>) {
+    fn look_at(&mut self, RunningSeries { record: series, paused, obstacle }: &RunningSeries) {
         let plan = match self.plan.clone() {
             Ok(plan) => plan,
             Err(error) => return self.report(series, SeriesState::Failed, Some(error)),
@@ -104,13 +109,15 @@ impl Feeder {
             self.chores.retain(|_, progress| matches!(progress, Progress::UnderWay(_)));
         }
         for index in series.vacancies(plan.window()) {
-            let (client, member) = (self.client.clone(), Some(Membership { series: series.id, index }));
-            let key = Some(format!("{}-member-{index}", self.name));
-            let submission = Submission { key, member, ..plan.member(index) };
-            self.see_to(Chore::Submit(index), async move { client.submit_stored(&submission).await.map(drop) });
+            self.see_to(Chore::Submit(index), self.submit(series, &plan, index));
             if let Some(refusal) = self.refusal_of(series, index) {
                 self.see_to(Chore::Refuse(index), self.gateway.clone().note_refusal(series.clone(), index, refusal));
             }
+        }
+        // It does for a member what the owner of any other job is advised to.
+        for &index in paused {
+            let repeat = self.submit(series, &plan, index);
+            self.see_to(Chore::Repeat(index), async { repeat.then(|_| sleep(REPEAT_PAUSE)).map(Ok).await });
         }
         let needless =
             plan.needless(series).into_iter().filter(|&(index, _)| self.lasting_error(Chore::Discard(index)).is_none());
@@ -129,7 +136,15 @@ impl Feeder {
         // A member counts as deleted once its job has gone, while its model has yet to follow.
         let is_discarding = self.chores.iter().any(|it| matches!(it, (Chore::Discard(_), Progress::UnderWay(_))));
         let state = if needless.is_empty() && !is_discarding { state } else { SeriesState::Running };
-        self.report(series, state, error);
+        let obstacle = obstacle.as_ref().filter(|_| state == SeriesState::Running).map(Error::unavailable);
+        self.report(series, state, obstacle.or(error));
+    }
+
+    fn submit(&self, series: &SeriesRecord, plan: &SeriesPlan, index: u32) -> impl Future<Output = Result<()>> + use<> {
+        let (client, member) = (self.client.clone(), Some(Membership { series: series.id, index }));
+        let key = Some(MemberKey { series: series.id.0, attempt: series.spec.attempt, index }.text());
+        let submission = Submission { key, member, model: series.model().to_string(), ..plan.member(index) };
+        async move { client.submit_stored(&submission).await.map(drop) }
     }
 
     /// Why a member of a batch can have no job. One that finds no room is given up only if no earlier one could make some.

@@ -92,8 +92,8 @@ impl Series {
             (_, job) => job,
         };
         let (origin, usual) = client.prepare_series(Submission { from_job, ..usual }, &series).await?;
-        if !origin.certified {
-            let why = origin.message.map(|why| format!(": {why}")).unwrap_or_default();
+        if let Some(origin) = origin.as_ref().filter(|origin| !origin.certified) {
+            let why = origin.message.as_ref().map(|why| format!(": {why}")).unwrap_or_default();
             let failure =
                 Failure::failed(format!("job {}, from which the series starts, is not certified{why}", origin.id));
             return Err(Failure { exit: Exit::NotCertified, ..failure });
@@ -105,7 +105,7 @@ impl Series {
             });
             return Ok(Exit::Done);
         }
-        let run = client.open_series(&origin, usual, &series, self.keeping.afterwards(self.here)).await?;
+        let run = client.open_series(origin.as_ref(), usual, &series, self.keeping.afterwards(self.here)).await?;
         let notes = run.name_for_notes().filter(|_| !self.here).map(|name| hearer.take_up_notes(name));
         client.series(run, notes.unwrap_or_default(), async |name, member| hearer.hear(name, member).await).await?;
         hearer.finish()

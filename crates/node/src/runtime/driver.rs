@@ -6,7 +6,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, SeriesRecord, Worker};
+use freewheel_protocol::{Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Worker};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
@@ -26,7 +26,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(3600);
 
 pub enum Command {
     Request { request: Box<Request>, patience: Duration, reply: oneshot::Sender<Result<Reply, Refusal>> },
-    RunningSeries(oneshot::Sender<Vec<Arc<SeriesRecord>>>),
+    RunningSeries(oneshot::Sender<Vec<RunningSeries>>),
     Drain,
     Fail(Error),
 }

@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use freewheel_model::Hash;
 use freewheel_protocol::{
-    BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, SeriesRecord, Transaction, WorkerId,
+    BlobName, Catalog, Config, Outcome, Refusal, Registration, Reply, Request, RunningSeries, Transaction, WorkerId,
     keys,
 };
 use tokio::{
@@ -77,7 +77,7 @@ impl Handle {
     }
 
     /// If this worker is the coordinator, the series that are running. No other worker is asked.
-    pub async fn running_series(&self) -> Vec<Arc<SeriesRecord>> {
+    pub async fn running_series(&self) -> Vec<RunningSeries> {
         let (reply, replied) = oneshot::channel();
         self.0.commands.send(Command::RunningSeries(reply)).ok();
         replied.await.unwrap_or_default()

@@ -41,7 +41,8 @@ impl Catalog {
             }
             writes.extend(old.filter(|old| !old.spec.is_chain && new.is_none()).map(|_| (keys::plan(id), None)));
             let old = old.filter(|_| !before.unpaged.contains(&id));
-            let [old_head, new_head] = [old, new].map(|series| series.map(|it| (&it.spec, it.state, &it.note)));
+            let [old_head, new_head] =
+                [old, new].map(|series| series.map(|it| (&it.spec, it.state, &it.note, it.moved_to)));
             if new.is_none() || old_head != new_head {
                 let head = new.map(|series| json(&SeriesRecord { members: Vec::new(), ..SeriesRecord::clone(series) }));
                 writes.push((keys::series(id), head));
@@ -89,10 +90,11 @@ mod tests {
             plan: "{}".into(),
             length,
             is_chain: true,
+            start: None,
         };
         let member = |at| Member { job: JobId(at as u64 + 1), outcome, is_deleted: false, has_extract: false };
         let members = (0..length as usize).map(|at| (at < certified).then(|| member(at))).collect();
-        SeriesRecord { id: ID, spec, state: SeriesState::Running, note: None, members }
+        SeriesRecord { id: ID, spec, state: SeriesState::Running, note: None, members, moved_to: None }
     }
 
     /// Writes as a coordinator does, checks what is read back, and returns how many bytes were written.

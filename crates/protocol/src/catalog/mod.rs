@@ -28,7 +28,7 @@ pub use records::{
     Registration, Report,
 };
 use serde::Serialize;
-pub use series::{Member, Membership, SeriesRecord, SeriesSpec, SeriesState};
+pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 

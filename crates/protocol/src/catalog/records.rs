@@ -128,6 +128,9 @@ pub struct JobRecord {
     pub guess: Option<Dataset>,
     /// The job whose result was asked for as the guess. That job may since have been deleted.
     pub from_job: Option<JobId>,
+    /// The hash of an uploaded guess that it left behind when it moved, by which a repeat is still known.
+    #[serde(default)]
+    pub former_guess: Option<Hash>,
     pub options: JobOptions,
     /// If the tolerance is relative to it: the least that the starting residual can be, once that has been measured.
     pub start: Option<f64>,
@@ -227,6 +230,7 @@ impl JobRecord {
             forcing: if let crate::Rhs::Forced(_, forcing) = &spec.rhs { Some(forcing.clone()) } else { None },
             guess: None,
             from_job: if let Guess::Result { job, .. } = spec.guess { Some(job) } else { None },
+            former_guess: None,
             options: spec.options,
             start: None,
             state: JobState::Queued,
@@ -254,6 +258,11 @@ impl JobRecord {
     /// The certified result that a time step goes on from. It is part of the step's equations, and is kept as long as those.
     pub fn past(&self) -> Option<Dataset> {
         self.guess.filter(|_| self.is_time_step())
+    }
+
+    /// A guess only saves time, unless the tolerance is relative to its residual and that is not yet known.
+    pub(crate) fn needs_its_guess(&self) -> bool {
+        self.guess.is_some() && self.options.tolerance.reduction > 0.0 && self.start.is_none()
     }
 
     /// Whether it is a time step that cannot run yet, since the step before it has not been certified.

@@ -4,6 +4,8 @@
 //! acknowledges a member fills its place, and the write that ends it notes the outcome there. So no member is lost or
 //! solved twice, even after its job has been deleted.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{JobId, JobState, ModelId, SeriesId};
@@ -17,6 +19,19 @@ pub struct SeriesRecord {
     pub note: Option<String>,
     /// `None` where no job has been acknowledged yet.
     pub members: Vec<Option<Member>>,
+    /// The twin of its model on which a batch goes on, since a site went away during this attempt.
+    #[serde(default)]
+    pub moved_to: Option<ModelId>,
+}
+
+/// What the coordinator tells whoever submits the members of a series.
+#[derive(Clone, Debug)]
+pub struct RunningSeries {
+    pub record: Arc<SeriesRecord>,
+    /// The members of a batch that lack blocks. Submitting one again restores its own, or moves it after its batch.
+    pub paused: Vec<u32>,
+    /// If it is waiting for an absent site: which, and what can be done.
+    pub obstacle: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +47,16 @@ pub struct SeriesSpec {
     pub length: u32,
     /// Whether each member after the first is a time step from the result of the one before.
     pub is_chain: bool,
+    /// What the plan of a batch has all members start from.
+    #[serde(default)]
+    pub start: Option<Start>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Start {
+    pub job: JobId,
+    /// Whether their tolerance is relative to the residual of its result. If not, that only saves time.
+    pub is_needed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,11 +104,17 @@ impl SeriesSpec {
 
     /// Whether the two ask for the same members, at whatever attempt.
     pub fn is_same_work(&self, other: &Self) -> bool {
-        *self == Self { attempt: self.attempt, ..other.clone() }
+        // An earlier version did not record the start, on which a batch's name depends anyway.
+        *self == Self { attempt: self.attempt, start: self.start, ..other.clone() }
     }
 }
 
 impl SeriesRecord {
+    /// The model on which its members are now submitted.
+    pub fn model(&self) -> ModelId {
+        self.moved_to.unwrap_or(self.spec.model)
+    }
+
     pub fn member(&self, index: u32) -> Option<Member> {
         *self.members.get(index as usize)?
     }

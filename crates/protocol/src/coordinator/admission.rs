@@ -7,12 +7,12 @@ use freewheel_model::{Gallery, Hash, Layout};
 
 use super::{
     Coordinator,
-    drafts::{JobDraft, Uploads, Wait},
+    drafts::{JobDraft, Wait},
     requests::{check_name, invalid},
     sites::Sites,
 };
 use crate::{
-    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, ModelRecord, Refusal, Rhs, Time, Upload,
+    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time, Upload,
 };
 
 impl Coordinator {
@@ -28,16 +28,14 @@ impl Coordinator {
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         self.ledger.check_room_in_store()?;
         sites.check_room_for_job(&layout, method, self.copies)?;
-        let reserved = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == model.id);
-        let mut manifests = BTreeMap::new();
-        let mut uploaded = |upload: &Upload, dataset: fn(&Uploads) -> DatasetId| {
-            upload.check(reserved.map(dataset), &layout)?;
-            manifests.insert(upload.dataset, upload.manifest.clone());
-            Ok(upload.pinned())
-        };
+        let mut manifests = self.uploads_of(spec, &layout)?;
         let (guess, of_result) = match &spec.guess {
             Guess::Zero | Guess::Predecessor => (None, None),
-            Guess::Uploaded(upload) => (Some(uploaded(upload, |uploads| uploads.guess)?), None),
+            Guess::Uploaded(upload) => (Some(upload.pinned()), None),
+            // Its batch has moved away from that result, or has outlived it. That costs only time.
+            Guess::Result { job, .. } if self.can_spare_guess(spec) && self.result_of(*job, &layout).is_err() => {
+                (None, None)
+            }
             Guess::Result { job, manifest: sent } => {
                 let result = self.result_of(*job, &layout)?;
                 let sent = sent.as_ref().filter(|sent| Hash::of_list(sent.iter()) == result.hash);
@@ -47,7 +45,7 @@ impl Coordinator {
         };
         let (rhs, rhs_gallery) = match &spec.rhs {
             Rhs::Model => (model.rhs, None),
-            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => (uploaded(upload, |uploads| uploads.rhs)?, None),
+            Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => (upload.pinned(), None),
             Rhs::Gallery(gallery) => {
                 check_gallery(gallery, &model)?;
                 // Its hash is known only once the workers have made it.
@@ -64,8 +62,31 @@ impl Coordinator {
         Ok(())
     }
 
+    /// The manifests of the vectors that came with a submission, which must be in the datasets that its key has reserved.
+    pub(super) fn uploads_of(&self, spec: &JobSpec, layout: &Layout) -> Result<BTreeMap<DatasetId, Manifest>, Refusal> {
+        let reserved = self.drafts.uploads.get(&spec.key).filter(|uploads| uploads.model == spec.model);
+        let mut uploads = Vec::new();
+        if let Rhs::Uploaded(upload) | Rhs::Forced(upload, _) = &spec.rhs {
+            uploads.push((upload, reserved.map(|it| it.rhs)));
+        }
+        if let Guess::Uploaded(upload) = &spec.guess {
+            uploads.push((upload, reserved.map(|it| it.guess)));
+        }
+        let checked = |(upload, reserved): (&Upload, _)| {
+            upload.check(reserved, layout).map(|()| (upload.dataset, upload.manifest.clone()))
+        };
+        uploads.into_iter().map(checked).collect()
+    }
+
+    fn can_spare_guess(&self, spec: &JobSpec) -> bool {
+        let series = spec.member.and_then(|member| self.series(member.series).ok());
+        series.is_some_and(|series| !series.spec.is_chain)
+            && spec.options.tolerance.reduction == 0.0
+            && !spec.rhs.is_of_a_time_step()
+    }
+
     /// An earlier job's result, if its blocks are those of this layout.
-    fn result_of(&self, earlier: JobId, layout: &Layout) -> Result<Dataset, Refusal> {
+    pub(super) fn result_of(&self, earlier: JobId, layout: &Layout) -> Result<Dataset, Refusal> {
         let is_cut_alike = |job: &&JobRecord| self.ledger.wanted.layouts[&job.model].is_cut_like(layout);
         let result = self.job(earlier).filter(is_cut_alike).and_then(|job| job.result);
         result.ok_or_else(|| Refusal::Invalid(format!("job {earlier} has no certified result on this model")))

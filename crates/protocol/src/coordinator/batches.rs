@@ -2,7 +2,7 @@
 //! leave an extract in place of its result.
 
 use super::{Coordinator, requests::Answer};
-use crate::{JobId, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, keys};
+use crate::{JobId, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec, SeriesState, Start, keys};
 
 impl Coordinator {
     /// The first extract of a member stands. One that comes for another job than the member's is dropped.
@@ -38,6 +38,12 @@ impl Coordinator {
             (false, _) => Err(Refusal::Conflict(format!("member {} has another job by now", place.index))),
             (true, agreed) => Ok(agreed.then_some(Reply::Done)),
         }
+    }
+
+    /// A running batch whose tolerance is measured from this job's result. Any other can do without its start.
+    pub(super) fn batch_that_needs(&self, job: JobId) -> Option<&SeriesRecord> {
+        let mut series = self.ledger.wanted.series.values().map(|series| &**series);
+        series.find(|it| it.state == SeriesState::Running && it.spec.start == Some(Start { job, is_needed: true }))
     }
 
     pub(super) fn delete_batch(&mut self, id: SeriesId) -> Answer {

@@ -27,6 +27,20 @@ pub(super) struct Drafts {
     /// The datasets that are reserved for a job's vectors, by the job's key.
     pub uploads: BTreeMap<String, Uploads>,
     pub jobs: BTreeMap<JobId, JobDraft>,
+    /// Acknowledged jobs as they will be once they have [moved](super::relocation) with the vectors of a repeat.
+    pub moves: BTreeMap<JobId, JobDraft>,
+}
+
+impl Drafts {
+    /// Drops the drafts of jobs and of moves. The datasets of their keys go too: the leads may have been told a manifest for
+    /// one, and never take a second.
+    pub fn give_up(&mut self, is_over: impl Fn(&JobDraft) -> bool) {
+        for drafts in [&mut self.jobs, &mut self.moves] {
+            for (_, draft) in drafts.extract_if(.., |_, draft| is_over(draft)) {
+                self.uploads.retain(|_, it| ![it.rhs, it.guess].iter().any(|it| draft.manifests.contains_key(it)));
+            }
+        }
+    }
 }
 
 /// A model being loaded for the first time, or again to restore lost blocks.
@@ -103,12 +117,19 @@ impl Coordinator {
         self.drafts.loads.retain(|_, load| now < load.wait.asked_at + UPLOAD_LIFETIME);
         self.drafts.ended_loads.retain(|_, (_, asked_at)| now < *asked_at + UPLOAD_LIFETIME);
         self.drafts.uploads.retain(|_, uploads| now < uploads.asked_at + UPLOAD_LIFETIME);
-        self.drafts.jobs.retain(|_, job| now < job.wait.asked_at + JOB_LIFETIME);
+        // One that waits for an absent site would keep its key from a twin.
+        let layouts = &self.ledger.wanted.layouts;
+        let is_stranded =
+            |draft: &JobDraft| layouts.get(&draft.record.model).is_some_and(|it| sites.absent(it).is_some());
+        self.drafts.give_up(|draft| now >= draft.wait.asked_at + JOB_LIFETIME || is_stranded(draft));
         for model in Vec::from_iter(self.drafts.loads.keys().copied()) {
             self.admit_model(model, sites);
         }
         for job in Vec::from_iter(self.drafts.jobs.keys().copied()) {
             self.admit_job(job, sites);
+        }
+        for job in Vec::from_iter(self.drafts.moves.keys().copied()) {
+            self.admit_move(job, sites);
         }
     }
 
@@ -148,16 +169,12 @@ impl Coordinator {
     }
 
     fn admit_job(&mut self, id: JobId, sites: &Sites) -> Option<()> {
-        let draft = self.drafts.jobs.get(&id).filter(|_| self.ledger.has_room_for_manifests())?;
+        let draft = self.drafts.jobs.get(&id)?;
         if draft.record.member.is_some_and(|member| !self.is_vacant(member)) {
-            return self.drafts.jobs.remove(&id).map(drop);
+            self.drafts.give_up(|draft| draft.record.id == id);
+            return None;
         }
-        let layout = self.ledger.wanted.layouts.get(&draft.record.model)?;
-        let receipts = draft
-            .needs
-            .iter()
-            .map(|&dataset| Some((dataset, self.receipts(sites, layout, dataset, draft.wait.since)?)));
-        let receipts: Vec<_> = receipts.collect::<Option<_>>()?;
+        let receipts = self.receipts_for(draft, sites)?;
         let JobDraft { mut record, manifests, .. } = self.drafts.jobs.remove(&id)?;
         for (dataset, manifest) in receipts.into_iter().chain(manifests) {
             let pinned = self.ledger.pin(dataset, manifest);
@@ -174,6 +191,14 @@ impl Coordinator {
         Some(())
     }
 
+    /// The hashes of all that a draft needs, once that is stored and the next write has room for them.
+    pub(super) fn receipts_for(&self, draft: &JobDraft, sites: &Sites) -> Option<Vec<(DatasetId, Manifest)>> {
+        let layout =
+            self.ledger.wanted.layouts.get(&draft.record.model).filter(|_| self.ledger.has_room_for_manifests())?;
+        let receipts = |&dataset| Some((dataset, self.receipts(sites, layout, dataset, draft.wait.since)?));
+        draft.needs.iter().map(receipts).collect()
+    }
+
     /// The dataset's hashes, if it is stored, and stored as it is pinned.
     fn receipts(&self, sites: &Sites, layout: &Layout, dataset: DatasetId, since: u64) -> Option<Manifest> {
         sites
@@ -183,7 +208,7 @@ impl Coordinator {
 
     pub(super) fn manifest(&self, dataset: DatasetId) -> Option<&Manifest> {
         let of_loads = self.drafts.loads.values().map(|load| &load.manifests);
-        let of_jobs = self.drafts.jobs.values().map(|job| &job.manifests);
+        let of_jobs = self.drafts.jobs.values().chain(self.drafts.moves.values()).map(|job| &job.manifests);
         let of_catalogs = self.ledger.possible_catalogs().map(|catalog| &catalog.manifests);
         of_catalogs.chain(of_loads).chain(of_jobs).find_map(|manifests| manifests.get(&dataset))
     }

@@ -48,18 +48,19 @@ impl Coordinator {
             return Ok(None);
         }
         if self.job_with_key(&spec.key).is_none_or(|job| self.drafts.jobs.contains_key(&job.id)) {
-            let presence = sites.check_presence(&self.ledger.wanted.layouts[&model.id]);
-            presence.inspect_err(|_| self.drafts.jobs.retain(|_, draft| draft.record.key != spec.key))?;
-        } else {
-            // Whatever was uploaded under the key has served its purpose, which was to restore or to be compared.
-            self.drafts.uploads.remove(&spec.key);
+            sites.check_presence(&self.ledger.wanted.layouts[&model.id])?;
         }
         let Some(job) = self.job_with_key(&spec.key) else { return self.draft_job(now, spec, sites).map(|()| None) };
-        if !self.is_repeat(spec, &model, job) {
-            return Err(key_is_taken(job));
+        let (id, verdict) = (job.id, self.is_repeat(spec, &model, job).then_some(()).ok_or_else(|| key_is_taken(job)));
+        if verdict.is_ok() && self.is_moved_by(job, spec, sites) {
+            return self.draft_move(now, id, spec, sites);
         }
-        let id = job.id;
-        let Some(draft) = self.drafts.jobs.get_mut(&id) else { return Ok(self.acknowledge(id, sites)) };
+        let Some(draft) = self.drafts.jobs.get_mut(&id) else {
+            // Whatever was uploaded under the key has served its purpose, which was to restore or to be compared.
+            self.drafts.uploads.remove(&spec.key);
+            return verdict.map(|()| self.acknowledge(id, sites));
+        };
+        verdict?;
         let verdict =
             draft.wait.check(now, sites, &self.ledger.wanted.layouts[&draft.record.model], &draft.needs, self.copies);
         verdict.map(|()| None).inspect_err(|_| {
@@ -76,11 +77,12 @@ impl Coordinator {
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
             Rhs::Uploaded(upload) | Rhs::Forced(upload, _) => upload.pinned().hash == job.rhs.hash,
         };
+        let its_guess = job.guess.map(|guess| guess.hash).or(job.former_guess);
         let same_guess = match guess {
-            Guess::Zero => job.guess.is_none() && job.from_job.is_none(),
+            Guess::Zero => its_guess.is_none() && job.from_job.is_none(),
             Guess::Result { job: earlier, .. } => job.from_job == Some(*earlier),
             Guess::Predecessor => job.is_time_step(),
-            Guess::Uploaded(upload) => job.guess.is_some_and(|guess| guess.hash == upload.pinned().hash),
+            Guess::Uploaded(upload) => its_guess == Some(upload.pinned().hash),
         };
         same_rhs
             && same_guess
@@ -96,6 +98,8 @@ impl Coordinator {
         let layout = &catalog.layouts[&job.model];
         let missing = sites.missing(layout, &[catalog.models[&job.model].rows.id]);
         match job.state {
+            // It has just moved.
+            _ if self.ledger.agreed.jobs.get(&id).is_some_and(|agreed| agreed.model != job.model) => None,
             JobState::Queued => {
                 if job.missing_blocks != missing {
                     self.ledger.edit_job(id)?.missing_blocks = missing.clone();
@@ -141,6 +145,12 @@ impl Coordinator {
         if let Some(chain) = chain.filter(|chain| chain.state == SeriesState::Running) {
             return Err(Refusal::Conflict(format!("{} has yet to go on from job {id}", chain.spec.name)));
         }
+        if let Some(batch) = self.batch_that_needs(id) {
+            return Err(Refusal::Conflict(format!(
+                "the `reduction` of batch {} is measured from job {id}; wait for that batch to end, or cancel it",
+                batch.id
+            )));
+        }
         let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
         if has(&self.ledger.wanted) {
             self.note_deletion(id);
@@ -174,7 +184,7 @@ impl Coordinator {
     }
 }
 
-fn no_such_job(id: JobId) -> Refusal {
+pub(super) fn no_such_job(id: JobId) -> Refusal {
     Refusal::NotFound(format!("there is no job {id}"))
 }
 

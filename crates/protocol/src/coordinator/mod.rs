@@ -49,7 +49,8 @@ use tracks::Tracks;
 use trust::Trust;
 
 use crate::{
-    Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, Term, Time, TransactionId, WorkerId,
+    Catalog, Config, Incarnation, JobId, Outcome, Refusal, Reply, RequestId, SeriesId, Term, Time, TransactionId,
+    WorkerId,
     post::{Errand, Post},
     worker::{Directory, Outputs},
 };
@@ -79,6 +80,8 @@ pub(crate) struct Coordinator {
     crowding: Crowding,
     /// Jobs that have been certified, and whose rule for older results is yet to be applied.
     expiring: BTreeSet<JobId>,
+    /// Those that wait for an absent site, each with advice.
+    stranded_series: BTreeMap<SeriesId, String>,
 }
 
 impl Coordinator {
@@ -104,6 +107,7 @@ impl Coordinator {
             tracks: Tracks::default(),
             crowding: Crowding::default(),
             expiring: BTreeSet::new(),
+            stranded_series: BTreeMap::new(),
         }
     }
 
@@ -130,6 +134,7 @@ impl Coordinator {
         let answered = self.answer_requests(now, &sites);
         self.admit_drafts(now, &sites);
         self.relocate_jobs(&sites);
+        self.relocate_series(&sites);
         self.tend_runs(now, &sites);
         if self.tend_series() {
             self.tend_runs(now, &sites);

@@ -116,7 +116,8 @@ impl Coordinator {
         let has_answers =
             |batch: &SeriesRecord| !batch.is_over() || batch.members.iter().flatten().any(|it| it.has_extract);
         let mut batches = self.ledger.wanted.series.values().filter(|it| it.spec.model == id && !it.spec.is_chain);
-        if let Some(batch) = batches.find(|batch| has_answers(batch)) {
+        let moved = || self.ledger.wanted.series.values().find(|it| it.moved_to == Some(id) && !it.is_over());
+        if let Some(batch) = batches.find(|batch| has_answers(batch)).or_else(moved) {
             return Err(Refusal::Conflict(format!("batch {} uses this model; delete it first", batch.id)));
         }
         for series in Vec::from_iter(self.ledger.wanted.series.values().filter(|it| it.spec.model == id).cloned()) {

@@ -114,7 +114,11 @@ impl Coordinator {
             draft.record.datasets().for_each(|dataset| need(dataset.id, draft.record.model, false, None));
             draft.needs.iter().for_each(|&dataset| need(dataset, draft.record.model, true, None));
         }
-        for job in self.jobs().filter(|job| !job.state.has_ended()) {
+        for draft in self.drafts.moves.values() {
+            draft.needs.iter().for_each(|&dataset| need(dataset, draft.record.model, true, None));
+        }
+        // A job that has moved may be cancelled before its new sites have made their blocks.
+        for job in self.jobs().filter(|job| job.result.is_none()) {
             need(job.rhs.id, job.model, false, job.rhs_gallery.clone().map(Recipe::Rhs));
         }
         // Even one that is not being kept, since it will be if it passes, and a dead number cannot come back to life.

@@ -3,24 +3,97 @@
 //! A model that is loaded again while one of its sites is absent is cut as before, and that site's share goes to another.
 //! The outcome is a *twin*: a new model, with the same name and the same bytes. Jobs that have not ended move to it.
 //! The old model stays, with the results of its jobs, because the site may only be cut off and may bring them back.
+//!
+//! A dataset is sought where its job's model has its blocks, and copies never cross sites. So a job takes along only what
+//! is whole at the twin's sites. One that cannot do without the rest stays, and resumes if its site returns. It moves when
+//! its submission is repeated on the twin, in the write that pins the vectors which came with that.
 
 use freewheel_model::Layout;
 
-use super::{Coordinator, sites::Sites};
-use crate::{Catalog, Event, JobId, JobRecord, ModelId};
+use super::{
+    Coordinator,
+    drafts::{JobDraft, Wait},
+    requests::Answer,
+    sites::Sites,
+};
+use crate::{Catalog, Event, Guess, JobId, JobRecord, JobSpec, ModelId, Rhs, Time};
 
 impl Coordinator {
     pub(super) fn relocate_jobs(&mut self, sites: &Sites) {
         if !sites.0.values().any(|site| site.is_absent) {
             return;
         }
-        let unended = self.ledger.wanted.jobs.values().filter(|job| !job.state.has_ended());
-        let moves = Vec::from_iter(unended.filter_map(|job| Some((job.id, self.refuge(job, sites)?))));
-        for (job, twin) in moves {
+        let free = self.ledger.wanted.jobs.values().filter(|job| self.may_move(job) && !self.has_own_vectors(job));
+        for (job, twin) in Vec::from_iter(free.filter_map(|job| Some((job.id, self.refuge(job.model, sites)?)))) {
             if self.ledger.has_room() {
                 self.relocate(job, twin);
             }
         }
+    }
+
+    /// Whether it could go on without its site, given its own vectors. It cannot if its equations or its tolerance depend on
+    /// all of an earlier result. The first step of a chain stays with the others.
+    pub(super) fn may_move(&self, job: &JobRecord) -> bool {
+        let is_of_a_chain = self.place_of(job).is_some_and(|(series, _)| series.spec.is_chain);
+        let needs_a_result = job.is_time_step() || job.from_job.is_some() && job.needs_its_guess();
+        !(job.state.has_ended() || is_of_a_chain || needs_a_result)
+    }
+
+    /// Those that the cluster cannot make again, and that it may not give up unasked.
+    fn has_own_vectors(&self, job: &JobRecord) -> bool {
+        let has_own_rhs = job.rhs.hash != self.ledger.wanted.models[&job.model].rhs.hash && job.rhs_gallery.is_none();
+        has_own_rhs || job.needs_its_guess() || !job.audited.is_empty()
+    }
+
+    /// Whether this repeat of a job's submission is its way out from an absent site.
+    pub(super) fn is_moved_by(&self, job: &JobRecord, repeat: &JobSpec, sites: &Sites) -> bool {
+        let Catalog { jobs, layouts, .. } = &self.ledger.wanted;
+        let is_present = |model| sites.absent(&layouts[model]).is_none();
+        jobs.contains_key(&job.id)
+            && !is_present(&job.model)
+            && is_present(&repeat.model)
+            && self.may_move(job)
+            && self.are_twins(job.model, repeat.model)
+    }
+
+    /// Has no answer until the job has moved, and then is not asked again.
+    pub(super) fn draft_move(&mut self, now: Time, id: JobId, repeat: &JobSpec, sites: &Sites) -> Answer {
+        let layout = self.ledger.wanted.layouts[&repeat.model].clone();
+        if let Some(draft) = self.drafts.moves.get_mut(&id) {
+            let verdict = draft.wait.check(now, sites, &layout, &draft.needs, self.copies);
+            return verdict.map(|()| None).inspect_err(|_| self.drafts.give_up(|draft| draft.record.id == id));
+        }
+        let mut record =
+            JobRecord { model: repeat.model, guess: None, ..JobRecord::clone(&self.ledger.wanted.jobs[&id]) };
+        let manifests = self.uploads_of(repeat, &layout)?;
+        if let Rhs::Uploaded(upload) | Rhs::Forced(upload, _) = &repeat.rhs {
+            record.rhs = upload.pinned();
+        }
+        if let Guess::Uploaded(upload) = &repeat.guess {
+            record.guess = Some(upload.pinned());
+        }
+        let (needs, wait) = (manifests.keys().copied().collect(), Wait::new(now, self.ledger.take_number()));
+        self.drafts.moves.insert(id, JobDraft { record, manifests, needs, wait });
+        Ok(None)
+    }
+
+    pub(super) fn admit_move(&mut self, id: JobId, sites: &Sites) -> Option<()> {
+        if !self.ledger.wanted.jobs.get(&id).is_some_and(|job| self.may_move(job))
+            || !self.ledger.wanted.models.contains_key(&self.drafts.moves[&id].record.model)
+        {
+            self.drafts.give_up(|draft| draft.record.id == id);
+            return None;
+        }
+        self.receipts_for(&self.drafts.moves[&id], sites)?;
+        let JobDraft { record, manifests, .. } = self.drafts.moves.remove(&id)?;
+        self.drafts.uploads.remove(&record.key);
+        let job = self.relocate(id, record.model);
+        job.guess = record.guess;
+        if manifests.contains_key(&record.rhs.id) {
+            job.rhs = record.rhs;
+        }
+        manifests.into_iter().for_each(|(dataset, manifest)| _ = self.ledger.pin(dataset, manifest));
+        Some(())
     }
 
     /// Whether two models differ only in where their blocks are. The same data under another name is somebody else's.
@@ -45,33 +118,31 @@ impl Coordinator {
         is_renamed || self.are_twins(former, model)
     }
 
-    /// The twin on which a job can go on, if its own model has blocks at an absent site.
-    fn refuge(&self, job: &JobRecord, sites: &Sites) -> Option<ModelId> {
+    /// The twin on which work can go on, if this model has blocks at an absent site.
+    pub(super) fn refuge(&self, model: ModelId, sites: &Sites) -> Option<ModelId> {
         let catalog = &self.ledger.wanted;
-        sites.absent(&catalog.layouts[&job.model])?;
-        // Part of an earlier result is at the absent site, and this job's equations or its tolerance depend on all of it.
-        if job.is_time_step() || job.from_job.is_some() && job.options.tolerance.reduction > 0.0 && job.start.is_none()
-        {
-            return None;
-        }
-        let suits =
-            |&twin: &ModelId| self.are_twins(twin, job.model) && sites.absent(&catalog.layouts[&twin]).is_none();
+        sites.absent(catalog.layouts.get(&model)?)?;
+        let suits = |&twin: &ModelId| self.are_twins(twin, model) && sites.absent(&catalog.layouts[&twin]).is_none();
         catalog.models.keys().rev().copied().find(suits)
     }
 
-    fn relocate(&mut self, id: JobId, twin: ModelId) {
+    fn relocate(&mut self, id: JobId, twin: ModelId) -> &mut JobRecord {
+        self.runs.remove(&id);
         let catalog = &self.ledger.wanted;
-        let (former_rhs, rhs) = (catalog.models[&catalog.jobs[&id].model].rhs, catalog.models[&twin].rhs);
+        let rhs = catalog.models[&twin].rhs;
+        // The manifests of what it leaves behind go in the same write.
+        self.ledger.count_changes(catalog.jobs[&id].audited.len());
         let job = self.ledger.edit_job(id).expect("it was just there");
         job.model = twin;
-        if job.rhs == former_rhs {
+        if job.rhs.hash == rhs.hash && job.rhs_gallery.is_none() {
             job.rhs = rhs;
         }
-        // An earlier job's result belongs to the old model, and so is looked for at the old sites.
-        job.guess.take_if(|_| job.from_job.is_some());
+        let uploaded = job.guess.take().filter(|_| job.from_job.is_none());
+        job.former_guess = uploaded.map(|guess| guess.hash).or(job.former_guess);
+        (job.checkpoint, job.enclosing, job.audited) = (None, None, Vec::new());
         let text = format!("moved to model {twin}, which has the same data at the sites that are in reach");
         job.add_event(Event { elapsed_s: job.elapsed_s, text });
-        self.runs.remove(&id);
+        job
     }
 }
 

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use super::{
     Coordinator,
+    jobs::no_such_job,
     requests::{Answer, check_name},
+    sites::Sites,
 };
 use crate::{
-    Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Refusal, Reply, SeriesId, SeriesRecord, SeriesSpec,
-    SeriesState, keys,
+    Catalog, Guess, JobId, JobRecord, JobSpec, JobState, Member, Membership, Refusal, Reply, RunningSeries, SeriesId,
+    SeriesRecord, SeriesSpec, SeriesState, keys,
 };
 
 const MOST_NOTE_BYTES: usize = 16 << 10;
@@ -24,6 +26,13 @@ impl Coordinator {
         self.model(spec.model)?;
         let (plan, spec) = (&spec.plan, &spec.as_recorded());
         let former = self.ledger.wanted.series.values().find(|series| series.spec.name == spec.name).cloned();
+        if let Some(start) = spec.start.filter(|_| former.is_none()) {
+            if !self.ledger.has_at_hand(start.job) {
+                return Ok(None);
+            }
+            self.job(start.job).ok_or_else(|| no_such_job(start.job))?;
+            self.result_of(start.job, &self.ledger.wanted.layouts[&spec.model])?;
+        }
         let (id, mut members) = match &former {
             Some(former) if former.spec == *spec => return Ok(self.agreed_series(former.id, |it| it.spec == *spec)),
             Some(former) if former.state == SeriesState::Running || former.spec.attempt + 1 != spec.attempt => {
@@ -42,7 +51,8 @@ impl Coordinator {
             _ => (SeriesId(self.ledger.take_number()), Vec::new()),
         };
         members.resize(spec.length as usize, None);
-        let record = SeriesRecord { id, spec: spec.clone(), state: SeriesState::Running, note: None, members };
+        let record =
+            SeriesRecord { id, spec: spec.clone(), state: SeriesState::Running, note: None, members, moved_to: None };
         self.ledger.count_bytes(record.most_stored_bytes());
         if !spec.is_chain {
             self.ledger.attach(keys::plan(id), Some(plan.clone().into()));
@@ -85,8 +95,45 @@ impl Coordinator {
         Ok(self.agreed_series(id, |series| series.spec.attempt != attempt || series.is_over() || is_noted(series)))
     }
 
-    pub fn running_series(&self) -> Vec<Arc<SeriesRecord>> {
-        self.ledger.agreed.series.values().filter(|series| series.state == SeriesState::Running).cloned().collect()
+    pub fn running_series(&self) -> Vec<RunningSeries> {
+        let Catalog { series, jobs, .. } = &self.ledger.agreed;
+        let running = |record: &Arc<SeriesRecord>| {
+            let paused = jobs.values().filter(|job| job.state == JobState::Paused && !record.spec.is_chain);
+            let paused = paused.filter_map(|job| job.member).filter(|it| it.series == record.id).map(|it| it.index);
+            let obstacle = self.stranded_series.get(&record.id).cloned();
+            RunningSeries { record: record.clone(), paused: paused.collect(), obstacle }
+        };
+        series.values().filter(|series| series.state == SeriesState::Running).map(running).collect()
+    }
+
+    /// Moves each batch whose model has a twin in reach, and notes what every other series at an absent site waits for.
+    pub(super) fn relocate_series(&mut self, sites: &Sites) {
+        self.stranded_series.clear();
+        let running = self.ledger.wanted.series.values().filter(|series| series.state == SeriesState::Running);
+        let absent = |series: &SeriesRecord| sites.absent(self.ledger.wanted.layouts.get(&series.model())?);
+        for (series, site) in Vec::from_iter(running.filter_map(|it| Some((it.clone(), absent(it)?.to_owned())))) {
+            let SeriesRecord { id, spec, .. } = &*series;
+            let remedy = if spec.is_chain {
+                format!(
+                    "run `freewheel simulate` again, which begins anew at the other sites, and end this one with \
+                     `freewheel simulations --cancel {}`",
+                    spec.model
+                )
+            } else if spec.start.is_some_and(|start| start.is_needed) {
+                "cancel this batch, load the model again under the same name, and run the series on that from a new \
+                 start: its `reduction` is measured from a result that is partly there"
+                    .into()
+            } else if let Some(twin) = self.refuge(series.model(), sites) {
+                if self.ledger.has_room() {
+                    self.edit_series(*id).moved_to = Some(twin);
+                }
+                continue;
+            } else {
+                "load the model again under the same name, and the batch goes on at the other sites".into()
+            };
+            let advice = format!("site {site} is out of reach, and has part of the model. Bring it back, or {remedy}");
+            self.stranded_series.insert(*id, advice);
+        }
     }
 
     /// Refuses a job that does not fit the place that it asks for.

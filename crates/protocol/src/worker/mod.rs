@@ -111,7 +111,7 @@ impl Worker {
     }
 
     /// The series that are running, as they have been committed, if this worker is the coordinator.
-    pub fn running_series(&self) -> Vec<std::sync::Arc<crate::SeriesRecord>> {
+    pub fn running_series(&self) -> Vec<crate::RunningSeries> {
         let Stage::Running(running) = &self.0 else { return Vec::new() };
         running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
     }

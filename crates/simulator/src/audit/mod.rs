@@ -119,6 +119,12 @@ impl Auditor {
         self.orders.entry(order.key.clone()).or_insert((order.clone(), now));
     }
 
+    /// The submission with this key was given up, and the key's job must be of the next that is expected.
+    #[cfg(test)]
+    pub fn forget_order(&mut self, key: &str) {
+        self.orders.remove(key);
+    }
+
     pub fn expect_cancellation(&mut self, job: JobId) {
         self.cancelled.insert(job);
     }

@@ -19,6 +19,7 @@ impl Coordinator {
             self.tracks.spoil(&run.order);
             return self.end(now, id, JobState::NotCertified, Some(why));
         }
+        let may_move = self.job(id).is_some_and(|job| self.may_move(job));
         let sharers = self.runs.len() as u32;
         let Some(run) = self.runs.get_mut(&id) else { return };
         // Whatever a job does takes as many times longer as there are jobs to share the workers.
@@ -41,7 +42,7 @@ impl Coordinator {
         }
         let (state, message, missing) = match run.vigil.lasting_hold_up(now).cloned() {
             Some(HoldUp::Missing(blocks)) => {
-                (JobState::Paused, Some(advice_on(job, &blocks, sites.unreachable(&run.layout))), blocks)
+                (JobState::Paused, Some(advice_on(job, may_move, &blocks, sites.unreachable(&run.layout))), blocks)
             }
             Some(HoldUp::Waiting(what)) => (JobState::Running, Some(what), Vec::new()),
             None if run.vigil.is_short_of_blocks() && job.state == JobState::Paused => {
@@ -79,21 +80,37 @@ impl Coordinator {
     }
 }
 
-fn advice_on(job: &JobRecord, missing: &[freewheel_model::BlockId], silent_site: Option<&str>) -> String {
+fn advice_on(
+    job: &JobRecord,
+    may_move: bool,
+    missing: &[freewheel_model::BlockId],
+    silent_site: Option<&str>,
+) -> String {
     let remedy = match silent_site {
         Some(site) => format!(", since site {site} does not answer. Bring it back"),
         None => ". Start a worker that held one".into(),
     };
-    if job.member.is_some() && job.is_time_step() {
+    if silent_site.is_some() && !may_move {
+        return format!(
+            "no copy of {} can be reached{remedy}. This job cannot move, since it or its series depends on earlier results. \
+             If the site is gone for good, cancel it, and solve it or its series anew on the model loaded again",
+            name_blocks(missing)
+        );
+    } else if job.member.is_some() && job.is_time_step() {
         return format!(
             "no copy of {} can be reached{remedy}, or cancel the simulation and start it again. If it is the heads before \
              this step that are gone for good, delete the job that found them first",
             name_blocks(missing)
         );
     }
+    let repeat = match job.member {
+        Some(_) => "",
+        None => {
+            " (and, if the job had edits, stresses, a vector from a file or an audit, submit it again with the same key)"
+        }
+    };
     format!(
-        "no copy of {} can be reached{remedy}, or load the same model again under the same name (and, if the job had \
-         edits or a right-hand side from a file, submit it again with the same key). The job then resumes",
+        "no copy of {} can be reached{remedy}, or load the same model again under the same name{repeat}. The job then resumes",
         name_blocks(missing)
     )
 }
