@@ -8,7 +8,6 @@ import pytest
 
 from lab import Cluster, Fleet, Lab, wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from test_nights import varied, write_stresses
 from test_zarr import write
 
@@ -109,7 +108,6 @@ def test_a_batch_that_was_cancelled_and_finished_leaves_nothing_once_deleted(clu
     wait_until(lambda: len(cluster.ask("GET", "/v1/models")) == 1, "its models to go")
 
 
-@pytest.mark.xfail(raises=Breach, strict=True, reason="W4: a key is forgotten with its job")
 def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster):
     cluster.run("load", "basin:side=16").json()
     submission = {"model": "basin", "key": "tonight"}
@@ -118,8 +116,28 @@ def test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back(cluster
     cluster.run("delete", "--job", job).json()
     cluster.call("POST", "/v1/jobs", submission)  # The first try, which the network had held up.
     jobs = cluster.ask("GET", "/v1/jobs")
-    with promised():
-        assert not jobs
+    assert not jobs
+
+
+def test_a_key_may_be_used_again_on_purpose_and_no_restart_forgets_that_its_job_was_deleted(cluster):
+    load = ["load", "basin:side=16"]
+    cluster.run(*load).json()
+    late = {"model": "basin", "key": "tonight", "edits": [{"column": [5, 7], "scale_couplings": 0.01}]}
+    first = cluster.run("watch", cluster.ask("POST", "/v1/jobs", late)["id"]).json()
+    cluster.run("delete", "--job", first["id"]).json()
+    second = cluster.run("submit", "basin", "--key", "tonight", "--wait").json()["id"]
+    cluster.run("delete", "--job", second).json()
+    for model in (first["model"], "basin"):
+        cluster.run("delete", "--model", model).json()
+    cluster.run("cluster", "down").json()
+    cluster.run("cluster", "up").json()
+    cluster.run(*load).json()
+    for repeat in (late, {"model": "basin", "key": "tonight", "replaces": first["id"]}):
+        status, refusal = cluster.call("POST", "/v1/jobs", repeat)
+        assert status == 409 and f"had job {second}".encode() in refusal
+    assert not cluster.ask("GET", "/v1/jobs") and len(cluster.ask("GET", "/v1/models")) == 1
+    again = late | {"replaces": second}
+    assert cluster.ask("POST", "/v1/jobs", again)["id"] == cluster.ask("POST", "/v1/jobs", again)["id"] > second
 
 
 def test_a_night_with_a_model_of_its_own_may_be_repeated_before_it_is_acknowledged(tmp_path):

@@ -48,8 +48,8 @@ def scene(tmp_path_factory):
 
 def obstacle_of(scene, path, words):
     def told():
-        message = (scene.cluster.ask("GET", path)["obstacle" if "batches" in path else "error"] or {}).get("message", "")
-        return words in message and message
+        obstacle = scene.cluster.ask("GET", path)["obstacle" if "batches" in path else "error"]
+        return obstacle and words in obstacle["message"] and obstacle["message"]
 
     return wait_until(told, "its advice")
 

@@ -1,13 +1,17 @@
 # W4 A late repeat of a `submit` brings a deleted job back
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_repeats.py::test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back`
+Tests: `tests/test_repeats.py::test_a_late_repeat_of_a_submission_does_not_bring_a_deleted_job_back`, `tests/test_repeats.py::test_a_key_may_be_used_again_on_purpose_and_no_restart_forgets_that_its_job_was_deleted`
 
 **How it showed.** The long fault runs met it, and a limit was written into guarantees.md (`6db70f9`, `3ed0b3a`). The promise stands: every request is safe to repeat, and what is deleted stays so.
 
 **Cause.** A key is forgotten with its job, so a repeat that the network held up cannot be told from a new submission.
 
-**Proposed fix.** Remember the keys of deleted jobs for longer than any client repeats a request, or have each submission carry the moment at which it was first tried, so that a key can still be used again on purpose.
+**Fix.** The write that deletes a job leaves a tombstone in etcd, under a digest of its key. A submission with that key is refused unless it names the deleted job, as `replaces`, which no request from before the deletion can.
+The client reads the tombstone once, before its first try. So a command that is run again gets a new job, as it always did, and no retry within one command does. The tests fail without the fix.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. The test sends the very same request twice. If a repeat comes to be told by a field of its own, the test must send that.
+**Cost.** A submission with a key of the user's own begins with one more read of etcd. A program that calls the API itself must send `replaces` to use a key again, since nothing else tells that from a late repeat.
+A tombstone lasts six hours, or until there are 10,000 newer ones. A repeat that is held up for longer than that would still make a job. The catalog has a new kind of entry, and a submission a new field on the wire.
+
+**Attempt to break it.** Not yet made.

@@ -57,8 +57,15 @@ def sound_requests_are_not_called_wrong(history):
             return False
         return history.first_sent("delete", model=history.requests[call.about["key"]]["model"]) < call.ended
 
+    def repeats_a_deleted_job(call):
+        if call.verb != "submit" or call.refusal != "conflict":
+            return False
+        jobs = [job for job in history.sights if history.request(job)["key"] == call.about["key"]]
+        return any(history.first_sent("delete", job=job) < call.ended for job in jobs)
+
     for call in history.calls:
-        expected = call.about.get("misuse") or call.verb in ("fetch", "delete") or names_a_deleted_model(call)
+        is_too_late = names_a_deleted_model(call) or repeats_a_deleted_job(call)
+        expected = call.about.get("misuse") or call.verb in ("fetch", "delete") or is_too_late
         if call.status == BAD_INPUT and not (expected and call.refusal in ("conflict", "not-found")):
             yield f"{call}: {call.value or call.stderr}"
 

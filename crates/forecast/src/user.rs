@@ -49,8 +49,15 @@ pub fn forecast(scenario: &Scenario, mut report: impl FnMut(Value)) -> Result<()
             priority: Default::default(),
             keep_last: None,
         };
-        let mut figures =
-            user.solve(JobSpec { key: night.to_string(), model, rhs, guess: Guess::Zero, options, member: None })?;
+        let mut figures = user.solve(JobSpec {
+            key: night.to_string(),
+            model,
+            rhs,
+            guess: Guess::Zero,
+            options,
+            member: None,
+            replaces: None,
+        })?;
         figures["night"] = night.into();
         user.say("a job has ended");
         report(figures);

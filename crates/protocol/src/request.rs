@@ -111,6 +111,8 @@ pub struct JobSpec {
     pub options: JobOptions,
     /// Its place in a series, if it has one.
     pub member: Option<Membership>,
+    /// The [deleted job](crate::Catalog::deleted_job) that its key had when it was first tried.
+    pub replaces: Option<JobId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

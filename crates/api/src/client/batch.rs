@@ -1,20 +1,32 @@
 //! Starting a batch, and hearing how each of its members has ended.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use axum::http::Method;
 use freewheel_protocol::SeriesId;
 use futures::future::try_join_all;
+use serde_json::json;
 use tokio::time::sleep;
 
 use super::{Afterwards, Call, Client};
 use crate::{
-    Error, Result,
-    json::{Batch, BatchMember, BatchPlan, Extract, Job, MemberKey, SimulationState, owner_named},
+    Error, ErrorKind, Result,
+    json::{Batch, BatchMember, BatchPlan, Extract, Job, JobState, MemberKey, SimulationState, owner_named},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(30);
 const MOST_READ_AT_ONCE: usize = 32;
+
+/// The latest that was noted of each member, by its place.
+#[derive(Default)]
+struct Notes(BTreeMap<u32, Extract>);
+
+impl Notes {
+    fn of(&self, index: usize, member: Option<BatchMember>) -> Option<&Extract> {
+        let job = member?.job?;
+        self.0.get(&(index as u32)).filter(|note| note.job.as_ref().is_some_and(|noted| noted.id == job))
+    }
+}
 
 impl Client {
     /// Returns once the cluster has undertaken to solve it.
@@ -46,12 +58,67 @@ impl Client {
         self.delete(format!("/v1/batches/{id}")).await.map(|()| batch)
     }
 
+    /// Starts a batch and follows it. `notes` are what earlier runs heard before they deleted it, which is not solved again
+    /// unless some other member has to be.
+    pub(super) async fn run_batch<E: From<Error>>(
+        &self,
+        plan: &BatchPlan,
+        afterwards: Afterwards,
+        notes: Vec<Extract>,
+        mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let notes =
+            Notes(notes.into_iter().filter_map(|it| Some((MemberKey::of(it.job.as_ref()?)?.index, it))).collect());
+        let earlier = if notes.0.is_empty() { None } else { self.batch_with_plan(plan).await? };
+        let has_answer = |(index, member): (usize, &Option<BatchMember>)| {
+            let is_stored =
+                |it: BatchMember| it.outcome == Some(JobState::Converged) && (it.has_extract || !it.is_deleted);
+            member.is_some_and(is_stored) || notes.of(index, *member).is_some()
+        };
+        let batch = match earlier {
+            Some(batch) if batch.members.iter().enumerate().all(has_answer) => batch,
+            // A batch goes with the last of its jobs.
+            None if notes.0.len() == plan.members.len() => {
+                for ((index, member), note) in plan.members.iter().enumerate().zip(notes.0.values()) {
+                    hear(&member.name(index), note).await?;
+                }
+                let keys = notes.0.values().filter_map(|note| MemberKey::of(note.job.as_ref()?));
+                let (batch, attempt) = keys.map(|key| (key.series, key.attempt)).max().expect("a batch has members");
+                return Ok(self.discard_remains(batch, attempt).await?);
+            }
+            Some(batch) if batch.state == SimulationState::Running => batch,
+            _ => self.start_batch(plan).await?,
+        };
+        self.follow_with_notes(batch, plan, afterwards, &notes, hear).await
+    }
+
+    async fn batch_with_plan(&self, plan: &BatchPlan) -> Result<Option<Batch>> {
+        for batch in self.batches().await?.into_iter().rev().filter(|batch| batch.members.len() == plan.members.len()) {
+            match self.batch_plan(batch.id).await {
+                Ok(its) if json!(its) == json!(plan) => return Ok(Some(batch)),
+                Ok(_) | Err(Error { kind: ErrorKind::NotFound, .. }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
     /// Tells `hear` of every member, in order, as each has ended or is known never to.
     pub async fn follow_batch<E: From<Error>>(
+        &self,
+        batch: Batch,
+        plan: &BatchPlan,
+        hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
+    ) -> Result<(), E> {
+        self.follow_with_notes(batch, plan, Afterwards::Keep, &Notes::default(), hear).await
+    }
+
+    async fn follow_with_notes<E: From<Error>>(
         &self,
         mut batch: Batch,
         plan: &BatchPlan,
         afterwards: Afterwards,
+        notes: &Notes,
         mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
     ) -> Result<(), E> {
         let mut heard = 0;
@@ -61,7 +128,8 @@ impl Client {
                 batch.state != SimulationState::Running || member.is_some_and(is_final)
             };
             let settled = batch.members[heard..].iter().take_while(is_settled).take(MOST_READ_AT_ONCE);
-            let reads = Vec::from_iter((heard..).zip(settled).map(|(index, &it)| self.extract(batch.id, index, it)));
+            let reads =
+                Vec::from_iter((heard..).zip(settled).map(|(index, &it)| self.extract(batch.id, index, it, notes)));
             let is_waiting = reads.is_empty();
             for extract in try_join_all(reads).await? {
                 let (member, later) = (&plan.members[heard], &plan.members[heard + 1..]);
@@ -96,9 +164,10 @@ impl Client {
         self.discard_models_of(&owner_named(SeriesId(batch))).await
     }
 
-    async fn extract(&self, batch: u64, index: usize, member: Option<BatchMember>) -> Result<Extract> {
+    async fn extract(&self, batch: u64, index: usize, member: Option<BatchMember>, notes: &Notes) -> Result<Extract> {
         let lacking = |why: &str| Ok(Extract { refusal: Some(Error::not_found(why)), ..Extract::default() });
         match member {
+            _ if let Some(note) = notes.of(index, member) => Ok(note.clone()),
             Some(BatchMember { has_extract: true, .. }) => {
                 self.ask(Call::get(format!("/v1/batches/{batch}/extracts/{index}"))).await
             }

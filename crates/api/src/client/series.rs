@@ -14,7 +14,7 @@ use serde_json::json;
 use super::{Client, Transport, trail::Trail};
 use crate::{
     Error, ErrorKind, Result,
-    json::{Batch, BatchPlan, Extract, Job, Model, Scenario, Submission},
+    json::{Batch, BatchPlan, EDITION, Extract, Job, Model, Scenario, Submission},
 };
 
 /// Has scenarios or steps, not both.
@@ -45,13 +45,14 @@ pub struct SeriesRun<'a> {
     stores: BTreeMap<String, Hash>,
     /// Present if the client submits its jobs, and deletes them.
     trail: Option<Trail>,
+    name_for_notes: Option<String>,
 }
 
 impl SeriesRun<'_> {
-    /// Present if it can go on from an earlier run only with what the caller has noted of the steps that were deleted.
+    /// Present if it can go on from an earlier run only with what the caller has noted of the members that were deleted.
     /// It is the same for every run of the same series on the same data, and could be a file's name.
     pub fn name_for_notes(&self) -> Option<&str> {
-        self.trail.as_ref().filter(|_| !self.series.steps.is_empty()).map(|trail| trail.owner.as_str())
+        self.name_for_notes.as_deref()
     }
 }
 
@@ -116,8 +117,8 @@ impl Client {
         series: &'a Series,
         afterwards: Afterwards,
     ) -> Result<SeriesRun<'a>> {
-        let mut run = SeriesRun { usual, series, afterwards, stores: BTreeMap::new(), trail: None };
-        let Some(origin) = origin.filter(|_| !self.is_batch(series)) else { return Ok(run) };
+        let mut run =
+            SeriesRun { usual, series, afterwards, stores: BTreeMap::new(), trail: None, name_for_notes: None };
         let Series { scenarios, steps, storage, observe, .. } = series;
         for members in [scenarios, steps] {
             self.pin_stores(&run.usual.model, members, &mut run.stores).await?;
@@ -125,27 +126,32 @@ impl Client {
         if afterwards == Afterwards::Discard {
             // Numbers mean nothing outside their cluster, and notes are kept outside it.
             let model = self.model(&run.usual.model).await?;
-            let data = json!([model.matrix_hash, model.rhs_hash, origin.report.map(|it| it.residual.vector_hash)]);
+            let start = origin.and_then(|job| job.report).map(|it| it.residual.vector_hash);
+            let data = json!([model.matrix_hash, model.rhs_hash, start]);
             let mut trail = Trail::new(&json!([run.usual, data, scenarios, steps, storage, observe, run.stores]));
-            self.take_up(&mut trail, origin.id).await?;
-            run.trail = Some(trail);
+            if let Some(origin) = origin.filter(|_| !self.is_batch(series)) {
+                self.take_up(&mut trail, origin.id).await?;
+                run.name_for_notes = (!steps.is_empty()).then(|| trail.owner.clone());
+                run.trail = Some(trail);
+            } else {
+                run.name_for_notes = Some(format!("{}-batch-{EDITION}", trail.owner));
+            }
         }
         Ok(run)
     }
 
     /// Tells `hear` of each member's end, in order. Steps stop at one that is not certified.
     ///
-    /// `notes` are what earlier runs heard, with its values. A step that was deleted is told again from there. If they lack
+    /// `notes` are what earlier runs heard, with its values. A member that was deleted is told again from there. If they lack
     /// one, the series begins anew.
     pub async fn series<E: From<Error>>(
         &self,
-        SeriesRun { usual, series, afterwards, stores, mut trail }: SeriesRun<'_>,
+        SeriesRun { usual, series, afterwards, stores, mut trail, .. }: SeriesRun<'_>,
         notes: Vec<Extract>,
         mut hear: impl AsyncFnMut(&str, &Extract) -> Result<(), E>,
     ) -> Result<(), E> {
         if self.is_batch(series) {
-            let plan = series.as_batch(usual);
-            return self.follow_batch(self.start_batch(&plan).await?, &plan, afterwards, hear).await;
+            return self.run_batch(&BatchPlan { stores, ..series.as_batch(usual) }, afterwards, notes, hear).await;
         }
         let (members, mut before) = (Vec::from_iter(series.members()), None::<Job>);
         let mut deleted = Vec::new();

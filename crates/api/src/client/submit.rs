@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     ErrorKind, Result, blocking,
-    json::{BeginUpload, Extent, Job, News, Pinned, Submission, Uploading},
+    json::{BeginUpload, Extent, Job, News, Pinned, Submission, Tombstone, Uploading},
 };
 
 /// The vectors to upload with a job.
@@ -57,6 +57,11 @@ impl Client {
         vectors: &Vectors,
         mut send: impl AsyncFnMut(&Submission) -> Result<Job>,
     ) -> Result<Job> {
+        // Read once, before the first try, so that no later try can bring back a job that has been deleted since.
+        if let Some(key) = &submission.key {
+            submission.replaces =
+                self.ask::<Tombstone>(Call::get("/v1/tombstone").query([("key", key)])).await?.deleted_job;
+        }
         let key = submission.key.get_or_insert_with(fresh_key).clone();
         let (mut restarts, mut may_resend) = (None, vectors.rhs.is_some() || vectors.x0.is_some());
         loop {

@@ -36,7 +36,7 @@ pub(crate) use runs::Runs;
 pub(crate) use series::{EDITION, SeriesPlan};
 pub use simulation::{Plan, Simulation, SimulationState};
 pub(crate) use submission::owner_named;
-pub use submission::{Conductivity, Submission};
+pub use submission::{Conductivity, Submission, Tombstone};
 pub(crate) use transfer::*;
 pub use transfer::{Pinned, StoredVector, Which};
 

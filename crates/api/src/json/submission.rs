@@ -20,6 +20,9 @@ pub struct Submission {
     pub model: String,
     /// Submitting again with the same key gives the same job, so give one if you may retry.
     pub key: Option<String>,
+    /// To use a key again within hours of its job's deletion: that job. Otherwise this is refused as a late repeat.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaces: Option<u64>,
     /// For a gallery model: take this night's right-hand side.
     pub night: Option<u32>,
     /// Take the right-hand side of this gallery model, which must have the same matrix.
@@ -88,6 +91,13 @@ pub struct Submission {
     /// results. Without it a job is kept until somebody deletes it.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub keep_last: Option<std::num::NonZeroU32>,
+}
+
+/// What is remembered of a key.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Tombstone {
+    /// Its last job, if that was deleted lately. A submission that `replaces` that job may use the key again.
+    pub deleted_job: Option<u64>,
 }
 
 /// A factor on the conductivities of a zone, which by default is the whole model.

@@ -7,7 +7,9 @@ use axum::{
     extract::{Path, Query, State},
     response::{IntoResponse, Response},
 };
-use freewheel_protocol::{Catalog, Guess, JobId, JobOptions, JobSpec, ModelRecord, Refusal, Reply, Request, Rhs, keys};
+use freewheel_protocol::{
+    Catalog, Guess, JobId, JobOptions, JobSpec, KeyDigest, ModelRecord, Refusal, Reply, Request, Rhs, keys,
+};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use utoipa_axum::routes;
@@ -20,7 +22,7 @@ use super::{
 use crate::{
     Client, Error, Result,
     client::fresh_key,
-    json::{BeginUpload, Job, JobPage, Model, Submission, Uploading},
+    json::{BeginUpload, Job, JobPage, Model, Submission, Tombstone, Uploading},
 };
 
 pub(super) fn routes() -> Routes {
@@ -29,6 +31,7 @@ pub(super) fn routes() -> Routes {
         .routes(routes!(status, delete_job))
         .routes(routes!(events))
         .routes(routes!(cancel))
+        .routes(routes!(tombstone))
         .routes(routes!(begin_upload))
 }
 
@@ -105,13 +108,22 @@ async fn submit(
 }
 
 async fn acknowledge(gateway: Arc<Gateway>, client: Client, mut submission: Submission) -> Result<Job> {
-    submission.key.get_or_insert_with(fresh_key);
+    let key = submission.key.get_or_insert_with(fresh_key).clone();
+    // The coordinator would refuse it too, but only after a model may have been made for it.
+    let (is_member, replaces) = (submission.member.is_some(), submission.replaces.map(JobId));
+    let is_not_late = async {
+        if !is_member {
+            gateway.tombstone(&key).await?.check_not_late(&key, replaces)?;
+        }
+        Ok(())
+    };
     if !submission.conductivity.is_empty() {
-        return client.submit_scaled(&Model::from(&*gateway.model(&submission.model).await?), submission).await;
+        let (model, ()) = tokio::try_join!(gateway.model(&submission.model), is_not_late)?;
+        return client.submit_scaled(&Model::from(&*model), submission).await;
     }
     let awaits_forcing = submission.forcing()?.is_some() && submission.rhs.is_none();
     if !submission.edits.is_empty() || submission.step.is_some() || awaits_forcing {
-        let model = gateway.model_to_submit_on(&submission.model).await?;
+        let (model, ()) = tokio::try_join!(gateway.model_to_submit_on(&submission.model), is_not_late)?;
         return client.submit_edited(&Model::from(&*model), submission).await;
     }
     // Usually the name still means what it did, and the only trips between sites are the commit's own.
@@ -159,7 +171,8 @@ fn spec(mut submission: Submission, model: &ModelRecord) -> Result<JobSpec> {
     let (status_share, priority) = (submission.status_share, submission.priority.unwrap_or_default());
     let options =
         JobOptions { tolerance, time_limit_s, status_share, method, audit, priority, keep_last: submission.keep_last };
-    Ok(JobSpec { key: checked_key(key.unwrap_or_default())?, model: model.id, rhs, guess, options, member })
+    let (key, replaces) = (checked_key(key.unwrap_or_default())?, submission.replaces.map(JobId));
+    Ok(JobSpec { key, model: model.id, rhs, guess, options, member, replaces })
 }
 
 fn checked_key(key: String) -> Result<String> {
@@ -194,6 +207,19 @@ async fn cancel(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<Job>
     responses((status = 200, description = "Deleted")))]
 async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<()>> {
     ask!(gateway, Request::DeleteJob(JobId(id)), Reply::Done => Json(()))
+}
+
+/// Whether a key's job has been deleted lately, read linearizably.
+#[utoipa::path(get, path = "/v1/tombstone", tag = "jobs", params(Keyed), responses((status = 200, body = Tombstone)))]
+async fn tombstone(State(gateway): Worker, Query(Keyed { key }): Query<Keyed>) -> Result<Json<Tombstone>> {
+    let key = checked_key(key.unwrap_or_default())?;
+    Ok(Json(Tombstone { deleted_job: gateway.tombstone(&key).await?.deleted_job(&key).map(|job| job.0) }))
+}
+
+impl Gateway {
+    async fn tombstone(&self, key: &str) -> Result<Catalog> {
+        self.read(keys::tombstone(KeyDigest::of(key))).await
+    }
 }
 
 /// Reserves datasets for the right-hand side and the starting guess of a job.

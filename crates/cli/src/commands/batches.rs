@@ -2,8 +2,6 @@
 
 use std::time::Instant;
 
-use freewheel_api::Afterwards;
-
 use super::hearer::Hearer;
 use crate::{
     connection::Connection,
@@ -50,9 +48,7 @@ impl Batches {
                 let (batch, plan) = tokio::try_join!(client.batch(id), client.batch_plan(id))?;
                 let mut hearer =
                     Hearer::new(&client, &plan.keep_only, None, self.table.as_deref(), Instant::now(), output)?;
-                client
-                    .follow_batch(batch, &plan, Afterwards::Keep, async |name, it| hearer.hear(name, it).await)
-                    .await?;
+                client.follow_batch(batch, &plan, async |name, it| hearer.hear(name, it).await).await?;
                 return hearer.finish();
             }
         };

@@ -24,7 +24,7 @@ pub struct Hearer<'a> {
     observe: &'a [Zone],
     keeping: Option<&'a Keeping>,
     table: Option<Table>,
-    /// Of the steps that it has heard, by name, if their jobs are deleted.
+    /// Of the members that it has heard, by name, if their jobs are deleted.
     notes: Option<Notes<(String, Extract)>>,
     started: Instant,
     output: Output,
@@ -61,7 +61,7 @@ impl<'a> Hearer<'a> {
         Ok(Self { client, observe, keeping, table, notes: None, started, output, exit: Exit::Done })
     }
 
-    /// Has it note each step from now on. Returns what earlier runs of this series noted, as far as their files are still there.
+    /// Has it note each member from now on. Returns what earlier runs of this series noted, as far as their files are still there.
     pub fn take_up_notes(&mut self, series: &str) -> Vec<Extract> {
         let notes = self.notes.insert(Notes::at(home().join("series").join(series))).read();
         let has_saved = self.keeping.map(Keeping::has_saved);

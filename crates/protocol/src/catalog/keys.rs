@@ -1,6 +1,6 @@
 //! Where things are in the store. Numbers have a fixed width, so that a key is a prefix only of its own pages.
 
-use crate::{DatasetId, JobId, Membership, ModelId, SeriesId, WorkerId};
+use crate::{DatasetId, JobId, KeyDigest, Membership, ModelId, SeriesId, WorkerId};
 
 pub const CATALOG: &str = "catalog/";
 pub const JOBS: &str = "catalog/job/";
@@ -15,15 +15,18 @@ pub const MANIFESTS: &str = "catalog/manifest/";
 /// The records of archived jobs, which are read only one by one, and the pages of the index to them.
 pub const ARCHIVED_JOBS: &str = "catalog/archive/job/";
 pub const ARCHIVE_INDEX: &str = "catalog/archive/index/";
+/// Under the digest of its key, the number of each job that was deleted lately.
+pub const TOMBSTONES: &str = "catalog/tombstone/";
 pub const LINEAGE: &str = "catalog/lineage";
 
 /// The entries that can each be decoded alone. The rest are text.
-pub const RECORDS: [&str; 8] = [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS];
+pub const RECORDS: [&str; 9] =
+    [LINEAGE, MODELS, LAYOUTS, JOBS, SERIES, ARCHIVE_INDEX, MANIFESTS, ARCHIVED_JOBS, TOMBSTONES];
 
 /// What a new coordinator reads with its claim. It must be little, since a rival deposes one that is slow to take office.
 pub(crate) const CLAIMED: [&str; 3] = [JOBS, MODELS, LINEAGE];
 /// What it reads once it is in office, however long that takes.
-pub(crate) const BULK: [&str; 4] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX];
+pub(crate) const BULK: [&str; 5] = [SERIES, LAYOUTS, MANIFESTS, ARCHIVE_INDEX, TOMBSTONES];
 
 pub(crate) const SEATS: &str = "seat/";
 pub const COORDINATOR_SEAT: &str = "seat/coordinator";
@@ -44,6 +47,10 @@ pub fn archived_job(id: JobId) -> String {
 
 pub(crate) fn archive_page(first: JobId) -> String {
     format!("{ARCHIVE_INDEX}{:020}", first.0)
+}
+
+pub fn tombstone(key: KeyDigest) -> String {
+    format!("{TOMBSTONES}{:020}", key.0)
 }
 
 pub fn series(id: SeriesId) -> String {

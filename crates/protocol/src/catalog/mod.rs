@@ -12,6 +12,7 @@ mod lineage;
 mod members;
 mod records;
 mod series;
+mod tombstones;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -29,6 +30,7 @@ pub use records::{
 };
 use serde::Serialize;
 pub use series::{Member, Membership, RunningSeries, SeriesRecord, SeriesSpec, SeriesState, Start};
+pub use tombstones::KeyDigest;
 
 use crate::{DatasetId, Entry, JobId, ModelId, SeriesId};
 
@@ -45,6 +47,8 @@ pub struct Catalog {
     pub extracts: BTreeMap<String, Bytes>,
     pub manifests: BTreeMap<DatasetId, Manifest>,
     pub archive: ArchiveIndex,
+    /// The job that each key last had, if that was deleted lately.
+    pub tombstones: BTreeMap<KeyDigest, Arc<JobId>>,
     pub lineage: Arc<Lineage>,
 }
 
@@ -83,6 +87,7 @@ impl Catalog {
                 Arc::make_mut(self.series.get_mut(&SeriesId(number))?).spec.plan =
                     String::from_utf8(value.to_vec()).ok()?
             }
+            keys::TOMBSTONES => drop(self.tombstones.insert(KeyDigest(number), serde_json::from_slice(value).ok()?)),
             keys::EXTRACTS => drop(self.extracts.insert(key.clone(), value.clone())),
             keys::LAYOUTS => drop(self.layouts.insert(ModelId(number), postcard::from_bytes(value).ok()?)),
             keys::MANIFESTS => drop(self.manifests.insert(DatasetId(number), postcard::from_bytes(value).ok()?)),
@@ -106,6 +111,7 @@ impl Catalog {
     pub(crate) fn changes_since(&self, before: &Self) -> Vec<(String, Option<Bytes>)> {
         let mut writes = changes(&before.models, &self.models, keys::model, json);
         writes.extend(changes(&before.jobs, &self.jobs, keys::job, json));
+        writes.extend(changes(&before.tombstones, &self.tombstones, keys::tombstone, json));
         writes.extend(self.series_changes_since(before));
         writes.extend(changes(&before.archive.pages, &self.archive.pages, keys::archive_page, crate::post::encode));
         // A job is archived only once its end is committed, so `before` has its last record.

@@ -9,7 +9,8 @@ use freewheel_model::{Gallery, Layout};
 
 use super::{Coordinator, sites::Sites};
 use crate::{
-    DatasetId, Derivation, JobId, JobRecord, Manifest, Member, ModelId, ModelRecord, Refusal, Time, name_blocks,
+    DatasetId, Derivation, JobId, JobRecord, KeyDigest, Manifest, Member, ModelId, ModelRecord, Refusal, Time,
+    name_blocks,
 };
 
 /// A client is silent while it uploads, which may take hours.
@@ -184,6 +185,7 @@ impl Coordinator {
         }
         tracing::debug!(target: "timeline", "admitted");
         self.drafts.uploads.remove(&record.key);
+        self.ledger.wanted.tombstones.remove(&KeyDigest::of(&record.key));
         if let Some(member) = record.member {
             self.note_member(member, Member { job: id, outcome: None, is_deleted: false, has_extract: false });
         }

@@ -71,7 +71,7 @@ impl Coordinator {
 
     /// Whether a submission asks for just what this job does. It is taken apart so that no new input can be left out.
     fn is_repeat(&self, spec: &JobSpec, model: &ModelRecord, job: &JobRecord) -> bool {
-        let JobSpec { key: _, model: _, rhs, guess, options, member } = spec;
+        let JobSpec { key: _, model: _, rhs, guess, options, member, replaces: _ } = spec;
         let same_rhs = match rhs {
             Rhs::Model => model.rhs.hash == job.rhs.hash,
             Rhs::Gallery(gallery) => job.rhs_gallery.as_ref() == Some(gallery),
@@ -153,7 +153,10 @@ impl Coordinator {
         }
         let has = |catalog: &Catalog| catalog.jobs.contains_key(&id) || catalog.archive.contains(id);
         if has(&self.ledger.wanted) {
-            self.note_deletion(id);
+            // A member's place tells a late repeat by itself.
+            if !self.note_deletion(id) {
+                self.bury(id);
+            }
             self.ledger.delete_job(id);
         }
         Ok((!has(&self.ledger.agreed)).then_some(Reply::Done))

@@ -75,7 +75,9 @@ impl Ledger {
     pub fn new(term: Term, nonce: u64, catalog: Catalog) -> Self {
         let (agreed, wanted, numbers) = (catalog.clone(), catalog, 0..0);
         let (token, revision) = (nonce ^ term.0, term.0);
-        let opening = if agreed.models.is_empty() { Opening::Reserving } else { Opening::Due };
+        // Tombstones outlast models, so only a new cluster has nothing to read.
+        let is_new = agreed.models.is_empty() && agreed.lineage.confirmations() == 0;
+        let opening = if is_new { Opening::Reserving } else { Opening::Due };
         Self {
             term,
             token,

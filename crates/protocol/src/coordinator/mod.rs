@@ -28,6 +28,7 @@ mod series;
 mod sites;
 mod snapshot;
 mod timing;
+mod tombstones;
 mod tracks;
 mod trust;
 mod vigil;
@@ -45,6 +46,7 @@ use queue::Crowding;
 use requests::Waiting;
 use run::Run;
 use sites::{LastWell, Sites};
+use tombstones::Burials;
 use tracks::Tracks;
 use trust::Trust;
 
@@ -70,6 +72,7 @@ pub(crate) struct Coordinator {
     ledger: Ledger,
     drafts: Drafts,
     archiving: Archiving,
+    burials: Burials,
     sites_last_well: BTreeMap<String, LastWell>,
     /// How many the sites had when it last looked.
     machines: u32,
@@ -99,6 +102,7 @@ impl Coordinator {
             ledger,
             drafts: Drafts::default(),
             archiving: Archiving::default(),
+            burials: Burials::default(),
             sites_last_well: BTreeMap::new(),
             machines: 0,
             waiting: BTreeMap::new(),
@@ -142,6 +146,7 @@ impl Coordinator {
         }
         self.expire_results();
         self.forget_empty_batches();
+        self.sweep_tombstones(now);
         self.archive_old_jobs(now, &sites);
         self.ledger.write(out);
         self.give_orders(now, &sites, post);

@@ -204,16 +204,17 @@ impl Coordinator {
     }
 
     /// To be called before any job is deleted. One in the archive is not at hand to say where its place is, so all are searched.
-    pub(super) fn note_deletion(&mut self, id: JobId) {
+    /// Returns whether it has one.
+    pub(super) fn note_deletion(&mut self, id: JobId) -> bool {
         let place_in = |series: &Arc<SeriesRecord>| {
             let (index, member) =
                 (0..).zip(&series.members).find_map(|(k, it)| Some((k, it.filter(|it| it.job == id)?)))?;
             Some((Membership { series: series.id, index }, member))
         };
-        if let Some((place, member)) = self.ledger.wanted.series.values().find_map(place_in) {
-            let outcome = member.outcome.or(self.job(id).map(|job| job.state));
-            self.note_member(place, Member { job: id, outcome, is_deleted: true, ..member });
-        }
+        let Some((place, member)) = self.ledger.wanted.series.values().find_map(place_in) else { return false };
+        let outcome = member.outcome.or(self.job(id).map(|job| job.state));
+        self.note_member(place, Member { job: id, outcome, is_deleted: true, ..member });
+        true
     }
 
     fn cancel_if_unwanted(&mut self, id: JobId) {

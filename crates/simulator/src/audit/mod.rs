@@ -232,6 +232,7 @@ impl Auditor {
         match kind {
             keys::MANIFESTS => drop(self.filed.insert(DatasetId(number))),
             keys::JOBS | keys::ARCHIVED_JOBS => drop(self.catalog.jobs.remove(&JobId(number))),
+            keys::TOMBSTONES => return Ok(()),
             // It goes with its model.
             keys::SERIES => number = self.catalog.series.remove(&SeriesId(number)).map_or(0, |it| it.spec.model.0),
             _ => drop(self.catalog.models.remove(&ModelId(number))),

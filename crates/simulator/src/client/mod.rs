@@ -149,6 +149,7 @@ impl Client {
             guess: Guess::Zero,
             options: *options,
             member: *member,
+            replaces: None,
         };
         let upload = async |vector: &[f64], is_rhs| {
             let dataset = match self.ask(Request::BeginUpload { key: key.clone(), model }).await? {
