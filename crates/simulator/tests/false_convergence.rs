@@ -60,7 +60,7 @@ fn the_job_goes_on_while_every_block_looks_converged_and_the_vector_is_not() {
         while !estimate().await?.is_some_and(|estimate| estimate < TOLERANCE / 100.0) {}
         let known = client.submit(job.model, &order).await?.report.map(|report| report.snapshot);
 
-        let job = client.see_through(job, &order).await?;
+        let job = client.see_through(job).await?;
         let later = job.history.iter().filter(|milestone| Some(milestone.snapshot) > known).nth(1).unwrap();
         println!("after every block looked converged, the residual was {:e}", later.relative_residual);
         assert!(later.relative_residual > 1e5 * TOLERANCE, "the trap was never set: {:?}", job.history);

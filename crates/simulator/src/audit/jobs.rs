@@ -43,6 +43,7 @@ impl Auditor {
         if job.state == JobState::Converged && self.catalog.jobs.values().any(|other| is_running(other)) {
             self.count("jobs certified beside another");
         }
+        self.judge_amplification(job, last.as_ref(), asked_at)?;
         self.judge_events(job, last.as_ref(), world)?;
         self.judge_end(job, &order, asked_at, world)
     }
@@ -102,6 +103,24 @@ impl Auditor {
             self.count("results judged by their reduction");
         }
         max_error.map_or(Ok(()), |bound| self.judge_error(&equations, x, bound))
+    }
+
+    /// An amplification is proved once. It counts from the moment that it is committed, whatever becomes of its job.
+    fn judge_amplification(
+        &mut self,
+        job: &JobRecord,
+        last: Option<&JobRecord>,
+        asked_at: Duration,
+    ) -> Result<(), Breach> {
+        let Some(&proved_at) = self.amplified_at.get(&job.model) else { return Ok(()) };
+        if let Some(report) = job.report.filter(|_| job.report != last.and_then(|last| last.report)) {
+            let is_bounded = report.error_bound.is_some() || !report.residual.is_finite();
+            require!(Certified, is_bounded, "job {} reported no bound, though its model has an amplification", job.id);
+            self.count("reports after an amplification");
+        }
+        let seeks = job.events.iter().any(|event| event.text.contains("solve for a witness"));
+        require!(Progress, !seeks || asked_at <= proved_at, "job {} sought an amplification again", job.id);
+        Ok(())
     }
 
     /// Setting everything up anew is the last resort of a job that stands still. It would hide any bug that stops one.

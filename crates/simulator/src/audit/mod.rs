@@ -105,6 +105,8 @@ pub(crate) struct Auditor {
     orders: BTreeMap<String, (Rc<Order>, Duration)>,
     results: BTreeMap<JobId, Vec<f64>>,
     certified_members: BTreeMap<(SeriesId, u32), JobId>,
+    /// When each model was first committed with an amplification.
+    amplified_at: BTreeMap<ModelId, Duration>,
     startable: queue::Startable,
     cancelled: BTreeSet<JobId>,
     deleted: BTreeSet<u64>,
@@ -218,6 +220,9 @@ impl Auditor {
             self.history.entry(id).or_default().push((world.now, JobRecord::clone(&job)));
             self.catalog.jobs.insert(id, job);
         }
+        for model in written.models.values().filter(|model| model.amplification.is_some()) {
+            self.amplified_at.entry(model.id).or_insert(world.now);
+        }
         self.judge_queue(&started, world)?;
         self.catalog.series.values().try_for_each(|series| self.judge_series(series))?;
         self.judge_filing(&removed, world)?;
@@ -254,12 +259,11 @@ impl Auditor {
         needed.iter().map(|dataset| dataset.id).collect()
     }
 
-    /// The part of the workers' time that a job can count on: none under a higher priority, and else an equal part.
+    /// The part of the workers' time that a job can count on. It gets 32 times as much as one of the priority below.
     pub fn share_of(&self, job: &JobRecord) -> f64 {
+        let weight = |job: &JobRecord| 32_f64.powi(job.options.priority as i32);
         let others = self.catalog.jobs.values().filter(|other| other.state == JobState::Running && other.id != job.id);
-        let ranks = Vec::from_iter(others.map(|other| other.options.priority.cmp(&job.options.priority)));
-        let equals = ranks.iter().filter(|rank| rank.is_eq()).count();
-        if ranks.iter().any(|rank| rank.is_gt()) { 0.0 } else { 1.0 / (1 + equals) as f64 }
+        weight(job) / (weight(job) + others.map(|other| weight(other)).sum::<f64>())
     }
 
     pub fn paused_order(&self) -> Option<Rc<Order>> {

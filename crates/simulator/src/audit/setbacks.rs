@@ -13,6 +13,8 @@ pub const HOPELESS: f64 = 1e-17;
 /// How jobs say that a method failed. Any other words stand for themselves.
 const CAUSES: [&str; 6] =
     ["does not suit", "diverged", "stalled", "did not settle", "rounding in float64", "inconsistent"];
+/// The cause of a setback that is no verdict of the job's. A method that fails in any way has first taken its time.
+const SLOWNESS: &str = "it outlasted its user's patience";
 
 #[derive(Clone)]
 pub struct Setback {
@@ -27,7 +29,11 @@ pub struct Setback {
 
 impl Setback {
     pub fn explains(&self, other: &Self) -> bool {
-        self.method == other.method && (other.cause.is_none() || self.cause == other.cause)
+        self.method == other.method && (other.cause.is_none() || other.is_slowness() || self.cause == other.cause)
+    }
+
+    fn is_slowness(&self) -> bool {
+        self.cause.as_deref() == Some(SLOWNESS)
     }
 }
 
@@ -49,6 +55,12 @@ impl Auditor {
         }
     }
 
+    pub fn note_slowness(&mut self, job: &JobRecord) {
+        if !self.setbacks.contains_key(&(job.key.clone(), job.method)) {
+            self.note_setback(job, job.method, Some(SLOWNESS));
+        }
+    }
+
     pub fn note_setback(&mut self, job: &JobRecord, method: Method, words: Option<&str>) {
         let mut order = Order { member: None, ..Order::clone(&self.order_of(job)) };
         order.options.time_limit_s = None;
@@ -58,6 +70,8 @@ impl Auditor {
         if order.options.tolerance.relative != HOPELESS {
             let cause = words.map(|words| CAUSES.into_iter().find(|&it| words.contains(it)).unwrap_or(words).into());
             let was_in_peace = !self.has_seen_a_fault;
+            // Slowness must not hide how the method went on to fail.
+            self.setbacks.retain(|key, setback| *key != (job.key.clone(), method) || !setback.is_slowness());
             self.setbacks.entry((job.key.clone(), method)).or_insert(Setback {
                 order: order.into(),
                 method,

@@ -10,7 +10,6 @@ use std::{
 };
 
 use bytes::Bytes;
-use freewheel_iteration::Method;
 use freewheel_model::{Forcing, Hash, Slab};
 use freewheel_protocol::{
     BlobName, ClusterView, Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, JobState, Manifest,
@@ -208,18 +207,20 @@ impl Client {
     }
 
     /// Watches a job to its end. While it or a job ahead of it is paused, does what that job's message advises.
-    pub async fn see_through(&self, mut job: JobRecord, order: &Order) -> Result<JobRecord, Breach> {
+    ///
+    /// One that is slow has had a setback, and is watched all the same. If it never ends, the story runs out of time.
+    pub async fn see_through(&self, mut job: JobRecord) -> Result<JobRecord, Breach> {
         let (mut began, mut looked_at) = (self.simulation.now(), self.simulation.now());
         while !job.state.has_ended() {
-            // Only the job's own share of the time counts against it.
+            // Only the job's own share of the time counts against it, and less if faults have left slower machines.
             let waited = self.simulation.now() - std::mem::replace(&mut looked_at, self.simulation.now());
             began = began.max(self.simulation.calm_from().min(looked_at - waited));
-            began += waited.mul_f64(1.0 - self.simulation.auditor().share_of(&job));
+            let share = self.simulation.auditor().share_of(&job) * self.simulation.world().speed_left();
+            began += waited.mul_f64(1.0 - share);
             if job.state == JobState::Queued {
                 began = self.simulation.now();
             } else if self.simulation.now() > LONGEST_JOB + began.max(self.simulation.calm_from()) {
-                self.simulation.auditor().note_setback(&job, job.method, Some("stalled, by its user's patience"));
-                self.cancel(job.id).await?;
+                self.simulation.auditor().note_slowness(&job);
             }
             if job.state == JobState::Paused && job.past().is_some_and(|past| self.is_destroyed(past)) {
                 self.simulation.auditor().count("steps whose past was destroyed");
@@ -228,10 +229,6 @@ impl Client {
             let paused = self.simulation.auditor().paused_order();
             if let Some(order) = paused.filter(|_| job.state != JobState::Running) {
                 self.submit(self.load(&order.problem).await?, &order).await?;
-            }
-            // It has had a setback, which is judged apart. The last method would now take hours.
-            if job.method == Method::GaussSeidel && !order.problem.is_easy {
-                self.cancel(job.id).await?;
             }
             job = self.watch(&job).await?.unwrap_or(job);
         }

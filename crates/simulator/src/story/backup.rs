@@ -23,7 +23,7 @@ pub(super) async fn restore_the_store(simulation: &Simulation, client: &Client, 
     if !simulation.auditor().catalog.jobs[&job.id].state.has_ended() {
         back_up();
     }
-    client.see_through(job, &order).await?;
+    client.see_through(job).await?;
     simulation.sleep(TIME_TO_HEAR).await;
 
     let mut backup = dice.pick(&backups);

@@ -50,7 +50,7 @@ pub(super) async fn step_through(simulation: &Simulation, mut dice: Dice) -> Res
         }
         let job = series.member(front as u32).expect("it has been acknowledged").job;
         let job = simulation.auditor().catalog.jobs[&job].clone();
-        let job = client.see_through((*job).clone(), &orders[&(front as u32)]).await?;
+        let job = client.see_through((*job).clone()).await?;
         if job.state != JobState::Converged {
             // The auditor judges why: its past was lost with more machines than the promises allow, or its method failed.
             return client.end_series(&series, SeriesState::Failed).await;

@@ -41,7 +41,7 @@ async fn user_works(
         let order = draw_order(format!("{user}-{number}"), &problem, certified, &fleet, &mut dice);
         let options = JobOptions { priority: dice.pick(&Priority::ALL), ..order.options };
         let order = Rc::new(Order { options, ..order });
-        let job = client.see_through(client.submit(model, &order).await?, &order).await?;
+        let job = client.see_through(client.submit(model, &order).await?).await?;
         certified = Some(job.id).filter(|_| job.state == JobState::Converged).or(certified);
     }
     Ok(())

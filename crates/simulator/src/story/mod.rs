@@ -142,7 +142,7 @@ fn recurs_in_peace(fleet: &Fleet, setback: &Setback, dice: &mut Dice) -> Result<
             let client = Client::new(&simulation, client_dice);
             client.await_cluster().await?;
             let job = client.submit(client.load(&order.problem).await?, &order).await?;
-            client.see_through(job, &order).await.map(drop)
+            client.see_through(job).await.map(drop)
         })?;
         if ending.setbacks.iter().any(|in_peace| in_peace.explains(setback)) {
             return Ok(true);

@@ -50,7 +50,7 @@ pub(super) async fn step_through(simulation: &Simulation, until: Duration, mut d
             client.delete_job(former.id).await?;
             simulation.auditor().count("steps discarded");
         }
-        let job = client.see_through(job, &order).await?;
+        let job = client.see_through(job).await?;
         require!(Progress, job.state == JobState::Converged, "step {step} ended as {:?}: {:?}", job.state, job.message);
         let x = client.fetch(&order.problem, job.result.expect("it has converged"));
         last = Some((job, x));

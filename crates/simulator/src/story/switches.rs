@@ -20,7 +20,7 @@ pub(super) async fn work_through(simulation: &Simulation, until: Duration, mut d
     for night in (0..MOST_JOBS).take_while(|&night| night == 0 || simulation.now() < until) {
         let order = draw_order(format!("night-{night}"), &problem, certified, &fleet, &mut dice);
         let order = Rc::new(Order { options: JobOptions { method: None, ..order.options }, ..order });
-        let job = client.see_through(client.submit(model, &order).await?, &order).await?;
+        let job = client.see_through(client.submit(model, &order).await?).await?;
         certified = Some(job.id).filter(|_| job.state == JobState::Converged).or(certified);
     }
     Ok(())

@@ -62,7 +62,7 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
         rests_in_pause();
         Ok(BTreeMap::from_iter(hosts.iter().map(|&host| (host, take_longest_rest(host)))))
     };
-    let (kept, later_rests, _) = try_join3(pause, later_rests, client.see_through(job.clone(), &order)).await?;
+    let (kept, later_rests, _) = try_join3(pause, later_rests, client.see_through(job.clone())).await?;
     for &host in hosts.intersection(&kept).filter(|&&host| host != victim) {
         // A worker that has given its blocks away since the pause may have had nothing to do.
         let is_excused = later_rests[&host] > LONGEST_REST && !hosts_of_blocks(client, &order).await?.contains(&host);
@@ -74,7 +74,7 @@ pub(super) async fn pause_one_worker(simulation: &Simulation, client: &Client, m
 }
 
 pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mut dice: Dice) -> Result<(), Breach> {
-    let (order, mut job) = start_job(simulation, client, &mut dice).await?;
+    let (_, mut job) = start_job(simulation, client, &mut dice).await?;
     let rows = simulation.auditor().catalog.models[&job.model].rows.id;
     let (lost, for_good) = (dice.pick(&simulation.auditor().names(rows)), dice.chance(0.5));
     let holders: Vec<_> = {
@@ -112,7 +112,7 @@ pub(super) async fn lose_every_copy(simulation: &Simulation, client: &Client, mu
     }
     holders.iter().for_each(|&node| simulation.world().start(node));
     if for_good {
-        client.see_through(job, &order).await?;
+        client.see_through(job).await?;
     } else {
         while !job.state.has_ended() {
             job = client.watch(&job).await?.unwrap_or(job);

@@ -60,7 +60,7 @@ async fn user_works(
             simulation.sleep(dice.seconds(0.01, 1.5)).await;
             client.cancel(job.id).await?;
         }
-        let job = client.see_through(job, &order).await?;
+        let job = client.see_through(job).await?;
         if dice.chance(0.2) {
             client.delete_job(job.id).await?;
         } else if job.state == JobState::Converged {

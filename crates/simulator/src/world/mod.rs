@@ -69,8 +69,8 @@ pub(crate) struct World {
 
 pub(crate) struct Slot {
     pub site: usize,
-    /// Where its address was before, if it has moved. Workers there may still send it copies.
-    pub former_site: Option<usize>,
+    /// Where its address was before, if it has moved, and until when.
+    pub former_site: Option<(usize, Duration)>,
     pub machine: usize,
     pub disk: Disk,
     pub slowdown: f64,
@@ -182,6 +182,16 @@ impl World {
 
     pub fn all_nodes(&self) -> impl Iterator<Item = Node> + use<> {
         (0..self.slots.len() as u16).map(Node)
+    }
+
+    /// The part of its first speed that the worst-hit site still has. A machine that retires may be followed by a slower one.
+    pub fn speed_left(&self) -> f64 {
+        let left_at = |(site, machines): (usize, &Vec<(usize, f64)>)| {
+            let at_first: f64 = machines.iter().map(|&(workers, slowdown)| workers as f64 / slowdown).sum();
+            let nodes = self.nodes().filter(|&node| self[node].site == site);
+            nodes.map(|node| 1.0 / self[node].slowdown).sum::<f64>() / at_first
+        };
+        self.fleet.sites.iter().enumerate().map(left_at).fold(1.0, f64::min)
     }
 
     pub fn note_fault(&mut self, lasts: Duration) {

@@ -10,6 +10,8 @@ use super::{Fleet, Happening, Node, World};
 const NEAR_DELAY: Duration = Duration::from_micros(200);
 /// A frame that would queue for longer is dropped.
 const LONGEST_QUEUE: Duration = Duration::from_secs(1);
+/// For so long after an address has left a site, the workers there may not know, and may send it copies.
+const TIME_TO_MISS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Network {
     /// Nothing gets from the first group to the second. Faults overlap, so the same cut may be here twice.
@@ -55,7 +57,8 @@ impl World {
 
     pub(super) fn send_blob(&mut self, from: Node, to: Node, name: BlobName, bytes: Bytes) {
         let site = self[from].site;
-        assert!(site == self[to].site || Some(site) == self[to].former_site, "bulk data never crosses sites");
+        let has_just_left = self[to].former_site.is_some_and(|(it, at)| it == site && self.now < at + TIME_TO_MISS);
+        assert!(site == self[to].site || has_just_left, "bulk data never crosses sites");
         if let Some(delay) = self.travel(from, to, bytes.len()).filter(|_| !self.network.is_cut(to, from)) {
             let delay = delay + self.dice.seconds(0.001, 0.03);
             self.schedule(delay, to, None, Happening::Offered { name, bytes, mirror: None, site });

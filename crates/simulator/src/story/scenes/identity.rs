@@ -20,7 +20,7 @@ fn an_address_that_passes_to_another_site_belongs_to_that_site_alone() {
             let world = &mut *simulation.world();
             let now = world.now;
             world[mover].disk.restore(now, Default::default());
-            world[mover].former_site = Some(world[mover].site);
+            world[mover].former_site = Some((world[mover].site, now));
             world[mover].site = 1 - world[mover].site;
             world.start(mover);
             world[mover].site
