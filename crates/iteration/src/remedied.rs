@@ -43,7 +43,7 @@ impl Unit for Remedied {
         let Remedy { row_scales, column_scales, .. } = &self.remedy;
         let scale = |b: Slab<f64>| b.iter().zip(row_scales.iter()).map(|(b, scale)| b * scale).collect();
         let unscale = |x: Slab<f64>| x.iter().zip(column_scales.iter()).map(|(x, scale)| x / scale).collect();
-        self.block.begin(Start { rhs: start.rhs.map(scale), guess: start.guess.map(unscale), late: start.late });
+        self.block.begin(Start { rhs: start.rhs.map(scale), guess: start.guess.map(unscale), ..start });
     }
 
     fn receive(&mut self, update: Update) {

@@ -109,7 +109,7 @@ fn a_successor_speaks_once_it_has_settled_even_if_it_hears_nothing_more() {
     let parts = ranking(0, 0.85);
     let (layout, patch) = (Arc::new(parts.layout.clone()), Arc::new(parts.patches[0].clone()));
     let mut unit = Method::Plain.unit(layout, block(0), Some(Arc::clone(&patch)));
-    unit.begin(Start { rhs: Some(parts.rhs[0].clone()), guess: None, late: true });
+    unit.begin(Start { rhs: Some(parts.rhs[0].clone()), late: true, ..Start::default() });
     let answer = (Channel::Start(2), Payload::Values(vec![].into()));
     for neighbour in &patch.neighbours {
         unit.receive(Update { peer: neighbour.block.into(), channel: answer.0, payload: answer.1.clone() });

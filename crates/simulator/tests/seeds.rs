@@ -36,6 +36,7 @@ fn so_do_the_first_of_those_with_the_rarer_kinds_of_work() {
         "jobs certified of kind groundwater",
         "results judged by their reduction",
         "error bounds checked",
+        "reports after an amplification",
         "workers that refused a backup",
     ];
     assert_clean(simulate, (16..96).map(|seed| seed * VARIED_EVERY).collect(), &having);
@@ -98,21 +99,24 @@ fn and_so_do_nights_with_switches() {
 /// In the last four, jobs with little time to themselves were taken for stuck, one was charged for a pause, and two paused ones fought for a track.
 #[test]
 fn and_so_do_jobs_side_by_side() {
-    let having =
-        ["jobs certified beside another", "jobs that gave way to another", "jobs paused", "reports recomputed"];
+    let having = [
+        "jobs certified beside another",
+        "jobs that gave way to another",
+        "jobs that passed one of a lower priority",
+        "jobs paused",
+        "reports recomputed",
+    ];
     assert_clean(simulate_crowd, (0..30).chain([185, 765, 779, 828, 52705005, 52706004]).collect(), &having);
 }
 
-/// `tiers` diverges on one cut of a wet basin, or Newton's undamped steps swing, or a tolerance lies just at the floor.
+/// `tiers` ran away on one cut of a wet basin, or Newton's steps were slow, or a bound was staked on the floor.
 #[test]
-// K7: these seeds fail.
-#[should_panic(expected = "an open seed")]
-fn the_seeds_in_which_a_job_steps_down_or_stalls_are_clean() {
+fn the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean() {
     let crowded = [52703080, 52721040, 72002440, 72012050, 440, 72004260, 52726050, 52733130, 72005150, 71000855];
-    let crowded = crowded.into_iter().map(|seed| (seed, simulate_crowd(seed)));
-    for (seed, verdict) in crowded.chain([74010510, 74038560, 38850].into_iter().map(|seed| (seed, simulate(seed)))) {
-        verdict.unwrap_or_else(|breach| panic!("an open seed, {seed}: {breach}"));
-    }
+    assert_clean(simulate_crowd, crowded.into(), &[]);
+    assert_clean(simulate, vec![74010510, 74038560, 38850, 26087, 48500, 2056370, 1200530, 1376280], &[]);
+    assert_clean(simulate_switches, vec![8360023, 9600095], &[]);
+    assert_clean(simulate_sickness, vec![7070010], &[]);
 }
 
 #[test]

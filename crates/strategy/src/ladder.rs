@@ -91,6 +91,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
                 self.start_over(method, 2.0 * norm)
             }
             Verdict::Stalled(_) if self.is_linearised() && self.newton.forgives_stall() => Next::CarryOn,
+            // It swings about with a residual above that of no guess at all, which is a runaway that has yet to grow.
+            Verdict::Stalled(norm) if norm > self.live.rhs && self.can_brake() => self.brake(),
             Verdict::Stalled(_) => {
                 self.refine().or_else(|| self.reconcile()).unwrap_or_else(|| self.condemn(|it| it.fail("stalled")))
             }
@@ -108,12 +110,25 @@ impl<V: Copy + PartialEq> Strategy<V> {
     }
 
     fn follow_divergence(&mut self) -> Next {
-        if self.methods_left().is_empty() && !self.chances.is_reprieved {
+        if self.can_brake() {
+            self.brake()
+        } else if self.methods_left().is_empty() && !self.chances.is_reprieved {
             (self.chances.is_reprieved, self.chances.has_failed) = (true, true);
             self.restart(false)
         } else {
             self.fail("diverged")
         }
+    }
+
+    fn can_brake(&self) -> bool {
+        self.stage.method == Method::Tiers && self.layout.symmetric && !self.stage.is_braked
+    }
+
+    /// On a cut where the tiers only just cope, timing decides whether they run away. With short steps they do not.
+    fn brake(&mut self) -> Next {
+        self.news.push("the tiers method ran away, so it started again with shorter steps".into());
+        self.chances.has_failed = true;
+        self.begin(Stage { is_braked: true, ..self.stage }, false)
     }
 
     fn fail(&mut self, how: &str) -> Next {

@@ -222,7 +222,7 @@ impl<V: Copy + PartialEq> Strategy<V> {
         let method = if self.stage.aim == Aim::WitnessByComparison { self.ladder[0] } else { own };
         (self.earlier_sweeps, self.newton, self.shown_target) = (self.sweeps(), Newton::default(), None);
         self.chances.handle_new_aim();
-        self.begin(Stage { aim, method, polishes: None }, false)
+        self.begin(Stage { aim, method, polishes: None, ..self.stage }, false)
     }
 
     pub(crate) fn criterion(&self) -> Criterion {

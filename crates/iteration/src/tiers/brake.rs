@@ -28,6 +28,11 @@ impl Default for Brake {
 }
 
 impl Brake {
+    /// Each unit finds a runaway out for itself, and the last may be too late. The next run has them all `applied` at once.
+    pub fn new(applied: bool) -> Self {
+        Self { part: if applied { 0.5 } else { 1.0 }, ..Self::default() }
+    }
+
     /// Takes the squared residual of a sweep, once the unit has had news from all of its circle.
     pub fn note_round(&mut self, residual_squared: f64) {
         if residual_squared <= self.least {

@@ -18,7 +18,7 @@ use super::{
     revision::{Revision, Revisions},
 };
 use crate::{
-    Channel, Payload, UnitId, Update,
+    Channel, Payload, Start, UnitId, Update,
     channels::{ACCORD, GUESS, LAST_CHANGE, REVISION, STANDING},
     hierarchy::Entries,
 };
@@ -174,12 +174,12 @@ impl Circle {
         }
     }
 
-    pub fn begin(&mut self, late: bool, is_cold: bool) {
+    pub fn begin(&mut self, start: &Start, is_cold: bool) {
         self.contacts.iter_mut().for_each(|contact| contact.run = Heard::default());
         self.revision.take().into_iter().for_each(|revision| self.revise(revision));
         (self.standing, self.announced, self.is_cold) = (Standing::Waiting, None, is_cold);
-        self.brake.iter_mut().for_each(|brake| *brake = Brake::default());
-        self.settling = late.then_some(Settling {
+        self.brake.iter_mut().for_each(|brake| *brake = Brake::new(start.is_braked));
+        self.settling = start.late.then_some(Settling {
             sweeps: 0,
             flat_sweeps: 0,
             sweeps_ahead: 0,

@@ -128,7 +128,7 @@ impl Rehearsal {
         for (id, Member { role, mut unit, worker, .. }) in std::mem::take(&mut self.members) {
             let block = id.block().map(|block| block.index());
             let rhs = block.map(|block| self.rhs[block].clone());
-            unit.begin(Start { rhs, guess: block.and_then(&guess), late: false });
+            unit.begin(Start { rhs, guess: block.and_then(&guess), ..Start::default() });
             self.members.insert(id, Member::new(role, unit, worker));
         }
         for worker in 0..self.workers.len() {
@@ -151,7 +151,7 @@ impl Rehearsal {
             let old = &self.members[id];
             let mut successor = Member { sweeps: old.sweeps, ..Member::new(old.role, self.unit(*id), old.worker) };
             let rhs = id.block().map(|block| self.rhs[block.index()].clone());
-            successor.unit.begin(Start { rhs, guess: None, late: true });
+            successor.unit.begin(Start { rhs, late: true, ..Start::default() });
             self.members.insert(*id, successor);
             self.pause(*id, seconds);
         }

@@ -99,7 +99,7 @@ async fn fill_the_archive(
     let model = client.load(&quick.problem).await?;
     for key in 0..Config::RECENT_JOBS + dice.count(1..=3) {
         let order = Rc::new(Order { key: key.to_string(), ..quick.clone() });
-        client.see_through(client.submit(model, &order).await?, &order).await?;
+        client.see_through(client.submit(model, &order).await?).await?;
     }
     let auditor = simulation.auditor();
     let (model, results) = (&auditor.catalog.models[&model], auditor.catalog.jobs.values().filter_map(|it| it.result));

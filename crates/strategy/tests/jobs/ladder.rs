@@ -29,6 +29,16 @@ fn a_method_that_diverges_gives_way_to_the_next_which_starts_from_its_best_vecto
 }
 
 #[test]
+fn tiers_that_run_away_or_swing_about_are_tried_once_with_short_steps() {
+    for residuals in [RUNAWAY.to_vec(), vec![30.0; 500]] {
+        let mut job = job();
+        assert_eq!((job.runs(RUNAWAY), job.method(), job.strategy.stage().is_braked), (AGAIN, Method::Tiers, false));
+        assert_eq!((job.runs(residuals), job.method(), job.strategy.stage().is_braked), (AGAIN, Method::Tiers, true));
+        assert_eq!((job.runs(RUNAWAY), job.method()), (AGAIN, Method::Plain));
+    }
+}
+
+#[test]
 fn a_method_that_would_not_fit_in_memory_is_passed_over() {
     let mut job = job();
     job.strategy = job.strategy.without(|method| method <= Method::Tiers);

@@ -239,7 +239,7 @@ fn report(hierarchy: &mut dyn Hierarchy, circle: &mut Circle) {
 
 impl Unit for TieredBlock {
     fn begin(&mut self, start: Start) {
-        self.circle.begin(start.late, !start.late && start.guess.is_none());
+        self.circle.begin(&start, !start.late && start.guess.is_none());
         let (interim, disputes) =
             (Interim::new(Arc::clone(&self.patch), &start), Disputes::new(&self.patch, start.late));
         self.run = Run { interim: Some(interim), disputes, start, ..Run::default() };

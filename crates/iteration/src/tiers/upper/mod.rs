@@ -274,7 +274,7 @@ fn shares(contacts: &[Contact]) -> impl Iterator<Item = Slab<f64>> {
 
 impl Unit for UpperUnit {
     fn begin(&mut self, start: Start) {
-        self.circle.begin(start.late, false);
+        self.circle.begin(&start, false);
         self.run = Run { has_begun: true, ..Run::default() };
         self.solver.iter_mut().for_each(|solver| solver.begin());
         self.summit.iter_mut().for_each(|summit| summit.begin());

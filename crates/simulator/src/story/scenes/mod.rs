@@ -7,6 +7,7 @@ mod pauses;
 mod polishing;
 mod queue;
 mod repair;
+mod runaways;
 mod sickness;
 mod slowness;
 mod storage;

@@ -1,0 +1,32 @@
+//! A cut on which the tiers only just cope. Jobs side by side see to it that each has another timing.
+
+use std::rc::Rc;
+
+use freewheel_certificate::Tolerance;
+use freewheel_protocol::JobOptions;
+use futures::future::try_join_all;
+
+use super::{order, problem, see_certified};
+use crate::{Client, Dice, Fleet, Order, Simulation};
+
+/// The fleet and the basin are those of the seed that found it.
+#[test]
+fn no_timing_makes_the_tiers_step_down_on_a_cut_where_they_run_away() {
+    for seed in 2..4 {
+        let ending =
+            Simulation::run(&Fleet::draw(&mut Dice::new(71000855)), Dice::new(seed), async move |simulation| {
+                let client = Client::new(&simulation, Dice::new(seed));
+                client.await_cluster().await?;
+                let basin = problem(&simulation, "basin:side=5,seed=758465,climate=wet", 7);
+                let model = client.load(&basin).await?;
+                let solve = async |number: u32| {
+                    let order = order(&number.to_string(), &basin);
+                    let options = JobOptions { tolerance: Tolerance::relative(1e-5), ..order.options };
+                    see_certified(&client, client.submit(model, &Rc::new(Order { options, ..order })).await?).await
+                };
+                try_join_all((0..6).map(solve)).await.map(drop)
+            });
+        let setbacks = ending.unwrap_or_else(|breach| panic!("seed {seed}: {breach}")).setbacks;
+        assert!(setbacks.is_empty(), "seed {seed}: {}", setbacks[0]);
+    }
+}
