@@ -42,8 +42,10 @@ def test_a_saved_gallery_model_is_certified_on_its_true_residual(tmp_path, model
     system, out = saved(model, tmp_path), tmp_path / "x.npy"
     job = freewheel("solve", tmp_path, "--blocks", 4, "--method", method, "--out", out, "--json").json()
     rounding = job["rounding_bound"] / (job["outer_flows"] or job["rhs_norm"])
-    assert system.relative_residual(np.load(out)) == pytest.approx(job["relative_residual"], rel=1e-2, abs=rounding)
-    assert job["relative_residual"] <= 1e-8
+    found = system.relative_residual(np.load(out).astype(np.longdouble))
+    assert found == pytest.approx(job["relative_residual"], rel=1e-2, abs=rounding)
+    # Rounding may excuse the figure that is reported, but nothing of the tolerance.
+    assert max(found, job["relative_residual"]) <= 1e-8
 
 
 def test_in_the_wetland_some_ditches_run_and_some_are_dry_and_the_water_table_is_within_the_top_layer(tmp_path):

@@ -1,15 +1,22 @@
-# K7 Twelve seeds of the simulator fail
+# K7 Twelve seeds of the simulator failed
 
-Status: open
+Status: fixed
 
-Tests: `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_steps_down_or_stalls_are_clean`
+Tests: `crates/simulator/tests/seeds.rs::the_seeds_in_which_a_job_once_stepped_down_or_stalled_are_clean`, `crates/simulator/src/story/scenes/runaways.rs::no_timing_makes_the_tiers_step_down_on_a_cut_where_they_run_away`, `crates/strategy/tests/jobs/ladder.rs::tiers_that_run_away_or_swing_about_are_tried_once_with_short_steps`
 
-**How it showed.** In `--crowd` 71000855, `tiers` diverges on a wet basin of side 5 in 7 blocks. In `--crowd` 52703080 and in 74010510, Newton's steps swing for 30 steps from a random guess, and the job outlasts its user's minute. In 74038560 the tolerance is just at the floor. The other eight are K3 and K4.
+**How it showed.** In `--crowd` 71000855, `tiers` diverged on a wet basin of side 5 in 7 blocks, and `--varied` 38850 was once like it. In `--crowd` 52703080 and in 74010510, Newton's steps swung from a random guess, and the job outlasted its user's minute.
+In 74038560 the tolerance is just at the floor. The other eight were K3 and K4.
 
-**Cause.** The brake does not catch that divergence. Newton's steps are not damped, and the check takes "stalled" and "did not settle" for two causes.
+**Cause.** On that cut the tiers only just cope, and timing decides whether they run away. The brake does take hold, but one unit at a time, and the job was condemned before the last had. With every step halved from the start, 24 of 24 jobs
+converged in a quarter of the sweeps. In 74010510 the job was sound: two drains had left slower machines, each step took 4.2 s for 1.2 s, and the check's minute took no account of that.
 
-**Proposed fix.** Mend those, K3 and K4, and then sweep `--crowd --varied` over 30,000 new seeds.
+**Fix.** When `tiers` diverges on a symmetric system, or stalls above the residual of zero, it starts again with every unit braked, and steps down only if that fails too. Side by side on that cut, 3 of 24 jobs stepped down before, and none of 252 after.
+The simulated user's minute is now of the speed that the faults have left, and a job that is slow is explained by any failure of its method in peace. All the seeds are in the suite, unchanged.
 
-`--varied` 38850 was like the first on one build between `9350df9` and this: `tiers` diverged on a wetland of side 6 in 5 blocks, with workers slowed down, and the job stepped down. It is clean on `9350df9` and on this build, and is among the test's seeds.
+**Tried first.** Letting each unit keep its own brake into a second run left 2 of 144 stepping down. Braking after divergence alone left 4 of 288. A brake that takes hold after three doublings cured all 24, but a takeover could set it off.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail. Any change to the protocol's timing sends a seed down another path, so their passing proves little by itself.
+**Not changed.** Newton's steps are still undamped: from those guesses they take about 14 steps where zero takes 6, and end. 74038560 passes, but nothing was done for it here. Why that cut only just copes is not known.
+
+**Cost.** A system on which `tiers` cannot work has one more run before it steps down. A run's order has one more flag on the wire.
+
+**Attempt to break it.** Not yet made.
