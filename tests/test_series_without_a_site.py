@@ -30,6 +30,9 @@ def scene(tmp_path_factory):
         simulate = ["simulate", write(transient(plain(300), [30, 60, 90]), home / "years.zarr"), "--detach"]
         simulate += ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0, "--priority", "low"]
         simulation = cluster.run(*simulate).json()
+        wait_until(
+            lambda: simulation["model"] in {it["model"] for it in cluster.ask("GET", "/v1/jobs")}, "its first step"
+        )
         wells = [{"edits": [{"row": 9, "column": 9 + at % 20, "layer": 1, "add": -1 - at}]} for at in range(60)]
         night = str(write_stresses(valley.assign(recharge=2 * valley.recharge), home / "night.zarr"))
         wall = {"edits": [{"row": [5, 9], "scale_couplings": 0.5}]}
@@ -68,7 +71,7 @@ def test_members_of_every_kind_move_with_their_batch_and_stay_the_same_jobs(scen
 
 def test_a_batch_whose_tolerance_is_measured_at_the_lost_site_stays_and_says_so(scene):
     obstacle_of(scene, scene.measured, "cancel this batch")
-    assert scene.cluster.ask("POST", f"{scene.measured}/cancel")["model"] == scene.model
+    assert scene.cluster.ask("GET", scene.measured)["model"] == scene.model
 
 
 def test_a_simulation_stays_and_its_advice_works(scene):
@@ -94,3 +97,15 @@ def test_a_batch_that_keeps_only_what_is_observed_ends_without_the_site(scene):
     members = wait_until(has_ended, "the batch to end", 120)["members"]
     assert {member["outcome"] for member in members} == {"converged"}
     assert all(member["has_extract"] or not member["is_deleted"] for member in members)
+
+
+def test_what_has_not_moved_goes_on_when_the_site_returns(scene):
+    """It comes last, since the others need the site to be away."""
+
+    def goes_on():
+        batch = scene.cluster.ask("GET", scene.measured)
+        job = batch["members"][0] and scene.cluster.ask("GET", f"/v1/jobs/{batch['members'][0]['job']}")
+        return job and not batch["obstacle"] and (job["state"], job["model"]) == ("running", scene.model)
+
+    scene.cluster.run("cluster", "up").json()
+    wait_until(goes_on, "the batch that stayed to go on")

@@ -8,7 +8,7 @@ Tests: `tests/test_tidying.py::test_a_batch_from_the_last_job_does_not_take_its_
 
 **Cause.** The model's newest certified job was by then one of the batch's own members. Another origin is another plan, and so another batch.
 
-**Fix.** If that job is a member of a batch with the same plan and the same stores, and that batch's origin is still there, the command starts from that origin. The test fails on `9350df9`.
+**Fix.** If that job is a member of a batch with the same plan and the same stores, the command starts from that origin. The test fails on `9350df9`.
 
 The same was tried for time steps, and was taken out again: they run on derived models, which `last` does not look at, so they always find their origin.
 Nor does it since P6 was fixed: a series' own models stand in for no other.

@@ -115,7 +115,7 @@ impl Feeder {
             }
         }
         // It does for a member what the owner of any other job is advised to.
-        for &index in paused {
+        for &index in paused.iter().filter(|_| obstacle.is_none()) {
             let repeat = self.submit(series, &plan, index);
             self.see_to(Chore::Repeat(index), async { repeat.then(|_| sleep(REPEAT_PAUSE)).map(Ok).await });
         }
