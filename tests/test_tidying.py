@@ -247,3 +247,13 @@ def test_a_batch_from_the_last_job_does_not_take_its_own_member_for_that(cluster
         assert again["id"] == first["id"] and first["observed"] == pytest.approx([true_head(valley(rain=rain))])
         jobs.append(first)
     assert jobs[1]["from_job"] == jobs[0]["id"]
+
+
+def test_a_simulation_that_discards_deletes_a_model_whose_job_an_interrupted_run_had_deleted(cluster, name, tmp_path):
+    simulate = ["simulate", write(through([1, 3, 4], valley()), tmp_path / "days.zarr"), "--name", name]
+    first, longer, last = cluster.run(*simulate).lines
+    assert longer["model"] != first["model"] == last["model"]
+    for job in (first, longer):
+        cluster.ask("DELETE", f"/v1/jobs/{job['id']}")
+    cluster.run(*simulate, "--discard").json()
+    assert stored(cluster, name) == ({last["id"]}, {last["model"]})

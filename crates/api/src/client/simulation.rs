@@ -94,16 +94,24 @@ impl Client {
                     true => self.status(id).await,
                     false => continue,
                 };
-                match job {
+                let job = match job {
                     Err(Error { kind: ErrorKind::NotFound, .. }) => {
                         missed.extend((step + 1 == steps || !can_spare(step, &JobName::Number(id))).then_some(step));
                         continue;
                     }
-                    job => hear(step, &job?).await?,
+                    job => job?,
+                };
+                // This comes first, since hearing of the last step may finish a store, after which no run follows.
+                if afterwards == Afterwards::Discard {
+                    if let Some(done) = before.replace(id) {
+                        self.discard_step(&owner, done, &model.summary.rows_of_step[step..]).await?;
+                    }
+                    // An earlier run may have been interrupted between a job and its model.
+                    if step + 1 == steps {
+                        self.discard_models_of(&owner).await?;
+                    }
                 }
-                if let (Some(done), Afterwards::Discard) = (before.replace(id), afterwards) {
-                    self.discard_step(&owner, done, &model.summary.rows_of_step[step..]).await?;
-                }
+                hear(step, &job).await?;
             }
             seen = simulation.certified.len();
             match (simulation.state, simulation.failed_job, simulation.error) {

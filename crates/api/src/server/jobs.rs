@@ -212,7 +212,7 @@ async fn delete_job(State(gateway): Worker, Path(id): Path<u64>) -> Result<Json<
 /// Whether a key's job has been deleted lately, read linearizably.
 #[utoipa::path(get, path = "/v1/tombstone", tag = "jobs", params(Keyed), responses((status = 200, body = Tombstone)))]
 async fn tombstone(State(gateway): Worker, Query(Keyed { key }): Query<Keyed>) -> Result<Json<Tombstone>> {
-    let key = checked_key(key.unwrap_or_default())?;
+    let key = key.unwrap_or_default();
     Ok(Json(Tombstone { deleted_job: gateway.tombstone(&key).await?.deleted_job(&key).map(|job| job.0) }))
 }
 

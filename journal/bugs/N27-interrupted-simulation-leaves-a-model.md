@@ -1,0 +1,16 @@
+# N27 `simulate --discard` left a step's model or job behind when it was interrupted
+
+Status: fixed
+
+Tests: `tests/test_tidying.py::test_a_simulation_that_discards_deletes_a_model_whose_job_an_interrupted_run_had_deleted`, `tests/test_interruptions.py::test_a_command_that_is_killed_and_repeated_does_what_it_does_in_peace`
+
+**How it showed.** In 2 of 60 runs of the second test, more was left than after a run in peace.
+
+**Cause.** By reading: a step's job and its model are deleted one after the other, and only the job leads to the model. And the step before the last was deleted only after the last had finished
+a Zarr store, which a repeat refuses to write again.
+
+**Fix.** The step before is deleted first, and before the last step is read, every model of the simulation that no job uses. The first test stages the deletion, and fails without the fix.
+
+**Cost.** One more listing of the models.
+
+**Attempt to break it.** Not yet made.
