@@ -112,7 +112,8 @@ class Trial:
 
     def has_finished_its_store(self, lines):
         """A store is written once, so the command that has finished one is refused."""
-        return "ZARR" in str(self.arguments).upper() and all("written over" in it["error"]["message"] for it in lines)
+        is_there = (self.folder / "heads.zarr").exists()
+        return is_there and all("written over" in it["error"]["message"] for it in lines)
 
     def finish(self):
         outcome = self.cluster.run(*self.arguments)
