@@ -12,6 +12,7 @@ import pytest
 
 from lab import wait_until
 from one_site import OneSite
+from seeds import seeds
 
 
 def start_and_terminate(site, worker, *options):
@@ -108,7 +109,7 @@ def test_one_worker_hands_over_to_other_machines_than_its_own(tmp_path):
         assert not held or site.fewest_copies(held, without=[leaver]) == 2
 
 
-@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("seed", seeds([1, 2]))
 def test_machines_that_are_retired_among_kills_and_restarts_take_nothing_with_them(tmp_path, seed):
     dice = random.Random(seed)
 

@@ -4,7 +4,6 @@ Status 0 and "stored" are judged by the data folders alone. FREEWHEEL_SEEDS=A..B
 """
 
 import itertools
-import os
 import random
 import shutil
 import signal
@@ -16,8 +15,8 @@ import pytest
 
 from lab import wait_until
 from one_site import OneSite
+from seeds import seeds
 
-SEEDS = range(*map(int, os.environ.get("FREEWHEEL_SEEDS", "0..1").split("..")))
 BLOCKS = 12
 
 
@@ -132,7 +131,7 @@ class Retirements:
                     shutil.rmtree(blobs)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", seeds(range(1)))
 def test_no_status_0_and_no_receipt_is_given_for_what_is_not_on_two_other_machines(tmp_path, seed):
     dice = random.Random(seed)
     with OneSite(tmp_path, dice.choice(["aabbccd", "aaabbcd", "aabbcde"])) as site, ThreadPoolExecutor(2) as threads:
