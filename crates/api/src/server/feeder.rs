@@ -68,6 +68,7 @@ struct Feeder {
     plan: Result<Arc<SeriesPlan>>,
     /// How many members had been certified when it last looked.
     certified: usize,
+    has_swept: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -76,6 +77,7 @@ enum Chore {
     Repeat(u32),
     Refuse(u32),
     Discard(u32),
+    Sweep,
     Report,
 }
 
@@ -95,6 +97,7 @@ impl Feeder {
             chores: BTreeMap::new(),
             plan: plan.map(Arc::new),
             certified: 0,
+            has_swept: false,
         }
     }
 
@@ -136,6 +139,15 @@ impl Feeder {
         // A member counts as deleted once its job has gone, while its model has yet to follow.
         let is_discarding = self.chores.iter().any(|it| matches!(it, (Chore::Discard(_), Progress::UnderWay(_))));
         let state = if needless.is_empty() && !is_discarding { state } else { SeriesState::Running };
+        // An earlier feeder may have died between a member's job and its model.
+        if state == SeriesState::Finished
+            && series.spec.is_chain
+            && !self.has_swept
+            && self.lasting_error(Chore::Sweep).is_none()
+        {
+            let (client, owner) = (self.client.clone(), owner_named(series.id));
+            return self.see_to(Chore::Sweep, async move { client.discard_models_of(&owner).await });
+        }
         let obstacle = obstacle.as_ref().filter(|_| state == SeriesState::Running).map(Error::unavailable);
         self.report(series, state, obstacle.or(error));
     }
@@ -191,6 +203,7 @@ impl Feeder {
             {
                 self.plan = Err(error.clone());
             }
+            self.has_swept |= chore == Chore::Sweep && outcome.is_ok();
             match outcome {
                 Ok(()) => self.chores.remove(&chore),
                 Err(error) => self.chores.insert(chore, Progress::Failed(error, Instant::now())),
