@@ -95,7 +95,8 @@ def test_a_steps_model_that_has_outlived_its_job_goes_before_the_simulation_ends
     assert job.json["model"] in {it.id for it in connected.models()}
 
     shutil.move(tmp_path / "chunk", store / "recharge/c/0/0/3")
-    layered.simulate(store, connected, keep=[2])
+    with pytest.warns(match="deleted"):
+        layered.simulate(store, connected)
     assert job.json["model"] not in {it.id for it in connected.models()}
 
 

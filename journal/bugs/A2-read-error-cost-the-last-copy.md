@@ -16,6 +16,7 @@ Tests: `tests/test_failing_disks.py::test_last_copies_outlive_errors_of_reading`
 Its file goes only when its dataset is dead, or when a new one has been synced, read back and renamed over it. A wrong hash must be seen twice, the second time past the cache.
 A missing file is absent only if the folder that was opened at the start is still in its place.
 The first test's three cases fail on `9350df9`. The review's reproduction says that all three are gone. `simulate --failing` was clean on seeds 0 to 999.
+It was planted again twice. A host that deletes what it cannot read was caught by seed 2 of `simulate --failing` (`bench/sabotage`). A disk that drops a file at `EIO`, which the simulator cannot see, failed two of the first test's three cases.
 
 **Cost.** A worker's holdings and profile have new fields. A start reads each file past the cache, which was not timed.
 A file that can be read but never synced stays unreadable after a restart, so the operator must move that folder to a sound disk.

@@ -2,7 +2,8 @@
 
 Status: fixed
 
-Tests: `tests/test_archive.py::test_the_archive_is_repaired_and_collected_while_a_job_runs`,
+Tests: `crates/simulator/tests/seeds.rs::and_repair_does_not_wait_for_quiet`,
+`tests/test_archive.py::test_the_archive_is_repaired_and_collected_while_a_job_runs`,
 `crates/simulator/src/story/scenes/repair.rs::a_machine_that_comes_back_empty_is_sent_the_archive`,
 `crates/simulator/src/story/scenes/repair.rs::a_repair_of_the_archive_that_was_held_up_is_taken_up_again`,
 `crates/simulator/src/story/scenes/repair.rs::a_result_that_is_archived_just_as_a_machine_dies_is_repaired`,
@@ -17,7 +18,9 @@ One that was archived just as a machine died was not even counted as short. On a
 A dataset takes that knowledge from the working set into the archive, and loses it when any worker goes or loses a blob. Until it has been seen again the site counts as short of copies.
 What is dead is collected within 5 s. A window that is given up after 12 s is due again at once, since its copies may only have been queued.
 The first test fails on `9350df9`, and the scenes fail with the lead of `9350df9` put back. The review's two reproductions say that all five cases are gone (one run each).
-The simulator checks the bound in these scenes, and not in every story.
+In every story, the simulator's auditor allows a confirmed block 30 s on one machine, from the loss or from when the last fault has healed. Most stories are too short to test that hard.
+So `simulate --repair` gives each seed's fleet an archive and a job that never stops, and then destroys, empties or drains a machine, or hangs or fails its disk. Within 20 s of when that could be known every copy must be back,
+and after the first 5 the site may not say that they are until they are. Planted again by `bench/sabotage`, the wait for a gap was caught by seed 1, and so was the false word that all is in place.
 
 **Cost.** Deletions and repairs in the archive now take plans and messages while jobs run, and any lost blob starts a round of the whole archive. Neither was timed.
 

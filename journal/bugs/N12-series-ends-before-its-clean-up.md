@@ -2,14 +2,16 @@
 
 Status: fixed
 
-Tests: `tests/test_simulations.py::test_steps_with_other_rows_agree_with_those_that_a_client_sends_and_only_kept_ones_stay`
+Tests: `tests/test_simulations.py::test_steps_with_other_rows_agree_with_those_that_a_client_sends_and_only_kept_ones_stay`,
+`tests/test_simulations.py::test_a_steps_model_that_has_outlived_its_job_goes_before_the_simulation_ends`
 
 **How it showed.** That test failed once on a very busy machine, with one model too many left.
 
 **Cause.** By reading: a step counts as deleted once its job has gone. The feeder then recorded the end and was dropped, with the deletion of the step's model still under way.
 
-**Fix.** The end waits for every clean-up that is under way. The race needs luck, so the test seldom fails without the fix, and it was not staged again. A coordinator that dies between the two deletions can still leave such a model, which costs only room and may be deleted by hand.
+**Fix.** The end waits for every clean-up that is under way. And before a simulation is recorded as finished, the feeder deletes every model of that series which no job uses, since an earlier coordinator may have died between its two deletions.
+The first test needs luck to fail. The second leaves such a model by deleting its job by hand, and fails without the last clean-up. No coordinator is killed in it.
 
-**Cost.** None.
+**Cost.** One read of the models at the end of a simulation. The model of a step whose job somebody has deleted goes then too.
 
-**Attempt to break it.** An independent review only read the fix. The feeder looks again every 50 ms, and a clean-up that has failed is not under way, so the wait ends when the clean-up does. It found nothing beyond the leftover model that is named above.
+**Attempt to break it.** An independent review only read the first fix. The feeder looks again every 50 ms, and a clean-up that has failed is not under way, so the wait ends when the clean-up does. It found nothing beyond the model that a coordinator's death left. The clean-up for that came later, and has not been tried.

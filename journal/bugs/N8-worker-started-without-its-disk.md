@@ -16,6 +16,7 @@ SIGTERM gave 0 even after the real folder was back in its place. By reading, tho
 A lead takes such a leaver to hold every block of the datasets before those, and keeps it until each is on two other machines (`lead/release.rs`). `workers` and `doctor` say why.
 A worker that gets SIGTERM before it has joined no longer ends with 0 because its folder is empty. It goes on starting, and gives up with 1 after 30 s.
 A worker also looks at its folder every 2 s, and once more before it says that it has drained. If another has taken its place, it stops with 1, and uses that one when it is started again.
+On `6996431` the first and third tests get status 0, and so do 7 of the first 12 seeds of the randomised one.
 
 A disk that is away cannot be told from one that was replaced, so the blocks are still called lost. That deletes nothing, and the messages now say to mount any disk that is away.
 

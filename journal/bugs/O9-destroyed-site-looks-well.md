@@ -11,6 +11,7 @@ Tests: `tests/test_monitors.py::test_a_result_is_called_lost_once_its_site_is_de
 
 **Fix.** The blocks at an absent site count as missing, and those at a silent site with nobody on the roster as lost (`coordinator/losses.rs`). Every monitor takes its losses from there.
 A read that gets no answer from a site within a second looks at the roster, and fails at once if the site is not on it (`api/src/server/losses.rs`).
+Both tests fail on `6996431`, and the review's reproduction finds the bug gone.
 
 **Cost.** A request for the losses reads the roster, and names its sites on the wire. The list holds about 260,000 blocks of absent sites, and leaves out the oldest results beyond that; a read of one still says that it is lost.
 

@@ -17,6 +17,8 @@ Tests: `tests/test_backups.py::test_a_client_hears_of_nothing_that_no_workers_di
 
 A machine that joins is a confirmation, so that an older roster is refused. A disk that cannot make a file takes the lineage in place, in `lineage.spare`. A write that fails is tried again each second.
 
+The fourth test fails on `6996431`, which has the first fix: the sick worker answers from the backup. The review's reproduction finds the bug gone, in 25 tries.
+
 **Cost.** The first answer after each confirmation waits for a sync and one or two round trips between sites, for about a second if a worker has just hung, and for the next coordinator if there is none.
 With 40 ms between sites, a small `submit --wait` took a median of 0.43 s, against 0.28 s (12 jobs, twice in turn, on a loaded machine, before the second rule). Two messages more on the wire, in version 4.
 If too few disks of a site can be written, no request about the catalog is answered anywhere, until they are mended or their workers are stopped.
