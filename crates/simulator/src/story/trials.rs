@@ -135,7 +135,7 @@ pub(super) async fn start_job(
     Ok((order, job))
 }
 
-async fn hosts_of_blocks(client: &Client, order: &Order) -> Result<BTreeSet<Node>, Breach> {
+pub(super) async fn hosts_of_blocks(client: &Client, order: &Order) -> Result<BTreeSet<Node>, Breach> {
     let mut hosts = BTreeSet::new();
     for site in &order.problem.layout.sites {
         if let Ok(Reply::Workers(workers, _)) = client.ask(Request::Workers { site: site.clone() }).await? {

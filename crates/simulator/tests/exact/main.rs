@@ -10,6 +10,7 @@ mod specimens;
 
 use std::{ops::Range, rc::Rc, sync::Mutex, time::Duration};
 
+use freewheel_certificate::Tolerance;
 use freewheel_iteration::Method;
 use freewheel_protocol::{JobOptions, JobRecord, JobState};
 use freewheel_simulator::{Breach, Client, Dice, Fleet, Order, Problem, Promise, Simulation, Source, Statistics};
@@ -33,6 +34,11 @@ fn a_few_hundred_nonlinear_jobs() {
         Specimen::draw_nonlinear,
         &["DominantRows", "enclosure, of Switches", "enclosure, of WaterTable"],
     );
+}
+
+#[test]
+fn an_aquifer_of_one_cell_is_told_to_name_an_absolute_tolerance() {
+    examine(7400398, Specimen::draw_nonlinear).unwrap();
 }
 
 /// `FREEWHEEL_SEEDS=0..20000` tries more, and `17..18` replays one with its trace.
@@ -152,6 +158,9 @@ impl Examiner {
                     self.count(&format!("bounds by enclosure, of {:?}", specimen.kind));
                 }
                 latest = Some((job.id, x));
+            } else if is_tame && self.allows_no_residual(tolerance) {
+                let why = job.message.unwrap_or_default();
+                assert!(why.contains("an absolute tolerance of"), "it did not say what could be met: {why}");
             } else if is_tame {
                 return Err(Promise::Progress.broken(format!("a tame job was not certified: {:?}", job.message)));
             } else {
@@ -162,6 +171,12 @@ impl Examiner {
             }
         }
         Ok(())
+    }
+
+    /// In an aquifer, a relative tolerance is of the cells' net outer flows. Once it is solved, a single cell has none.
+    fn allows_no_residual(&self, Tolerance { relative, absolute, reduction, .. }: Tolerance) -> bool {
+        let is_one_cell = self.problem.layout.is_water_balance() && self.problem.rhs.len() == 1;
+        is_one_cell && relative > 0.0 && absolute == 0.0 && reduction == 0.0
     }
 
     /// Judges each error bound that it hears of, and cancels a job that is still creeping along after a long time.

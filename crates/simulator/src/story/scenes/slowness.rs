@@ -8,9 +8,9 @@ use freewheel_protocol::{JobOptions, JobState, Priority};
 use futures::future::{try_join, try_join_all};
 
 use super::{order, problem, see_certified, submit};
-use crate::{Breach, Client, Dice, Fleet, Order, Problem, Setback, Simulation};
+use crate::{Breach, Client, Dice, Fleet, Order, Problem, Setback, Simulation, Source};
 
-/// On so many sites, of as many machines each. Returns the failures of methods.
+/// On so many sites, of as many machines each. `FREEWHEEL_SEEDS=0..500` plays other seeds. Returns the failures of methods.
 fn play(
     seeds: Range<u64>,
     (sites, task_ms): (usize, u64),
@@ -52,6 +52,34 @@ fn a_link_that_turns_slow_makes_no_job_step_down() {
             simulation.world().fleet.far_delay *= 4;
         }
         Ok(())
+    });
+    assert!(setbacks.is_empty(), "{}", setbacks[0]);
+}
+
+/// The links turn slow, narrow and lossy by turns, at any moment, while several nights run side by side.
+#[test]
+fn nor_do_links_that_keep_changing() {
+    let setbacks = play(0..1, (3, 1), async |simulation, client, seed| {
+        let (mut dice, have_ended) = (Dice::new(seed), Cell::new(false));
+        let basin = problem(simulation, &format!("basin:side={},seed={seed}", dice.count(64..=80)), 18);
+        let nights = (0..dice.count(1..=3) as u32).map(async |night| {
+            let order = Order { rhs: Source::Night(night), ..order(&night.to_string(), &basin) };
+            see_certified(client, submit(client, &order).await?).await
+        });
+        let work = async {
+            client.load(&basin).await?;
+            try_join_all(nights).await.map(|_| have_ended.set(true))
+        };
+        let weather = async {
+            while !have_ended.get() {
+                simulation.sleep(dice.seconds(0.3, 3.0)).await;
+                let mut world = simulation.world();
+                (world.fleet.far_delay, world.fleet.far_bytes_per_s) = (dice.seconds(0.02, 0.4), dice.scale(1e5, 1e6));
+                world.network.mishaps = dice.pick(&[0.0, 0.03]);
+            }
+            Ok(())
+        };
+        try_join(work, weather).await.map(drop)
     });
     assert!(setbacks.is_empty(), "{}", setbacks[0]);
 }
