@@ -11,6 +11,9 @@ Tests: `crates/strategy/tests/jobs/faults.rs::a_centre_that_was_taken_while_a_su
 **Fix.** One rule, in `strategy/src/calm.rs`: only an attempt that was calm from its start can fail. An attempt is all that a job does by one method, with its steps, polishings and fences. If any other ends badly, it is made again
 from the best stored vector, with all its chances. Every step down and every giving up on a verdict goes through it. The excuses for Newton's steps and the supervisor's own verdict of a rewind are gone. The four tests failed before, and pass.
 
+The same mistake was found by reading at three more places. Cells that a fault may have dried no longer send a job from `nonlinear-tiers` to Newton's steps. Trouble that a fault made no longer shortens the next attempt's patience.
+And a coordinator that was itself paused does not take what it missed for calm.
+
 A checkpoint that has lost a block is still a case of its own (`handle_spoilt_guess`). It stays lost, so no attempt from it would ever count as calm.
 
 **Cost.** After a fault, a method that really fails does so twice before it is left. While faults come more often than an attempt lasts, such a job neither steps down nor ends, but by its time limit.

@@ -7,7 +7,7 @@
 //! Slowness is no fault, since the judges count [rounds](crate::Live::rounds) and not time. A job that is hopeless therefore
 //! ends behind a slow link or on a busy cluster, as it does anywhere else.
 
-use crate::{Next, Strategy, newton::Newton};
+use crate::{Next, Strategy, diagnosis::Diagnosis, newton::Newton};
 
 impl<V: Copy + PartialEq> Strategy<V> {
     /// The residual may be rising for reasons that are no fault of the method's.
@@ -32,7 +32,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
         }
         self.news.push("went back to the best stored vector, since a fault may have spoilt the live one".into());
         self.chances.renew();
-        self.newton = Newton::default();
+        // Trouble has the matrix looked at, and what that shows may shorten the patience.
+        (self.newton, self.diagnosis) = (Newton::default(), Diagnosis::default());
         match self.aim_around_centre() {
             None if self.stage.aim.centre().is_some() => self.reconsider(),
             _ => self.change_method(self.stage.polishes.unwrap_or(self.stage.method), false),

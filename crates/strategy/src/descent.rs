@@ -42,6 +42,8 @@ impl<V: Copy + PartialEq> Strategy<V> {
             self.ladder.iter().copied().find(|&it| it != Method::NonlinearTiers).unwrap_or(Method::GridTiers);
         let (method, descent) = match (self.stage.method, higher_root) {
             (Method::NonlinearTiers, HigherRoot::Possible) => (Method::NonlinearTiers, Descent::WithoutGuess),
+            // A successor that started low may have dried them, and [only a calm attempt can fail](crate::calm).
+            (Method::NonlinearTiers, _) if self.chances.is_upset => (Method::NonlinearTiers, Descent::WithoutGuess),
             (Method::NonlinearTiers, _) => (accurate, Descent::InPlaceOfTiers),
             // The last resort may be able to finish what Newton's steps began, and yet not to start from above by itself.
             _ => (accurate, Descent::Begun),

@@ -137,7 +137,7 @@ impl Vigil {
         }
         let rounds_have_stopped =
             self.rounds > 0 && (now - self.round_at).as_secs_f64() > self.cadence.longest_wait_s(progress.sweep_s);
-        Observation { upset: is_absent || rounds_have_stopped || is_unsettled, is_unsettled, events }
+        Observation { upset: is_absent || rounds_have_stopped || has_lapsed || is_unsettled, is_unsettled, events }
     }
 
     /// A job's record keeps few events, and repeats would push out those that matter.

@@ -63,3 +63,12 @@ fn a_job_that_had_come_down_to_its_last_resort_starts_again_with_newtons_steps()
     assert_eq!(job.method(), Method::GaussSeidel);
     assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
 }
+
+#[test]
+fn cells_that_a_fault_may_have_dried_are_not_held_against_the_nonlinear_tiers() {
+    let mut job = job(None, None);
+    job.strategy.handle_takeover();
+    assert_eq!((job.sights(dry()), job.strategy.guess(), job.method()), (AGAIN, None, Method::NonlinearTiers));
+    assert!(job.strategy.distrusts(&dry()));
+    assert_eq!((job.sights(dry()), job.method()), (AGAIN, Method::GridTiers));
+}

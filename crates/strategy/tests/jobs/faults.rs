@@ -4,10 +4,10 @@
 use freewheel_certificate::{Side, Tolerance};
 use freewheel_iteration::Method;
 use freewheel_model::Hash;
-use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting};
+use freewheel_strategy::{Aim, Findings, Next, Purpose, Sighting, Subject};
 use serde_json::json;
 
-use crate::job::{AGAIN, Job, ROUNDING, residual};
+use crate::job::{AGAIN, Job, ROUNDING, dominance, residual};
 
 const WETLAND: &str = "wetland:side=100";
 
@@ -130,4 +130,20 @@ fn a_verdict_long_after_a_fault_counts_only_when_a_calm_attempt_repeats_it() {
         assert_eq!((job.runs(norms.clone()), job.method()), (AGAIN, Method::GridTiers));
         assert_eq!((job.runs(norms), job.method()), (AGAIN, Method::Tiers));
     }
+}
+
+/// The method gains slowly but enough. A job that has seen its matrix to be far from dominant would ask for more.
+#[test]
+fn trouble_that_a_fault_made_does_not_shorten_the_patience() {
+    let mut job = Job::new("basin:side=100", Tolerance::relative(1e-8));
+    while job.method() != Method::Plain {
+        assert_eq!(job.strategy.handle_unsuited(), AGAIN);
+    }
+    assert_eq!(job.runs([1e-2]), Next::CarryOn);
+    job.strategy.handle_upset();
+    assert_eq!(job.runs([1e9]), AGAIN);
+    if job.strategy.subject() == Subject::Matrix {
+        assert_eq!(job.strategy.handle_matrix(dominance(2.0), Vec::new()), Next::CarryOn);
+    }
+    assert_eq!(job.runs((0..100).map(|snapshot| 1e-2 * 0.975_f64.powi(snapshot))), Next::CarryOn);
 }
