@@ -13,10 +13,15 @@ It also saw two jobs step down just after the coordinator's disk had hung, under
 So nobody has to recognise a bad link, a starved processor or a neighbouring job, and one that stays is no obstacle to a verdict. Laps and the cost of a crawl are counted in those rounds, and the snapshot must bear the crawl out.
 Whether a wait for a round is a fault is measured against the job's own waits, so that a link that stays slow comes to count as calm. Everything else is [K2](K2-faults-use-up-chances.md)'s rule.
 
+The strategy's test and the lab's failed before. The review's scene did not, on the 30 seeds that were tried at `6996431`, where earlier changes had moved its play; nor did 12 seeds of links that keep changing. With the fix, 24 and 30 seeds of them are clean.
+
+On real processes, with three other users and links of 100 ms that lose 1%, four hopeless jobs ended by themselves in 21 to 95 s, and 18 sound ones kept their method. A fifth, which stalls under the last method left to it, is given 1,000 rounds.
+It ended after 58 s on a busy cluster with links of 40 ms. On the lossy links a round took about 0.6 s, and it had not ended when its limit of 330 s ran out.
+
 The case of the hung disk has still not been reproduced. If values were stale, the clock covers it. If units moved or rounds stopped, K2's rule does, however long before the verdict that was.
 
 The review also proposed to try a condemned job once with no other on its workers. That was not done: it would let each hopeless job stop all the others, and neighbours can no longer hurry a verdict.
 
-**Cost.** A byte or two in each letter (wire 4). A method that really stalls is given up later behind a slow link: 344 simulated seconds at a delay of 1.1 s each way. A step of Newton's lasts at least three crossings.
+**Cost.** A byte or two in each letter (wire 4). A method that really stalls is given up later behind a slow link, in proportion to the time that news takes to cross it. A step of Newton's lasts at least three crossings.
 
 **Attempt to break it.** Not yet made.

@@ -44,7 +44,7 @@ fn indefinite(simulation: &Simulation) -> Order {
     const SIDE: u32 = 18;
     let row = |i: u32| {
         let near = [
-            (i % SIDE > 0).then(|| i - 1),
+            (!i.is_multiple_of(SIDE)).then(|| i - 1),
             (i % SIDE < SIDE - 1).then_some(i + 1),
             i.checked_sub(SIDE),
             Some(i + SIDE),
