@@ -16,6 +16,12 @@ def built_once():
 
 
 @pytest.fixture(scope="session", autouse=True)
+def off_the_network():
+    """A process that has been given no keys to an object store would ask the cloud's metadata service for some."""
+    os.environ["AWS_METADATA_ENDPOINT"] = "http://127.0.0.1:9"
+
+
+@pytest.fixture(scope="session", autouse=True)
 def interruptible():
     """A shell starts a background job with Ctrl-C ignored, and every process that a test starts would inherit that."""
     signal.signal(signal.SIGINT, signal.default_int_handler)

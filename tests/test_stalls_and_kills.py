@@ -22,6 +22,16 @@ def hosts_of_all(client, blocks):
     return [host["machine"] for host in hosts] if sum(len(host["blocks"]) for host in hosts) == blocks else None
 
 
+def one_that_has_swept(lab, client, but):
+    """Waits for one. Blocks go by measured speed, and on crowded cores a given worker may get none."""
+
+    def find():
+        names = {it["machine"] for it in client("workers")["workers"] if it["sweeps"] > 5}
+        return next((it for it in lab.workers[2:] if it is not but and it.name in names), None)
+
+    return wait_until(find, "a worker to sweep", seconds=60)
+
+
 def test_a_stopped_worker_stops_nobody_else_and_the_job_certifies_after_it_resumes(tmp_path):
     basin = Basin(side=90)
     with Lab(Fleet(workers=6, slow_quarter=False), keep=tmp_path / "logs") as lab:
@@ -143,14 +153,9 @@ def test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
         cluster = Cluster(lab)
         client, graph = cluster.client, [tmp_path / "links.npy", "--pagerank", "--rhs", tmp_path / "teleport.npy"]
         client("load", *graph, "--damping", 0.9, "--name", "graph", "--blocks", 18)
-        doomed = next(worker for worker in lab.workers[2:] if worker is not cluster.coordinator())
+        coordinator = cluster.coordinator()
         job = client("submit", "graph")
-
-        def has_swept():
-            return any(it["machine"] == doomed.name and it["sweeps"] > 5 for it in client("workers")["workers"])
-
-        wait_until(has_swept, f"{doomed.name} to sweep", seconds=60)
-        doomed.kill()
+        one_that_has_swept(lab, client, but=coordinator).kill()
         assert client("status", job["id"])["state"] == "running"
         job = client("watch", job["id"])
         client("fetch", job["id"], "--out", tmp_path / "x.npy")
@@ -169,13 +174,7 @@ def test_transport_certifies_after_a_worker_is_killed_in_its_sweeps(tmp_path):
         client("load", model, "--name", "gyre", "--blocks", 18)
         coordinator = cluster.coordinator()
         job = client("submit", "gyre", "--method", "flow-tiers")
-
-        def one_that_has_swept():
-            """Blocks go by measured speed, and on crowded cores a worker may get none."""
-            names = {it["machine"] for it in client("workers")["workers"] if it["sweeps"] > 5}
-            return next((it for it in lab.workers[2:] if it is not coordinator and it.name in names), None)
-
-        wait_until(one_that_has_swept, "a worker to sweep", seconds=60).kill()
+        one_that_has_swept(lab, client, but=coordinator).kill()
         assert client("status", job["id"])["state"] == "running"
         assert client("watch", job["id"])["certified"]
         client("fetch", job["id"], "--out", tmp_path / "x.npy")

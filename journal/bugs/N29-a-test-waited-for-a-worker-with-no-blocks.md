@@ -1,0 +1,15 @@
+# N29 A fault test could wait for a worker that had no blocks
+
+Status: fixed
+
+Tests: `tests/test_stalls_and_kills.py::test_pagerank_certifies_after_a_worker_is_killed_in_its_sweeps`
+
+**How it showed.** At a load of five times the cores, the test waited 60 s for its victim to sweep, and failed before it had staged its fault.
+
+**Cause.** The test's. It chose the victim before the job was placed, and blocks go by measured speed, so on crowded cores a worker may get none. That run's logs were not kept; in another, nine equal workers had one to three blocks each.
+
+**Fix.** The victim is chosen among those that have swept, as the test of transport beside it already did. The workload, the limits and every assertion are as they were.
+
+**Cost.** None.
+
+**Attempt to break it.** Not yet made.
