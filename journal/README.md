@@ -62,7 +62,7 @@ If you read only four: [the job](the-job-and-the-target.md), [snapshots](snapsho
 | [keeping-data.md](keeping-data.md) | The scrub, and an etcd restored from a backup |
 | [losing-a-site.md](losing-a-site.md) | Pausing for a site, going on without it, and telling lost from out of reach |
 | [archive.md](archive.md) | Ten thousand kept jobs, and what they may cost |
-| [room.md](room.md) | Memory and disk: refusing, waiting, and learning a limit from being killed |
+| [room.md](room.md) | Memory and disk: refusing, waiting, shedding work, and learning a limit from being killed |
 | [pacing.md](pacing.md) | Floods: a relay or none, newest first or in order |
 | [detection.md](detection.md) | What snapshots cost |
 | [placement.md](placement.md) | Runs of neighbours, by speed, and one rule for moving them |

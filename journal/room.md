@@ -11,7 +11,7 @@ disk. Workers that name the same pool share it equally, so nobody has to say how
 1. **Admission** refuses what no dealing of the blocks could hold, and says what each site needs and has. A method that would not fit is left off the job's ladder.
 2. **Placement** still deals by speed, and then turns away any arrival for which its home has no room. A block that fits nowhere is not started, and the job says that it waits for memory.
    It is not ended, because after a reboot a site's lead cannot know that more workers are coming.
-3. **A worker learns a limit that it cannot read**, such as that of a supervisor which kills by resident size, or of an estimate that was too low.
+3. **A worker learns a limit that it cannot read**, such as that of a supervisor which kills by resident size. If an estimate was too low, it [drops the work](#dropping-work-before-it-kills).
 
 ## Telling a kill for memory from any other
 
@@ -71,6 +71,22 @@ with that reason after 31 to 57 kills.
 **A limit that is too low even to store data still causes a storm.** At a fifth of the need, the review's workers have 14 MB. With no job at all, copying blocks after a restart takes them to 30 MB. So on a loaded machine they are killed
 whatever they have learnt. In those three runs the job was refused or ended after 30 to 40 s and 84 to 88 kills, and in an earlier one it was not answered, after 125. A job alone takes at least three deaths of each worker to be refused, 36 in that trial.
 Fewer would let a site that loses power twice end a sound job.
+
+## Dropping work before it kills
+
+A later review found jobs that took ten times their estimate, and that the lesson of their kills was then held against sound jobs. No estimate can know how far a hierarchy fills in, so a worker now watches its real size
+(`node/src/runtime/allowance.rs`). These ways to stop a set-up in the middle were weighed on paper:
+
+| Option | Why not, or why |
+| --- | --- |
+| Refuse the allocation | That aborts the process, and an allocator may not unwind |
+| Have the worker start itself again | It is a kill by another name: its offices and requests go too |
+| **Whatever builds something large asks as it goes, and unwinds** | Chosen (`numerics/src/headroom.rs`). A task owns all that it changes, as for a panic. What is taken between two looks must fit in a reserve of a twentieth, or more of a small limit |
+
+The worker drops every set-up that it has, since it cannot tell whose the memory is. Its lesson names them all, and binds only while the site has all of them (`protocol/src/lesson.rs`). So the queue parts them, as it does for any
+cramped site, and only a job that is too large alone is ended. The lessons of kills have the same form. Such a job is not stepped down: the one method that would nearly always fit is Gauss-Seidel, which might crawl for days.
+
+Our first try ended jobs that fitted. Freed memory lay at the ends of the system allocator's heaps, one for each thread, where trimming does not reach: up to 10 MB in workers of 34 MB. A worker with under a gigabyte now has one heap.
 
 ## Wrong guesses
 

@@ -1,9 +1,11 @@
 """A failure ends the job, the member or the request that caused it, and no other."""
 
+import collections
 import contextlib
 import gzip
 import http.client
 import json
+import math
 import os
 import re
 import resource
@@ -27,7 +29,6 @@ from freewheel import layered
 from lab import wait_until
 from lab.build import ROOT, program
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from operated_cluster import OperatedCluster
 from support import freewheel
 from test_zarr import plain, write
@@ -321,25 +322,26 @@ def night_of_one_large_chunk(path, mib):
     return store
 
 
-def test_a_chunk_of_a_sixth_of_the_memory_is_read_and_kills_nobody(small_workers, tmp_path):
-    store, deaths = night_of_one_large_chunk(tmp_path / "night.zarr", 256), small_workers.deaths
+@pytest.mark.parametrize("mib", [256, 576])
+def test_a_chunk_of_a_sixth_of_the_memory_or_more_is_read_and_kills_nobody(small_workers, tmp_path, mib):
+    store, deaths = night_of_one_large_chunk(tmp_path / "night.zarr", mib), small_workers.deaths
     assert small_workers.end_of_batch("plain", {"stresses": str(store)})["members"][0]["outcome"] == "converged"
     assert small_workers.deaths == deaths
 
 
 @contextlib.contextmanager
-def killing_over(cluster, most_mb):
+def killing_over(cluster, most_mb, times_each=math.inf):
     """As the kernel does in a control group, with no signal that could be handled."""
+    killed = collections.defaultdict(set)
 
     def watch():
         while not is_over.wait(0.005):
-            for process in list(cluster.running.values()):
+            for name, process in list(cluster.running.items()):
                 with contextlib.suppress(OSError, TypeError):
-                    if (
-                        int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
-                        > most_mb << 10
-                    ):
+                    peak_kib = int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
+                    if peak_kib > most_mb << 10 and len(killed[name]) < times_each:
                         process.kill()
+                        killed[name].add(process.pid)
 
     is_over = threading.Event()
     (watcher := threading.Thread(target=watch)).start()
@@ -365,7 +367,15 @@ def test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_death
         assert 2 <= cluster.deaths <= 4 * WORKERS
 
 
-@pytest.mark.xfail(raises=Breach, reason="N10: a kill from outside is taken for a kill for memory")
+def test_two_kills_while_a_large_chunk_is_unpacked_only_delay_its_member(tmp_path):
+    store = night_of_one_large_chunk(tmp_path / "night.zarr", 256)
+    with WatchedCluster(tmp_path, "--data=1500000000") as cluster:
+        cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", 1).json()
+        with killing_over(cluster, 150, times_each=2):
+            assert cluster.end_of_batch("plain", {"stresses": str(store)})["members"][0]["outcome"] == "converged"
+        assert cluster.deaths >= 2
+
+
 def test_a_night_that_fits_is_solved_once_its_workers_are_no_longer_killed(tmp_path):
     """The kills come while its chunk is being unpacked."""
     store = night_of_one_large_chunk(tmp_path / "night.zarr", 256)
@@ -373,8 +383,7 @@ def test_a_night_that_fits_is_solved_once_its_workers_are_no_longer_killed(tmp_p
         cluster.run("load", write(plain(16), tmp_path / "plain.zarr"), "--blocks", 1).json()
         with killing_over(cluster, 150):
             cluster.end_of_batch("plain", {"stresses": str(store)})
-        with promised():
-            assert cluster.end_of(model="plain", key="after", stresses=str(store))["certified"]
+        assert cluster.end_of(model="plain", key="after", stresses=str(store))["certified"]
 
 
 def square(side):

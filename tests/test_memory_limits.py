@@ -15,8 +15,8 @@ from scipy import sparse
 
 from lab import Cluster, CommandFailed, Fleet, Lab, Link, wait_until
 from local_cluster import LocalCluster
-from open_bugs import Breach, promised
 from support import save_system
+from test_room import PROGRAM_MB
 
 ENDED = ("converged", "not-certified")
 
@@ -58,12 +58,12 @@ def plane_with_conduits(folder, side):
     return save_system(folder / "conduits", a, np.ones(cells))
 
 
-def unless_too_large(client, *command):
+def unless_outgrown(client, *submission):
+    """It must be admitted."""
     try:
-        return client(*command)
-    except CommandFailed as refusal:
-        assert refusal.last_line["error"]["kind"] == "too-large", refusal
-        return None
+        client(*submission)
+    except CommandFailed as failure:
+        assert "takes more than was estimated" in failure.last_line["message"], failure
 
 
 def has_ended(client, job):
@@ -85,23 +85,19 @@ def assert_kills_nobody(cluster, mb, *load):
 
         if unless_killed("load", *load, "--name", "model") and (job := unless_killed("submit", "model")):
             wait_until(lambda: kills or has_ended(client, job), "the job to end", 120)
-    with promised():
-        assert not kills
+    assert not kills
 
 
-@pytest.mark.xfail(raises=Breach, reason="H3: the estimate does not know how far the levels fill in")
 def test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed(lab, tmp_path):
     cluster = Cluster(lab, worker_options=["--memory-mb", 80])
     assert_kills_nobody(cluster, 80, plane_with_conduits(tmp_path, 500), "--blocks", 18)
 
 
-@pytest.mark.xfail(raises=Breach, reason="S10: the estimate counts rows, and not neighbours times overlap")
 def test_a_tiny_model_with_a_huge_overlap_has_no_worker_killed(lab):
     cluster = Cluster(lab, worker_options=["--memory-mb", 200])
     assert_kills_nobody(cluster, 200, "basin:side=24", "--blocks", 576, "--overlap", 64)
 
 
-@pytest.mark.xfail(raises=Breach, reason="H4: what a worker learns from a kill is held against every job")
 def test_a_sound_job_is_not_refused_or_ended_for_anothers_kills(lab, tmp_path):
     cluster = Cluster(lab, worker_options=["--memory-mb", 80])
     client = cluster.client
@@ -112,13 +108,11 @@ def test_a_sound_job_is_not_refused_or_ended_for_anothers_kills(lab, tmp_path):
         with contextlib.suppress(CommandFailed):  # It may be refused.
             hog = client("submit", "hog", "--method", "tiers")
             wait_until(lambda: has_ended(client, hog), "the other job to end", 120)
-        with promised(CommandFailed):
-            client("submit", "nightly", "--night", 1, "--wait", "--time-limit", 10)
+        client("submit", "nightly", "--night", 1, "--wait")
 
 
-@pytest.mark.xfail(raises=Breach, reason="P8: only a tenth is left for the program, its messages and freed memory")
 def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
-    """They are told a third more than the cluster says that one job needs."""
+    """They are told a third more than the cluster says that one job needs, beside what the program takes."""
     cluster = Cluster(lab)
     client, commands = cluster.client, [worker.command for worker in cluster.workers]
     line, models = sparse.diags([-1.0, 2.0, -1.0], [-1, 0, 1], (640, 640)), ["first", "second"]
@@ -129,7 +123,7 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
 
     def restart_with(mb):
         [worker.kill() for worker in cluster.workers]
-        [worker.start([*command, "--memory-mb", mb]) for worker, command in zip(cluster.workers, commands)]
+        [worker.start([*command, "--memory-mb", PROGRAM_MB + mb]) for worker, command in zip(cluster.workers, commands)]
         cluster.wait_for_workers()
         wait_until(
             lambda: all(1e6 * mb < (it["memory_bytes"] or 0) <= 3e6 * mb for it in client("workers")["sites"]),
@@ -143,20 +137,21 @@ def test_small_workers_keep_within_what_they_were_told(lab, tmp_path):
     restart_with(told)
     with ThreadPoolExecutor() as threads:
         nights = [["submit", model, "--rtol", 1e-4, "--wait"] for model in 3 * models]
-        jobs = list(threads.map(lambda night: unless_too_large(client, *night), nights))
+        list(threads.map(lambda night: unless_outgrown(client, *night), nights))
     most = max(it.resident_bytes("VmHWM") - it.resident_bytes("RssFile") for it in cluster.workers) / 1e6
-    with promised():
-        assert most <= 1.1 * told or not any(jobs)
+    assert most <= 1.1 * (PROGRAM_MB + told)
 
 
 def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path, monkeypatch):
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
         def wait_for_memory(mb):
-            wait_until(lambda: cluster.run("workers").json()["sites"][0]["memory_bytes"] == 900_000 * mb, "the limits")
+            wait_until(
+                lambda: cluster.run("workers").json()["sites"][0]["memory_bytes"] == 1_000_000 * mb, "the limits"
+            )
 
         def limit_memory(mb):
-            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(mb))
+            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + mb))
             cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
             wait_for_memory(3 * mb)
             return mb
@@ -165,7 +160,7 @@ def test_a_job_that_fits_is_not_called_too_large_while_a_worker_is_down(tmp_path
         limit_memory(1)
         refused = cluster.run("submit", "basin").json(1)["error"]["message"]
         # Three workers have 1.4 times what it needs, and so two have too little.
-        mb = limit_memory(math.ceil(1.4 / 3 * float(re.search(r"needs about ([\d.]+) MB", refused)[1]) / 0.9))
+        mb = limit_memory(math.ceil(1.4 / 3 * float(re.search(r"needs about ([\d.]+) MB", refused)[1])))
         cluster.run("cancel", cluster.run("submit", "basin").json()["id"]).json()
         cluster.kill("worker2")
         wait_for_memory(2 * mb)

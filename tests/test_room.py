@@ -11,6 +11,8 @@ from lab.client import CommandFailed
 from local_cluster import LocalCluster
 
 ENDED = ("converged", "not-certified")
+# A worker that is told of under 100 MB sets so many aside for the program itself.
+PROGRAM_MB = 10
 ENDLESS = ["--method", "gauss-seidel", "--rtol", 1e-30, "--status-share", 0]
 
 
@@ -48,9 +50,9 @@ def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(
     with LocalCluster(tmp_path, "--sites=1", "--workers=3") as cluster:
 
         def limit_memory(mb):
-            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(mb))
+            monkeypatch.setenv("FREEWHEEL_MEMORY_MB", str(PROGRAM_MB + mb))
             cluster.run("cluster", "down").json(), cluster.run("cluster", "up").json()
-            wait_until(lambda: workers()["sites"][0]["memory_bytes"] == 3 * 900_000 * mb, "the limits to be known")
+            wait_until(lambda: workers()["sites"][0]["memory_bytes"] == 3_000_000 * mb, "the limits to be known")
 
         def workers():
             return cluster.run("workers").json()
@@ -65,7 +67,7 @@ def test_a_job_is_refused_or_waits_rather_than_be_given_to_workers_without_room(
         limit_memory(1)
         refused = cluster.run("submit", "basin", *ENDLESS).json(1)["error"]["message"]
         # Room for two blocks on each worker, and not for a third.
-        limit_memory(math.ceil(2.1 * float(re.search(r"blocks of up to ([\d.]+) MB", refused)[1]) / 0.9))
+        limit_memory(math.ceil(2.1 * float(re.search(r"blocks of up to ([\d.]+) MB", refused)[1])))
         job = cluster.run("submit", "basin", *ENDLESS).json()["id"]
         wait_until(lambda: blocks() == [2, 2, 2], "every block to start")
         cluster.kill("worker2")
@@ -91,8 +93,8 @@ def estimates_over_use(cluster, jobs):
     idle = private_bytes("VmRSS")
     names = {source: cluster.client("load", source, "--blocks", 18)["name"] for source, _ in jobs}
     submissions = [["submit", names[source], "--method", method, "--rtol", 0.1] for source, method in jobs]
-    restart("--memory-mb", 1)
-    wait_until(lambda: {it["memory_bytes"] for it in cluster.client("workers")["sites"]} == {2_700_000}, "the limits")
+    restart("--memory-mb", PROGRAM_MB + 1)
+    wait_until(lambda: {it["memory_bytes"] for it in cluster.client("workers")["sites"]} == {3_000_000}, "the limits")
     said = [re.findall(r"needs about ([\d.]+) (.B)", refusal(cluster, *submission)) for submission in submissions]
     cluster.client("load", "cube:side=4", "--name", "latest", "--blocks", 3)  # Only the latest model is read ahead.
     for job, submission, needs in zip(jobs, submissions, said):

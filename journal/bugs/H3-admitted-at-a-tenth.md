@@ -1,13 +1,21 @@
 # H3 A job is admitted at a tenth of its size, and has workers killed
 
-Status: open
+Status: fixed
 
-Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed`
+Tests: `tests/test_memory_limits.py::test_a_job_that_takes_ten_times_its_estimate_has_no_worker_killed`, `tests/test_outgrowing.py::test_a_job_that_outgrows_every_worker_ends_with_that_reason_and_one_beside_it_is_certified`, `tests/test_outgrowing.py::test_a_job_that_outgrows_some_workers_is_finished_by_the_others`, `tests/test_outgrowing.py::test_a_set_up_makes_way_for_a_large_chunk`, `tests/test_outgrowing.py::test_on_a_machine_that_is_short_of_memory_only_the_work_that_is_over_its_estimate_gives_way`
 
 **How it showed.** A Poisson problem of 490,000 unknowns, in which one cell in fifty is also joined to a far one, takes ten times its estimate by `tiers`. Nine workers that were told of their 200 MB were killed 21 to 57 times. A cube in random order, and eight convertible layers by `grid-tiers`, take twice theirs.
 
-**Cause.** `protocol/src/footprint.rs` goes by the layout alone. A worker knows its limit and samples its size, but does nothing as it nears that limit.
+**Cause.** `protocol/src/footprint.rs` goes by the layout alone. A worker knew its limit and sampled its size, but did nothing as it neared that limit.
 
-**Proposed fix.** Have the worker drop a unit whose set-up outgrows its share, and report that. Bound the fill of the algebraic levels. Count the convertible layers and the real overlap at the load.
+**Fix.** A worker holds its real size against its limits as a set-up grows, between tasks, and before a request takes a large array. Near one it gives freed memory back, then the rows that it had read ahead, and then [drops its set-ups](../room.md#dropping-work-before-it-kills) and says so.
+When memory that workers share runs short, those do so that are far over their estimates. That was tested with a stand-in for the kernel's figures; no real control group was used.
+The job is set up anew with less on that worker. If its site cannot hold it alone, with nobody down, it ends with that reason. The estimates of fill and of convertible layers are as they were.
+The tests fail without the fix. In the review's reproduction the job now ends with no kill.
+A first try kept only a tenth of a small limit in reserve, and workers of 35 MB passed that limit between two looks. The reserve is now 8 MB there. It is a margin and no proof: one array that is larger than the reserve can still pass a limit.
+A limit that nobody has told the worker of can still be learnt only from kills.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** A job that passed a `--memory-mb` which nothing enforced now ends. Other jobs on a worker that sheds go back to their checkpoints. A job is not stepped down for memory, though its message names `plain`.
+A worker that has once been over half of its limit, or has a ulimit, keeps no freed memory for reuse, and one with under a gigabyte has one heap for all its threads. Neither was timed. Workers' notices have new fields.
+
+**Attempt to break it.** Not yet made.

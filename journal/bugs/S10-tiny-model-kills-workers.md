@@ -1,13 +1,16 @@
 # S10 A model of 4,608 unknowns is admitted, and kills workers of 1.5 GB
 
-Status: open
+Status: fixed
 
 Tests: `tests/test_memory_limits.py::test_a_tiny_model_with_a_huge_overlap_has_no_worker_killed`
 
 **How it showed.** `load basin:side=24 --blocks 576 --overlap 64` passes the check of room. Its job then killed 15 to 22 workers in 45 s or less.
 
-**Cause.** By reading: `protocol/src/footprint.rs` counts only rows. Each block here has 575 neighbours, and 130 lists for each.
+**Cause.** `protocol/src/footprint.rs` counted only rows. Each block here has 575 neighbours, and 130 lists and some letters for each.
 
-**Proposed fix.** Count neighbours times overlap, or refuse an overlap that is many times a block's width.
+**Fix.** The estimate counts those, so workers of 200 MB refuse the model. Where it is still admitted, [H3](H3-admitted-at-a-tenth.md)'s rule holds, for a relay's letters too.
+The test was an expected failure before. In the review's reproduction, on workers of 1.5 GB, the job now ends in 11 s with no death.
 
-**So far.** No fix has been made, since worse bugs came first. What is named above was seen to fail for this reason, and is marked as expected to fail.
+**Cost.** Each block's estimate is a few kilobytes higher.
+
+**Attempt to break it.** Not yet made.

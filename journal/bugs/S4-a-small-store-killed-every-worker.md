@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`, `tests/test_containment.py::test_a_chunk_of_a_sixth_of_the_memory_is_read_and_kills_nobody`
+Tests: `tests/test_containment.py::test_a_small_store_that_claims_all_memory_is_refused_as_a_night_and_as_a_member`, `tests/test_containment.py::test_a_member_whose_making_fails_is_refused_with_the_reason_and_its_batch_ends`, `tests/test_containment.py::test_a_member_that_has_workers_killed_for_its_memory_fails_after_a_few_deaths`, `tests/test_containment.py::test_a_chunk_of_a_sixth_of_the_memory_or_more_is_read_and_kills_nobody`
 
 **How it showed.** A night's store that claimed 2^30 wells, or had a chunk that unpacked to 2 GiB, killed every worker. As a member of a batch it did so again after every restart.
 
@@ -16,10 +16,10 @@ The count is kept by the worker and not in the series, since only the worker can
 Two cases of the first test were run on `9350df9`, and fail there. In the review's reproduction no worker dies now. The last test kills by resident size, as a control group would; no real one was used.
 
 **Cost.** A compressed chunk, or a file, of over half a worker's memory is refused, though it might have fitted. Each worker counts for itself, so one bad member may cost each a few deaths.
-A refusal lasts ten minutes on that worker, even if the store has been mended. A worker that is killed twice by faults, both times while one request holds so large an array, refuses that request too.
+A refusal lasts ten minutes on that worker, for that submission. A worker that is killed four times by faults, each time while one request holds so large an array, refuses that request too.
 A kill for memory that was taken in many small arrays is not counted.
 
 **Attempt to break it.** An independent review solved sound stores in twelve layouts (shards, stacked compressors, checksums, Zarr 2) under a limit of 1 GB, and none was refused. It found three ways past the bounds, now closed:
 a Blosc chunk that is read in part was not checked, so one damaged byte still aborted workers; a large chunk was copied once more; and several were unpacked at once, so a sound one of a sixth of the memory aborted workers too. Chunks of over a sixteenth now take turns.
-Under `ulimit -d` the allocator's reserve of 1 GB counts too: with 1.5 GB, a chunk of 600 MB is let through, and its member fails only after a few deaths. That faults can get a sound request refused is [N10](N10-kills-are-taken-for-want-of-memory.md).
+Under `ulimit -d` the allocator's reserve of 1 GB counted too: with 1.5 GB, a chunk of 600 MB was let through and killed workers. Under a ulimit nothing is reserved now, and that chunk is read. That faults could get a sound request refused was [N10](N10-kills-are-taken-for-want-of-memory.md).
 A second review read the pledge for an allocation that fails, and reran the test of kills for memory. The pledge takes no lock and allocates nothing, and is withdrawn like any other if the request survives. It staged nothing new.

@@ -2,6 +2,11 @@
 
 use std::ops::{AddAssign, Mul};
 
+use crate::headroom;
+
+/// A matrix that is being built looks at its [`headroom`] each time it has grown by so many entries.
+const ENTRIES_BETWEEN_LOOKS: u32 = 1 << 14;
+
 /// The numbers that a matrix may hold.
 pub trait Real: Copy + Default + PartialEq + AddAssign + Mul<Output = Self> + Into<f64> {}
 impl Real for f32 {}
@@ -32,6 +37,7 @@ impl<T: Real> Csr<T> {
     pub fn from_triplets(height: usize, width: usize, triplets: impl IntoIterator<Item = (u32, u32, T)>) -> Self {
         let mut triplets = Vec::from_iter(triplets);
         assert!(triplets.iter().all(|&(i, j, _)| (i as usize) < height && (j as usize) < width));
+        headroom::expect(size_of_val(&*triplets) / 2);
         triplets.sort_by_key(|&(i, j, _)| (i, j));
         let mut matrix = Self::with_capacity(width, height, triplets.len());
         let mut entries = triplets.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).peekable();
@@ -102,7 +108,11 @@ impl<T: Copy> Csr<T> {
 
     #[inline]
     pub fn end_row(&mut self) {
-        self.starts.push(u32::try_from(self.columns.len()).expect("a matrix has under 2³² entries"));
+        let end = u32::try_from(self.columns.len()).expect("a matrix has under 2³² entries");
+        if self.starts.last().is_some_and(|start| start / ENTRIES_BETWEEN_LOOKS != end / ENTRIES_BETWEEN_LOOKS) {
+            headroom::expect(0);
+        }
+        self.starts.push(end);
     }
 
     #[inline]
@@ -160,6 +170,7 @@ impl<'a, T: Copy> CsrView<'a, T> {
     where
         T: Default,
     {
+        headroom::expect(self.nonzeros() * (size_of::<u32>() + size_of::<T>()));
         let mut starts = vec![0; self.width + 2];
         let entries = self.starts[0] as usize..self.starts[self.height()] as usize;
         self.columns[entries].iter().for_each(|&j| starts[j as usize + 2] += 1);

@@ -5,6 +5,7 @@ pub mod algebraic;
 mod compensated;
 mod csr;
 pub mod grid;
+pub mod headroom;
 mod krylov;
 pub mod network;
 mod relaxation;

@@ -86,6 +86,12 @@ pub enum Input {
     Vitals(Vitals),
     /// What it may use from now on.
     Room(Room),
+    /// It has this much memory, and is about to pass its limit. It must let go of something at once.
+    Outgrown {
+        at_bytes: u64,
+        /// A client's request holds or wants much of that, so the jobs are not to blame.
+        is_for_a_request: bool,
+    },
     /// Hand over all work and data, and then say [`Output::Drained`].
     Drain,
 }

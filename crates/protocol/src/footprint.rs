@@ -1,6 +1,7 @@
 //! How much memory and disk a block takes. Admission and placement both go by these estimates, and by no others.
 //!
-//! They are meant to be a little high. `tests/test_room.py` holds them against what jobs use. If one is too low, workers are killed and [learn their limits](crate::Room).
+//! They are meant to be a little high. `tests/test_room.py` holds them against what jobs use. If one is too low, workers drop
+//! the work and [learn to take less of it](crate::Lesson).
 
 use freewheel_iteration::{Method, Role};
 use freewheel_model::{BlockId, Layout};
@@ -16,6 +17,9 @@ const FOLDED_COLUMN_BYTES: f64 = 240.0;
 const TANGENT_COLUMN_BYTES: f64 = 700.0;
 /// The terms of any other nonlinear row, for each entry. It is also what a copy of the slopes takes, with room to spare.
 const TERM_BYTES: f64 = 24.0;
+/// A block keeps two lists of points for each neighbour and distance, however empty, and a few letters to and from each.
+const LIST_BYTES: f64 = 48.0;
+const LETTERS_BYTES: f64 = 2000.0;
 /// A job may have its own right-hand side, a guess, a checkpoint and a result, all at once.
 const JOB_VECTORS: f64 = 4.0;
 
@@ -56,7 +60,11 @@ impl<'a> Footprint<'a> {
 
     /// Memory for a block while a job runs by this method.
     pub fn memory(self, block: BlockId, method: Method) -> u64 {
-        self.memory_for_rows(self.stored_rows(block), method)
+        let (layout, rows) = (self.layout, self.stored_rows(block));
+        // Its overlap is made of blocks that are about its own size.
+        let neighbours = (rows / f64::from(layout.block(block).rows)).min(layout.blocks.len() as f64);
+        let for_each = 2.0 * (f64::from(layout.overlap) + 1.0) * LIST_BYTES + LETTERS_BYTES;
+        self.memory_for_rows(rows, method).saturating_add((neighbours * for_each) as u64)
     }
 
     /// The same for any unit that does as much work as so many rows.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use serde::{Deserialize, Serialize};
 
-use crate::WorkerId;
+use crate::{Lesson, SetupId, Teacher, WorkerId, Workload};
 
 /// What a worker may use, as its driver has found. A worker that is never told has no limits.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,9 +13,8 @@ pub struct Room {
     pub memory: Vec<Pool>,
     /// The free space where its data is.
     pub disk: Option<Pool>,
-    /// If it has been killed several times in a row while its memory grew: how much it had then. The limit that it takes
-    /// from this is among the others.
-    pub killed_at_bytes: Option<u64>,
+    /// The less that it can take of some work.
+    pub lessons: Vec<Lesson>,
 }
 
 /// Bytes that are shared by the workers that give the same name.
@@ -38,6 +37,8 @@ pub(crate) fn shares<'a>(workers: impl Iterator<Item = (WorkerId, &'a [Pool])> +
 pub(crate) struct FreeMemory {
     pools_of: BTreeMap<WorkerId, Vec<u64>>,
     left: BTreeMap<u64, u64>,
+    /// The same under each worker's strictest lesson.
+    left_by_lesson: BTreeMap<WorkerId, u64>,
 }
 
 impl FreeMemory {
@@ -50,12 +51,19 @@ impl FreeMemory {
         free
     }
 
+    pub fn heed(&mut self, worker: WorkerId, lesson: &Lesson) {
+        let left = self.left_by_lesson.entry(worker).or_insert(u64::MAX);
+        *left = lesson.most.bytes.min(*left);
+    }
+
     pub fn has(&self, worker: WorkerId, bytes: u64) -> bool {
-        self.pools_of.get(&worker).is_some_and(|pools| pools.iter().all(|pool| self.left[pool] >= bytes))
+        self.left_by_lesson.get(&worker).is_none_or(|&left| left >= bytes)
+            && self.pools_of.get(&worker).is_some_and(|pools| pools.iter().all(|pool| self.left[pool] >= bytes))
     }
 
     /// For memory that is in use, whether or not there was room for it.
     pub fn charge(&mut self, worker: WorkerId, bytes: u64) {
+        self.left_by_lesson.entry(worker).and_modify(|left| *left = left.saturating_sub(bytes));
         for pool in self.pools_of.get(&worker).into_iter().flatten() {
             self.left.entry(*pool).and_modify(|left| *left = left.saturating_sub(bytes));
         }
@@ -78,12 +86,30 @@ pub(crate) struct SiteRoom {
     pub disk: u64,
     /// Some unit of the running job fits on no worker.
     pub is_cramped: bool,
-    /// How many workers keep being killed as they grow, and the most that any of them had.
-    pub killed: (u32, u64),
+    pub taught: BTreeMap<(Workload, Teacher), Taught>,
+    /// The set-ups that some worker has dropped, and whether each was too large for it by itself.
+    pub shed: BTreeMap<SetupId, bool>,
     pub is_everybody_here: bool,
+    /// Some worker that is here is given no work at present.
+    pub is_anybody_aside: bool,
+}
+
+/// The workers of a site that have learnt, in one way, that they can take less of one workload.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Taught {
+    pub workers: u32,
+    /// The most memory that any of them had then.
+    pub at_bytes: u64,
+    /// The load that they now take between them.
+    pub most_bytes: u64,
 }
 
 impl SiteRoom {
+    /// Whether waiting for its workers would bring no more room.
+    pub fn is_at_full_strength(&self) -> bool {
+        self.is_everybody_here && !self.is_anybody_aside
+    }
+
     pub fn total_memory(&self) -> u64 {
         self.memory.iter().fold(0, |sum, (&bytes, &workers)| sum.saturating_add(bytes.saturating_mul(workers.into())))
     }

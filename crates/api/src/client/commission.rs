@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use freewheel_layered::Reading;
 use freewheel_model::{BlockId, Hash, Layout};
+use freewheel_node::containment::Suspect;
 use futures::{StreamExt, future::try_join_all, stream};
 use serde_json::json;
 
@@ -84,7 +85,7 @@ impl<'a, const N: usize> Commission<'a, N> {
 
         let (recipe, datasets, homes) = (self.recipe, self.datasets, &self.homes);
         let order = |(home, blocks): (String, Vec<_>)| async move {
-            let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks };
+            let making = Making { recipe: recipe.clone(), datasets: datasets.into(), blocks, asker: Suspect::asker() };
             let call = Call::post("/v1/makings", &making).slow();
             let Made { hashes, loose_pieces, readings } = homes.ask(&home, client.json_from(&home, &call)).await?;
             if !hashes.iter().map(Vec::len).eq(making.blocks.iter().map(|_| N)) {

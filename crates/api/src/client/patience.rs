@@ -12,6 +12,8 @@ pub(super) struct Patience {
     since: Instant,
     has_failed: bool,
     pause: Duration,
+    /// The latest two errors that differ, the later first.
+    errors: [Option<String>; 2],
 }
 
 impl Patience {
@@ -21,7 +23,7 @@ impl Patience {
     const LONGEST_FIRST_TRY: Duration = Duration::from_secs(10);
 
     pub fn new(limit: Duration) -> Self {
-        Self { limit, since: Instant::now(), has_failed: false, pause: Self::FIRST_PAUSE }
+        Self { limit, since: Instant::now(), has_failed: false, pause: Self::FIRST_PAUSE, errors: Default::default() }
     }
 
     /// Something got through.
@@ -37,11 +39,14 @@ impl Patience {
         if !std::mem::replace(&mut self.has_failed, true) {
             self.since += self.since.elapsed().saturating_sub(Self::LONGEST_FIRST_TRY);
         }
+        if self.errors[0] != Some(error.to_string()) {
+            self.errors = [Some(error.to_string()), self.errors[0].take()];
+        }
         if self.since.elapsed() >= self.limit {
-            return Err(Error::unavailable(format!(
-                "gave up after {:.0} s: {error}",
-                self.since.elapsed().as_secs_f64()
-            )));
+            // The last try may have gone to a worker that is down, which says nothing of why the others refuse.
+            let before = self.errors[1].as_ref().map(|error| format!(". Before that: {error}")).unwrap_or_default();
+            let seconds = self.since.elapsed().as_secs_f64();
+            return Err(Error::unavailable(format!("gave up after {seconds:.0} s: {error}{before}")));
         }
         tracing::debug!("trying again: {error}");
         sleep(self.pause).await;
@@ -69,5 +74,21 @@ impl Client {
     /// Pauses before an upload is begun again. Patience counts from the first time that it had to be.
     pub(super) async fn begin_again(&self, restarts: &mut Option<Patience>, cause: Error) -> Result<()> {
         restarts.get_or_insert_with(|| self.patience()).endure(Error::unavailable(cause)).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_client_that_gives_up_tells_more_than_its_last_try() {
+        let mut patience = Patience::new(Duration::MAX);
+        for error in ["no room", "unreachable"] {
+            patience.endure(Error::unavailable(error)).await.unwrap();
+        }
+        patience.limit = Duration::ZERO;
+        let error = patience.endure(Error::unavailable("unreachable")).await.unwrap_err();
+        assert!(error.to_string().ends_with("unreachable. Before that: no room"), "{error}");
     }
 }

@@ -102,6 +102,9 @@ pub struct Making {
     pub recipe: Recipe,
     pub datasets: Vec<u64>,
     pub blocks: Vec<(BlockId, Option<WorkerId>)>,
+    /// The same in all the tries of one submission. Crashes are counted against that, and no later one is refused for them.
+    #[serde(default)]
+    pub asker: u64,
 }
 
 /// A worker's answer to a [`Making`].

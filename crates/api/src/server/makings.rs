@@ -29,10 +29,10 @@ pub(super) fn routes() -> Routes {
 async fn make(
     State(gateway): Worker,
     Extension(client): Extension<Client>,
-    Json(Making { recipe, datasets, blocks }): Json<Making>,
+    Json(Making { recipe, datasets, blocks, asker }): Json<Making>,
 ) -> Result<Json<Made>> {
-    // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe.
-    let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes()]);
+    // Another try has other datasets and perhaps other blocks, so its crashes are counted by its recipe and its asker.
+    let suspect = Suspect::request(&[serde_json::json!(recipe).to_string().as_bytes(), &asker.to_le_bytes()]);
     let batch = Batch { gateway: &gateway, datasets, blocks };
     contain_future(suspect, follow(gateway.clone(), client, recipe, batch)).await?.map(Json)
 }

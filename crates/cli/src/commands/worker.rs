@@ -58,7 +58,7 @@ pub struct Worker {
     /// How long to take over reading and checking all of its data, which it does over and over
     #[arg(long, value_name = "SECONDS", default_value = "21600", value_parser = seconds)]
     scrub_interval: Duration,
-    /// The most memory to plan on. It also keeps within its control groups, its ulimits and its share of the machine
+    /// The most memory to take. It also keeps within its control groups, its ulimits and its share of the machine
     #[arg(long, env = "FREEWHEEL_MEMORY_MB", value_name = "MB")]
     memory_mb: Option<u32>,
     /// Run jobs strictly in turn and in order, whatever their priority. Give it to every worker or to none

@@ -30,6 +30,8 @@ const MOST_KEPT: usize = 64;
 const REMEMBERED_S: u64 = 600;
 /// An array is worth a pledge if it takes one of so many parts of the memory.
 const PARTS_OF_MEMORY: u64 = 16;
+/// The kind of a record that names no suspect, and so is not kept at the next start.
+const CRASHED: u64 = 3;
 const SIGNALS: [(c_int, &str); 4] =
     [(libc::SIGABRT, "SIGABRT"), (libc::SIGSEGV, "SIGSEGV"), (libc::SIGILL, "SIGILL"), (libc::SIGFPE, "SIGFPE")];
 
@@ -45,7 +47,8 @@ thread_local! {
 }
 
 struct Watch {
-    /// It has the `earlier` crashes, and then the places of the pledges, and then that of the last words.
+    /// It has the `earlier` crashes, and then the places of the pledges, and then that of the last words,
+    /// and then a mark if it has [`CRASHED`].
     file: File,
     earlier: Vec<Crash>,
     life: u64,
@@ -105,8 +108,12 @@ impl Watch {
     /// It neither allocates nor takes a lock. [`Suspect::Nobody`] empties the place.
     fn write(&self, place: u32, suspect: Suspect, signal: c_int, wanted_bytes: u64) {
         let crash = Crash { suspect, life: self.life, at_s: now_s(), signal: signal as u64, wanted_bytes };
+        self.put(place, crash.record());
+    }
+
+    fn put(&self, place: u32, record: Record) {
         let offset = (self.earlier.len() + place as usize) * size_of::<Record>();
-        self.file.write_all_at(crash.record().as_flattened(), offset as u64).ok();
+        self.file.write_all_at(record.as_flattened(), offset as u64).ok();
     }
 }
 
@@ -122,13 +129,23 @@ pub fn note_failed_allocation(bytes: usize) {
 
 /// To be called by the allocator, for anything large.
 pub fn note_large_allocation(bytes: usize) {
-    if let Some(watch) = WATCH.get().filter(|watch| bytes as u64 >= watch.huge_bytes && PLEDGE.get().is_none())
-        && let Some(suspect @ Suspect::Request(_)) = SUSPECT.get()
+    if is_huge_for_a_request(bytes as u64)
+        && let (Some(watch), Some(suspect), None) = (WATCH.get(), SUSPECT.get(), PLEDGE.get())
         && let Ok(taken) = PLEDGES.fetch_update(Relaxed, Relaxed, |taken| Some(taken | taken.checked_add(1)?))
     {
         PLEDGE.set(Some(taken.trailing_ones()));
         watch.write(taken.trailing_ones(), suspect, libc::SIGKILL, bytes as u64);
     }
+}
+
+/// Whether this thread is serving a request, and an array of this size is worth a pledge.
+pub fn is_huge_for_a_request(bytes: u64) -> bool {
+    WATCH.get().is_some_and(|watch| bytes >= watch.huge_bytes) && matches!(SUSPECT.get(), Some(Suspect::Request(_)))
+}
+
+/// Whether some request holds such an array.
+pub fn has_pledges() -> bool {
+    PLEDGES.load(Relaxed) != 0
 }
 
 pub(super) fn withdraw_pledge() {
@@ -142,19 +159,29 @@ pub(super) fn withdraw_pledge() {
 pub(super) fn check(suspect: Suspect) -> Result<(), Defect> {
     let Some(watch) = WATCH.get() else { return Ok(()) };
     let crashes = watch.earlier.iter().filter(|crash| crash.suspect == suspect && crash.is_recent());
-    // Whoever is refused a little memory may only have come after the work that took the rest.
-    let blame = |crash: &Crash| if (1..watch.huge_bytes).contains(&crash.wanted_bytes) { 0.5 } else { 1.0 };
+    // Whoever is refused a little memory may only have come after the work that took the rest, and a kill may be a fault.
+    let is_doubtful =
+        |it: &Crash| (1..watch.huge_bytes).contains(&it.wanted_bytes) || it.signal == libc::SIGKILL as u64;
+    let blame = |crash: &Crash| if is_doubtful(crash) { 0.5 } else { 1.0 };
     let is_guilty = crashes.clone().map(blame).sum::<f64>() >= f64::from(MOST_DEATHS);
     crashes.clone().next_back().filter(|_| is_guilty).map_or(Ok(()), |crash| Err(Defect(crash.reason())))
 }
 
-/// Begins to note crashes in this folder, and returns the recent ones of the protocol's tasks.
+pub struct Recalled {
+    /// The recent crashes of the protocol's tasks.
+    pub of_tasks: Vec<(Culprit, String)>,
+    /// Its last start ended by a signal that it could handle, and not for want of memory.
+    pub has_just_crashed: bool,
+}
+
+/// Begins to note crashes in this folder.
 ///
 /// A task that asked for less than `memory_bytes` may have been starved by another job's. Those crashes teach the worker
 /// to take less work instead.
-pub fn recall_crashes(folder: &Path, memory_bytes: u64) -> Vec<(Culprit, String)> {
+pub fn recall_crashes(folder: &Path, memory_bytes: u64) -> Recalled {
     let (path, stored) = (folder.join(FILE), fs::read(folder.join(FILE)).unwrap_or_default());
     let records = stored.as_chunks::<8>().0.as_chunks().0;
+    let has_just_crashed = records.last().is_some_and(|record| record[0] == CRASHED.to_le_bytes());
     let mut earlier = Vec::<Crash>::new();
     for crash in records.iter().filter_map(Crash::of).filter(Crash::is_recent) {
         earlier.retain(|it| (it.suspect, it.life) != (crash.suspect, crash.life));
@@ -184,7 +211,7 @@ pub fn recall_crashes(folder: &Path, memory_bytes: u64) -> Vec<(Culprit, String)
             tracing::warn!("crashes will not be counted, since {} cannot be written: {error}", path.display())
         }
     }
-    of_tasks
+    Recalled { of_tasks, has_just_crashed }
 }
 
 /// Returns the former handler, which for `SIGSEGV` is the one that tells of a stack's overflow.
@@ -207,6 +234,9 @@ extern "C" fn last_words(signal: c_int, info: *mut libc::siginfo_t, _: *mut c_vo
     if let Some(watch) = WATCH.get() {
         if let Some(suspect) = SUSPECT.get().filter(|_| is_own_doing && !IS_DYING.swap(true, Relaxed)) {
             watch.write(u32::BITS, suspect, signal, FAILED_ALLOCATION_BYTES.load(Relaxed));
+        }
+        if FAILED_ALLOCATION_BYTES.load(Relaxed) == 0 {
+            watch.put(u32::BITS + 1, [CRASHED, 0, 0, 0, 0, 0].map(u64::to_le_bytes));
         }
         for (_, former) in SIGNALS.iter().zip(&watch.former_handlers).filter(|(it, _)| it.0 == signal) {
             // SAFETY: it is the action that this signal had before.

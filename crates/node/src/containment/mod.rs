@@ -13,13 +13,18 @@ use std::{
     future::poll_fn,
     panic::{self, AssertUnwindSafe},
     pin::pin,
+    sync::LazyLock,
     task::Poll,
     thread,
 };
 
-pub(crate) use crashes::{note_failed_allocation, note_large_allocation, recall_crashes};
+pub(crate) use crashes::{
+    Recalled, has_pledges, is_huge_for_a_request, note_failed_allocation, note_large_allocation, recall_crashes,
+};
 use freewheel_model::Hash;
 use freewheel_protocol::Culprit;
+
+use crate::credentials::random;
 
 /// Whose work a thread is doing.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -47,6 +52,13 @@ impl Suspect {
     pub fn request(description: &[&[u8]]) -> Self {
         let hashes = Vec::from_iter(description.iter().map(|part| Hash::of(part)));
         Self::Request(u64::from_le_bytes(Hash::of_list(&hashes).0.as_chunks().0[0]))
+    }
+
+    /// Names whoever this thread is working for, in what it asks of other workers. It stays the same over the repeats of a
+    /// request or of a member's submission, wherever they are served. Any other process is one client.
+    pub fn asker() -> u64 {
+        static THIS_PROCESS: LazyLock<u64> = LazyLock::new(|| u64::from_le_bytes(random().0.as_chunks().0[0]));
+        if let Self::Request(number) = Self::of_this_thread() { number } else { *THIS_PROCESS }
     }
 
     /// For passing on to another thread.

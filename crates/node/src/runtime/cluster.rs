@@ -6,7 +6,7 @@ use freewheel_protocol::{Config, FolderRecord, Input, WorkerId};
 use tokio::sync::oneshot;
 
 use super::{
-    Handle, belonging,
+    Handle, allowance, belonging,
     compute::ComputeThread,
     driver::{Inbox, launch},
     handle::ProtocolThread,
@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{
     Credentials, Error, Result,
-    containment::recall_crashes,
+    containment::{Recalled, recall_crashes},
     credentials::random,
     error::Context,
     etcd::Etcd,
@@ -70,6 +70,7 @@ impl NodeOptions {
 /// Checks the data folder, measures the machine and joins the cluster. Waits for as long as etcd cannot be reached.
 pub async fn start(options: NodeOptions) -> Result<Handle> {
     options.check()?;
+    allowance::keep_within(options.memory_bytes);
     let thread = ProtocolThread::spawn()?;
     let (measured, speedometer) = oneshot::channel();
     let compute = ComputeThread::spawn(move || {
@@ -80,9 +81,10 @@ pub async fn start(options: NodeOptions) -> Result<Handle> {
     let (id, folder, services, inbox) = opened.await.trying_to("start the worker")??;
     let speedometer = speedometer.await.trying_to("measure this machine's speed")?;
 
-    let surveyor = Surveyor::start(options.folder.clone(), options.memory_bytes, inbox.senders.completions.clone())?;
-
-    for (culprit, why) in recall_crashes(&options.folder, memory_limit(options.memory_bytes)) {
+    let Recalled { of_tasks, has_just_crashed } = recall_crashes(&options.folder, memory_limit(options.memory_bytes));
+    let worker = inbox.senders.completions.clone();
+    let surveyor = Surveyor::start(options.folder.clone(), options.memory_bytes, has_just_crashed, worker)?;
+    for (culprit, why) in of_tasks {
         inbox.senders.completions.send(Input::Crashed(culprit, why)).ok();
     }
 

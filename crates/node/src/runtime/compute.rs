@@ -6,10 +6,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Computed, Task};
+use freewheel_numerics::headroom::{self, HasRoom};
+use freewheel_protocol::{Computed, Input, Task};
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
-use super::speed;
+use super::{allowance, speed};
 use crate::{
     Result,
     containment::{Suspect, contain},
@@ -20,12 +21,14 @@ use crate::{
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 
 enum Work {
-    Task(Task, Suspect),
+    Task(Task, Suspect, HasRoom),
     Probe,
 }
 
 pub enum Finished {
     Task(Computed),
+    /// The task was given up for want of memory, and this is what to tell the worker.
+    Outgrown(Box<Input>),
     /// The share of a processor that the probe was given.
     Probe(f64),
 }
@@ -51,9 +54,12 @@ impl ComputeThread {
             let mut next = None;
             while let Some(work) = next.take().or_else(|| to_do.recv().ok()) {
                 let finished = match work {
-                    Work::Task(task, suspect) => {
-                        let computed = contain(suspect, || task.run());
-                        Some(Finished::Task(computed.unwrap_or_else(|defect| Computed::panicked(defect.0))))
+                    Work::Task(task, suspect, has_room) => {
+                        Some(match contain(suspect, || headroom::within(has_room, || task.run())) {
+                            Ok(Some(computed)) => Finished::Task(computed),
+                            Ok(None) => Finished::Outgrown(allowance::outgrown().into()),
+                            Err(defect) => Finished::Task(Computed::panicked(defect.0)),
+                        })
                     }
                     Work::Probe => speed::probe(|| {
                         next = to_do.try_recv().ok();
@@ -71,9 +77,11 @@ impl ComputeThread {
         Ok(Self { work, finished, busy_since: None, busy_before: Duration::ZERO, rate })
     }
 
-    pub fn run(&mut self, task: Task, suspect: Suspect) {
+    /// Only a unit's task can be given up, since only a set-up can be ordered anew.
+    pub fn run(&mut self, task: Task, suspect: Suspect, is_a_units: bool) {
+        let has_room: HasRoom = if is_a_units { allowance::has_room } else { |_| true };
         self.busy_since = Some(Instant::now());
-        self.work.send(Work::Task(task, suspect)).ok();
+        self.work.send(Work::Task(task, suspect, has_room)).ok();
     }
 
     /// A probe gives way to a task at once, and then reports nothing.
@@ -105,7 +113,7 @@ impl ComputeThread {
     }
 
     fn note(&mut self, finished: Finished) -> Finished {
-        if matches!(finished, Finished::Task(_)) {
+        if !matches!(finished, Finished::Probe(_)) {
             (self.busy_before, self.busy_since) = (self.busy_time(), None);
         }
         finished

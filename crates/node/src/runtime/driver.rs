@@ -6,10 +6,13 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Worker};
+use freewheel_protocol::{
+    Computed, Config, Input, Lineage, Output, Refusal, Reply, Request, RequestId, RunningSeries, Worker,
+};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::{
+    allowance::{self, Lookout},
     compute::{ComputeThread, Finished},
     handle::{Handle, ProtocolThread, Running},
     pigeonhole::Pigeonhole,
@@ -110,15 +113,19 @@ struct Driver {
 impl Driver {
     async fn run(mut self) {
         let mut gauge = self.speedometer.as_ref().map(|_| Gauge::new(&self.compute));
+        let mut lookout = Lookout::new();
         while !matches!(*self.life.borrow(), Life::Failed(_)) {
+            lookout.poll(&self.worker).into_iter().for_each(|input| self.handle(input));
             if let Some(vitals) = gauge.as_mut().and_then(|gauge| gauge.poll(&self.compute, &self.services.shelf)) {
                 self.handle(Input::Vitals(vitals));
             }
-            for output in self.worker.poll(self.started.elapsed()) {
+            let outputs = self.worker.poll(self.started.elapsed());
+            allowance::plan_for(self.worker.load_bytes());
+            for output in outputs {
                 self.carry_out(output);
             }
             self.speedometer.iter_mut().for_each(|meter| meter.poll(&self.compute));
-            self.surveyor.iter_mut().for_each(|surveyor| surveyor.poll(self.worker.load_bytes()));
+            self.surveyor.iter_mut().for_each(|surveyor| surveyor.poll(|| self.worker.load()));
             self.wait().await;
             // Lets every socket be read first, so that after a pause the worker hears its peers before it judges them.
             tokio::task::yield_now().await;
@@ -172,6 +179,10 @@ impl Driver {
     fn collect(&mut self, finished: Finished) {
         match (finished, &mut self.speedometer) {
             (Finished::Task(computed), _) => self.handle(Input::Computed(computed)),
+            (Finished::Outgrown(news), _) => {
+                self.handle(*news);
+                self.handle(Input::Computed(Computed::abandoned()));
+            }
             (Finished::Probe(share), Some(meter)) => {
                 if let Some(speed) = meter.observe(share) {
                     tracing::debug!(speed, "measured a new speed");
@@ -206,7 +217,8 @@ impl Driver {
             Output::Send { to, frame } => services.network.send(to, frame),
             Output::Hand { to, bundle } => services.network.hand(to, bundle),
             Output::Compute(task) => {
-                self.compute.run(task, self.worker.culprit_computing().map_or(Suspect::Nobody, Suspect::Task))
+                let suspect = self.worker.culprit_computing().map_or(Suspect::Nobody, Suspect::Task);
+                self.compute.run(task, suspect, self.worker.unit_computing().is_some());
             }
             // The shelf itself tells the worker how these end.
             Output::Save { name, bytes, mirror } => detach(async move { services.save(name, bytes, mirror).await }),

@@ -2,13 +2,13 @@
 //!
 //! A process cannot tell why it was killed. But one that is killed for its memory dies while it grows, and does so again
 //! as soon as it is given the same work. So a worker leaves a note while it grows, for its next start to read.
-//! Mistaking other deaths for these costs little: the worker takes less work for a few minutes.
+//! Mistaking other deaths for these costs little: the worker takes less of that same work for a few minutes.
 //!
-//! What it learns is how much *load* is too much: the sum of the estimates by which its lead gave it its blocks. The lead
-//! compares the limit with those same estimates, so the lesson holds even if they are far from the truth.
+//! What it learns is a [`Lesson`], about the work that it had at every one of those deaths.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
+use freewheel_protocol::{Lesson, Load, Teacher, Workload};
 use serde::{Deserialize, Serialize};
 
 /// It is growing for this long after each new peak, and its deaths are no longer in a row once it has lived without one
@@ -18,22 +18,22 @@ const STEADY: Duration = Duration::from_secs(10);
 /// A new peak is this much over the last, or a sixteenth of it if that is more. Small jobs never grow by the second figure.
 const LEAST_STEP: u64 = 1 << 20;
 const LEAST_GROWTH: u64 = 4 << 20;
-/// After so many deaths it keeps to this share of the load that killed it last.
+/// After so many deaths it keeps under the load that killed it last.
 const DEATHS: u32 = 3;
-const MARGIN: f64 = 0.8;
 /// A load is at most this many times the memory that it takes, as `tests/test_room.py` checks. So a worker that was
 /// killed long before it had set up its load need not find its limit by many more deaths.
 const MOST_OVERESTIMATE: u64 = 2;
 const LIMIT_LASTS: Duration = Duration::from_secs(300);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Note {
-    /// How many times in a row it was killed while it grew, before this start.
+    /// How many times in a row it was killed while it grew, before this start, and the work that it had each time.
     deaths: u32,
+    suspects: BTreeSet<Workload>,
     /// The most that it has grown by, in this start and those.
     growth_bytes: u64,
     /// The greatest load of the latest start in which it grew.
-    load_bytes: u64,
+    load: Load,
     is_growing: bool,
 }
 
@@ -42,60 +42,72 @@ pub struct Growth {
     inherited: Note,
     idle_bytes: u64,
     peak_bytes: u64,
-    greatest_load_bytes: u64,
+    /// With the mix that it last had.
+    greatest_load: Load,
     /// Times are from its start.
     grew_at: Option<Duration>,
     streak_has_ended: bool,
 }
 
-/// What a worker has learnt.
-#[derive(Clone, Copy)]
-pub struct Limit {
-    pub killed_at_bytes: u64,
-    pub load_bytes: u64,
+impl Note {
+    /// The same, if its last death is not to count.
+    pub fn excused(self) -> Self {
+        Self { is_growing: false, ..self }
+    }
+
+    fn with_its_last_death(self) -> Self {
+        if !self.is_growing {
+            return if self.deaths > 0 { self } else { Self::default() };
+        }
+        let common = &self.suspects & &self.load.mix;
+        // Once a lesson has parted its suspects, each must earn one by itself.
+        let is_new_streak = common.is_empty() || self.deaths >= DEATHS && common != self.suspects;
+        let (deaths, suspects) =
+            if is_new_streak { (1, self.load.mix.clone()) } else { (self.deaths.saturating_add(1), common) };
+        Self { deaths, suspects, is_growing: false, ..self }
+    }
 }
 
 impl Growth {
     pub fn new(left: Note, idle_bytes: u64) -> Self {
-        let deaths = left.deaths.saturating_add(left.is_growing.into());
-        let inherited = if deaths > 0 { Note { deaths, is_growing: false, ..left } } else { Note::default() };
         Self {
-            inherited,
+            inherited: left.with_its_last_death(),
             idle_bytes,
             peak_bytes: idle_bytes,
-            greatest_load_bytes: 0,
+            greatest_load: Load::default(),
             grew_at: None,
             streak_has_ended: false,
         }
     }
 
     /// The note that should be found if it is killed now, with this much memory and under this load.
-    pub fn observe(&mut self, now: Duration, bytes: u64, load_bytes: u64) -> Note {
+    pub fn observe(&mut self, now: Duration, bytes: u64, load: Load) -> Note {
         if bytes >= (self.peak_bytes + LEAST_STEP.max(self.peak_bytes / 16)).max(self.idle_bytes + LEAST_GROWTH) {
             (self.peak_bytes, self.grew_at) = (bytes, Some(now));
         }
-        self.greatest_load_bytes = self.greatest_load_bytes.max(load_bytes);
+        let has_work = load.bytes > 0;
+        if has_work && (load.mix != self.greatest_load.mix || load.bytes > self.greatest_load.bytes) {
+            self.greatest_load = load;
+        }
         self.streak_has_ended |= now >= self.grew_at.unwrap_or_default() + STEADY;
-        let before = if self.streak_has_ended { Note::default() } else { self.inherited };
-        if load_bytes == 0 && self.greatest_load_bytes > 0 {
+        let before = if self.streak_has_ended { Note::default() } else { self.inherited.clone() };
+        if !has_work && self.greatest_load.bytes > 0 {
             // It has outlived its work. Whoever stops it now may well be giving it more memory.
             Note::default()
-        } else if load_bytes > 0 && self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING) {
+        } else if has_work && self.grew_at.is_some_and(|grew_at| now < grew_at + GROWING) {
             let growth_bytes = before.growth_bytes.max(self.peak_bytes - self.idle_bytes);
-            Note { growth_bytes, load_bytes: self.greatest_load_bytes, is_growing: true, ..before }
+            Note { growth_bytes, load: self.greatest_load.clone(), is_growing: true, ..before }
         } else {
             before
         }
     }
 
-    pub fn limit(&self, now: Duration) -> Option<Limit> {
-        let Note { deaths, growth_bytes, load_bytes, .. } = self.inherited;
-        let too_much = load_bytes.min(growth_bytes.saturating_mul(MOST_OVERESTIMATE));
-        let limit = Limit {
-            killed_at_bytes: self.idle_bytes.saturating_add(growth_bytes),
-            load_bytes: (MARGIN * too_much as f64) as u64,
-        };
-        (deaths >= DEATHS && now < LIMIT_LASTS).then_some(limit)
+    pub fn lesson(&self, now: Duration) -> Option<Lesson> {
+        let Note { deaths, suspects, growth_bytes, load, .. } = &self.inherited;
+        let too_much =
+            Load { mix: suspects.clone(), bytes: load.bytes.min(growth_bytes.saturating_mul(MOST_OVERESTIMATE)) };
+        let lesson = Lesson::new(too_much, Teacher::Kills, self.idle_bytes.saturating_add(*growth_bytes));
+        (*deaths >= DEATHS && now < LIMIT_LASTS).then_some(lesson)
     }
 }
 
@@ -105,17 +117,35 @@ mod tests {
 
     const MB: u64 = 1 << 20;
 
-    /// The limit after lives that each grew by 100 MB in their first second. Each is given by its load in each second.
-    fn limit_after(lives: &[&[u64]]) -> Option<u64> {
-        let live = |left, loads: &&[u64]| {
+    fn load(models: &[u64], mb: u64) -> Load {
+        let workload =
+            |model| serde_json::from_value(serde_json::json!({ "model": model, "method": "tiers" })).unwrap();
+        Load { mix: models.iter().map(workload).collect(), bytes: mb * MB }
+    }
+
+    /// The lesson of lives that each grew by 100 MB in their first second. Each is given by its load in each second.
+    fn lesson_of(lives: impl Iterator<Item = Vec<Load>>) -> Option<Load> {
+        let live = |left, loads: Vec<Load>| {
             let mut growth = Growth::new(left, 5 * MB);
-            let notes = (1..)
-                .zip(*loads)
-                .map(|(second, load)| growth.observe(Duration::from_secs(second), 105 * MB, load * MB));
+            let notes =
+                (1..).zip(loads).map(|(second, load)| growth.observe(Duration::from_secs(second), 105 * MB, load));
             notes.last().unwrap()
         };
-        let limit = Growth::new(lives.iter().fold(Note::default(), live), 5 * MB).limit(Duration::ZERO);
-        limit.map(|limit| limit.load_bytes / MB)
+        Growth::new(lives.fold(Note::default(), live), 5 * MB).lesson(Duration::ZERO).map(|lesson| lesson.most)
+    }
+
+    fn limit_after(lives: &[&[u64]]) -> Option<u64> {
+        lesson_of(lives.iter().map(|loads| loads.iter().map(|&mb| load(&[1], mb)).collect()))
+            .map(|most| most.bytes / MB)
+    }
+
+    #[test]
+    fn a_lesson_is_only_of_the_work_that_it_had_at_every_death() {
+        let lesson = |lives: &[&[u64]]| lesson_of(lives.iter().map(|models| vec![load(models, 100)]));
+        assert_eq!(lesson(&[&[1, 2], &[1, 3], &[1, 4]]), Some(load(&[1], 80)));
+        assert_eq!(lesson(&[&[1, 2], &[1, 2], &[1, 2]]), Some(load(&[1, 2], 80)));
+        assert_eq!(lesson(&[&[1], &[1], &[1], &[2]]), None);
+        assert_eq!(lesson(&[&[1, 2], &[1, 2], &[1, 2], &[2]]), None);
     }
 
     #[test]

@@ -12,30 +12,50 @@ use freewheel_model::Hash;
 use freewheel_protocol::Pool;
 use rustix::process::{Resource, getrlimit};
 
-/// The rest is for the program itself, its messages, and memory that has been freed and not yet given back.
-const USABLE: f64 = 0.9;
+use super::commons::Commons;
 
-/// `given` is a limit from the operator.
+/// One of so many parts of a limit is for the program itself and its messages, or this much if that is more.
+const PARTS: u64 = 10;
+const PROGRAM_BYTES: u64 = 10_000_000;
+
+/// What work may be planned for. `given` is a limit from the operator.
 pub fn memory(given: Option<u64>) -> Vec<Pool> {
+    let usable = |bytes: u64| bytes.saturating_sub(PROGRAM_BYTES.max(bytes / PARTS));
+    whole_pools(given).map(|pool| Pool { bytes: usable(pool.bytes), ..pool }).collect()
+}
+
+/// The size that this process must never reach.
+pub fn hard_limit(given: Option<u64>) -> u64 {
+    whole_pools(given).map(|pool| pool.bytes).min().unwrap_or(u64::MAX)
+}
+
+fn whole_pools(given: Option<u64>) -> impl Iterator<Item = Pool> {
     let own = [getrlimit(Resource::As).current, getrlimit(Resource::Data).current, given].into_iter().flatten().min();
-    let groups =
-        control_groups(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default(), "/sys/fs/cgroup".as_ref());
     let of_group = |(folder, bytes): (PathBuf, u64)| {
         let identity = fs::metadata(folder).ok()?;
         Some(pool(format_args!("group {} {}", identity.dev(), identity.ino()), bytes))
     };
     let machine = physical_memory().map(|bytes| pool("machine", bytes));
-    let pools = own.map(own_pool).into_iter().chain(groups.into_iter().filter_map(of_group)).chain(machine);
-    pools.map(|pool| Pool { bytes: (USABLE * pool.bytes as f64) as u64, ..pool }).collect()
+    own.map(own_pool).into_iter().chain(own_groups().into_iter().filter_map(of_group)).chain(machine)
 }
 
-/// The tightest of them, were this process alone under it.
+/// The limits that other processes may be under too.
+pub fn commons() -> Vec<Commons> {
+    let groups = own_groups().into_iter().filter_map(|(folder, bytes)| Commons::of_group(&folder, bytes));
+    groups.chain(physical_memory().and_then(Commons::of_machine)).collect()
+}
+
+fn own_groups() -> Vec<(PathBuf, u64)> {
+    control_groups(&fs::read_to_string("/proc/self/cgroup").unwrap_or_default(), "/sys/fs/cgroup".as_ref())
+}
+
+/// The tightest of the pools, were this process alone under it.
 pub fn memory_limit(given: Option<u64>) -> u64 {
     memory(given).iter().map(|pool| pool.bytes).min().unwrap_or(u64::MAX)
 }
 
 /// A limit that is this process's alone.
-pub fn own_pool(bytes: u64) -> Pool {
+fn own_pool(bytes: u64) -> Pool {
     pool(format_args!("process {} {:?} {bytes}", std::process::id(), fs::read_link("/proc/self/ns/pid").ok()), bytes)
 }
 

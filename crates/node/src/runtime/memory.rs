@@ -3,11 +3,25 @@
 //! Touching a megabyte of new memory costs about 0.8 ms, and ten times that when a virtual machine must first get it
 //! from its host. So large arrays come from mimalloc, which keeps what is freed for a while. It asks for no huge pages:
 //! those are just what a guest hands back to its host. Small things stay with the system, to keep an idle worker small.
+//!
+//! Near a limit on memory, what is kept is in the way, and so is the copy that mimalloc makes of an array that grows. A
+//! process then turns *thrifty* for good: all that is new comes from the system.
 
-use std::alloc::{GlobalAlloc, Layout, System};
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    sync::atomic::{
+        AtomicBool,
+        Ordering::{Acquire, Release},
+    },
+};
 
-use libmimalloc_sys::{mi_option_allow_thp, mi_option_purge_delay, mi_option_set_default};
+use libmimalloc_sys::{
+    mi_any_heap_contains, mi_collect, mi_option_allow_thp, mi_option_purge_delay, mi_option_set, mi_option_set_default,
+};
 use mimalloc::MiMalloc;
+use rustix::process::{Resource, getrlimit};
+
+use super::allowance::make_room_for;
 
 /// Up to this size, mimalloc would set 4 MiB aside for each size and thread.
 const SMALL_BYTES: usize = 512 << 10;
@@ -17,10 +31,28 @@ const KEEP_FREED_MS: libc::c_long = 5000;
 #[global_allocator]
 static ALLOCATOR: BySize = BySize;
 
+static IS_THRIFTY: AtomicBool = AtomicBool::new(false);
+
 struct BySize;
 
 fn is_small(size: usize) -> bool {
     size <= SMALL_BYTES
+}
+
+/// Whether a new block comes from the system.
+fn goes_to_system(size: usize) -> bool {
+    is_small(size) || IS_THRIFTY.load(Acquire)
+}
+
+fn is_the_systems(block: *mut u8, size: usize) -> bool {
+    // SAFETY: it takes any address.
+    is_small(size) || IS_THRIFTY.load(Acquire) && !unsafe { mi_any_heap_contains(block.cast()) }
+}
+
+fn prepare_for(size: usize) {
+    if !is_small(size) {
+        make_room_for(size);
+    }
 }
 
 /// If the process dies of this, its next start should know whose doing that was.
@@ -33,31 +65,41 @@ fn noted(block: *mut u8, size: usize) -> *mut u8 {
     block
 }
 
-// SAFETY: a block is always freed with the size that it was last given, and so by the allocator that it came from.
+// SAFETY: a block is always freed with the size that it was last given. So a small one is the system's, and a large one is
+// mimalloc's unless the process has turned thrifty, in which case mimalloc is asked.
 unsafe impl GlobalAlloc for BySize {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let size = layout.size();
+        prepare_for(size);
         // SAFETY: the caller's promises are passed on.
-        let block = unsafe { if is_small(layout.size()) { System.alloc(layout) } else { MiMalloc.alloc(layout) } };
-        noted(block, layout.size())
+        noted(unsafe { if goes_to_system(size) { System.alloc(layout) } else { MiMalloc.alloc(layout) } }, size)
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        let size = layout.size();
+        prepare_for(size);
         // SAFETY: as above.
-        let block = unsafe {
-            if is_small(layout.size()) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) }
-        };
-        noted(block, layout.size())
+        let block =
+            unsafe { if goes_to_system(size) { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } };
+        noted(block, size)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: as above.
-        unsafe { if is_small(layout.size()) { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
+        unsafe {
+            if is_the_systems(block, layout.size()) {
+                System.dealloc(block, layout)
+            } else {
+                MiMalloc.dealloc(block, layout)
+            }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        prepare_for(size.saturating_sub(layout.size()));
         // SAFETY: as above. A block that changes allocator is copied into a new one, no further than the shorter's end.
         unsafe {
-            match (is_small(layout.size()), is_small(size)) {
+            match (is_the_systems(block, layout.size()), goes_to_system(size)) {
                 (true, true) => noted(System.realloc(block, layout, size), size),
                 (false, false) => noted(MiMalloc.realloc(block, layout, size), size),
                 _ => {
@@ -73,6 +115,38 @@ unsafe impl GlobalAlloc for BySize {
     }
 }
 
+pub(super) fn be_thrifty() {
+    if !IS_THRIFTY.load(Acquire) {
+        IS_THRIFTY.store(true, Release);
+        // SAFETY: these take any values, and this is never called from within either allocator.
+        unsafe {
+            mi_collect(true);
+            mi_option_set(mi_option_purge_delay, 0);
+            #[cfg(all(target_os = "linux", target_env = "gnu"))]
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 128 << 10);
+        }
+    }
+}
+
+/// The system gives each new thread a heap of its own, whose end [`give_back`] cannot reach. That comes to megabytes each.
+pub(super) fn share_one_heap() {
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    // SAFETY: it only stores a number.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1)
+    };
+}
+
+/// Returns to the kernel all the memory that has been freed.
+pub(super) fn give_back() {
+    // SAFETY: neither touches a block that is in use, and this is never called from within either allocator.
+    unsafe {
+        mi_collect(true);
+        #[cfg(all(target_os = "linux", target_env = "gnu"))]
+        libc::malloc_trim(0);
+    }
+}
+
 /// Keeps freed memory for reuse, as suits a process that is there only to solve. Call it first in `main`.
 pub fn tune_allocator() {
     // SAFETY: these calls only store numbers, and take any value.
@@ -84,6 +158,10 @@ pub fn tune_allocator() {
             libc::mallopt(libc::M_MMAP_THRESHOLD, 2 * SMALL_BYTES as i32);
             libc::mallopt(libc::M_TRIM_THRESHOLD, 8 << 20);
         }
+    }
+    // These limits count the gigabyte that mimalloc sets aside at once, though it is never touched.
+    if [Resource::Data, Resource::As].into_iter().any(|it| getrlimit(it).current.is_some()) {
+        be_thrifty();
     }
 }
 
@@ -97,5 +175,18 @@ mod tests {
         numbers.truncate(100);
         numbers.shrink_to_fit();
         assert!(numbers.into_iter().eq(0..100));
+    }
+
+    #[test]
+    fn arrays_from_before_and_after_it_turned_thrifty_can_grow_and_be_freed() {
+        let (mut grown, freed) = (vec![1_u8; 2 << 20], vec![2_u8; 2 << 20]);
+        super::be_thrifty();
+        let mut later = vec![3_u8; 2 << 20];
+        grown.resize(8 << 20, 1);
+        later.resize(8 << 20, 3);
+        super::give_back();
+        for (array, byte) in [(grown, 1), (freed, 2), (later, 3)] {
+            assert!(array.iter().all(|&it| it == byte));
+        }
     }
 }

@@ -1,8 +1,10 @@
 //! A running worker: a thread for the protocol and all sockets, a thread for numerics, and a few for the disk while it
 //! is in use.
 
+mod allowance;
 mod belonging;
 mod cluster;
+mod commons;
 mod compute;
 mod driver;
 mod embedded;

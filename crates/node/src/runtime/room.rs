@@ -11,7 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use freewheel_protocol::{Input, Room};
+use freewheel_protocol::{Input, Load, Room};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
@@ -21,7 +21,8 @@ use super::{
 use crate::{Result, error::Context};
 
 const NOTE: &str = "growth.json";
-const NOTE_BYTES: usize = 128;
+/// Enough for a workload on every track, twice over.
+const NOTE_BYTES: usize = 4096;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(15);
 const SURVEY_INTERVAL: Duration = Duration::from_secs(2);
 /// Free space changes all the time, and each change that is told makes the lead plan again.
@@ -37,20 +38,23 @@ pub struct Surveyor {
 
 impl Surveyor {
     /// The worker has been told its room when this returns. `given` is a limit on memory from the operator.
-    pub fn start(folder: PathBuf, given: Option<u64>, worker: UnboundedSender<Input>) -> Result<Self> {
+    pub fn start(
+        folder: PathBuf,
+        given: Option<u64>,
+        has_just_crashed: bool,
+        worker: UnboundedSender<Input>,
+    ) -> Result<Self> {
         let left = fs::read(folder.join(NOTE)).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        // A death whose cause is known says nothing of its memory.
+        let left = left.map(|left: Note| if has_just_crashed { left.excused() } else { left });
         let growth = Growth::new(left.unwrap_or_default(), limits::resident_bytes().unwrap_or(0));
         let (started, (notes, to_write)) = (Instant::now(), mpsc::channel());
         let survey = {
             let (growth, folder) = (growth.clone(), folder.clone());
-            move || {
-                let learnt = growth.limit(started.elapsed());
-                let memory = limits::memory(given).into_iter().chain(learnt.map(|it| limits::own_pool(it.load_bytes)));
-                Room {
-                    memory: memory.collect(),
-                    disk: limits::disk(&folder),
-                    killed_at_bytes: learnt.map(|it| it.killed_at_bytes),
-                }
+            move || Room {
+                memory: limits::memory(given),
+                disk: limits::disk(&folder),
+                lessons: growth.lesson(started.elapsed()).into_iter().collect(),
             }
         };
         let told = survey();
@@ -60,15 +64,15 @@ impl Surveyor {
         Ok(Self { started, sampled_at: Duration::ZERO, growth, note: None, notes })
     }
 
-    /// Call it often while the worker is busy, with the memory that its work is expected to take.
-    pub fn poll(&mut self, load_bytes: u64) {
+    /// Call it often while the worker is busy, with the work that it has.
+    pub fn poll(&mut self, load: impl FnOnce() -> Load) {
         let now = self.started.elapsed();
         if now >= self.sampled_at + SAMPLE_INTERVAL
             && let Some(bytes) = limits::resident_bytes()
         {
-            let note = self.growth.observe(now, bytes, load_bytes);
+            let note = self.growth.observe(now, bytes, load());
             self.sampled_at = now;
-            if self.note.replace(note) != Some(note) {
+            if self.note.replace(note.clone()).as_ref() != Some(&note) {
                 self.notes.send(note).ok();
             }
         }

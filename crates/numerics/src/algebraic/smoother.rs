@@ -7,7 +7,7 @@
 
 use multiversion::multiversion;
 
-use crate::CsrView;
+use crate::{CsrView, headroom};
 
 const LANES: usize = 16;
 /// Rows are sorted by colour within windows of this many, so a sweep still passes over the vector only once.
@@ -77,6 +77,7 @@ impl Smoother {
         let mut coarse_points = coarse_points.iter().peekable();
         for first in (0..height).step_by(WINDOW) {
             let window = first..height.min(first + WINDOW);
+            headroom::expect(2 * size_of::<i32>() * (a.starts[window.end] - a.starts[first]) as usize);
             words.resize(words.len().max((a.starts[window.end] - a.starts[first]) as usize + 1), 0);
             rows.clear();
             let mut end = 0;

@@ -8,7 +8,7 @@
 //! product are negative, and where the ground has strong contrasts they nearly cancel the others. A change that is small
 //! beside each link can then make the matrix far too soft, or indefinite, and an iteration on it runs away.
 
-use crate::{Csr, CsrView};
+use crate::{Csr, CsrView, headroom};
 
 /// How many of a point's strongest links may start a detour.
 const DETOURS: usize = 4;
@@ -53,6 +53,7 @@ impl Network {
         links().for_each(|(i, (j, _))| [i, j].into_iter().for_each(|end| starts[end + 1] += 1));
         (0..a.height()).for_each(|i| starts[i + 1] += starts[i]);
         let (mut next, count) = (starts.clone(), starts[a.height()] as usize);
+        headroom::expect(count * (2 * size_of::<u32>() + size_of::<f64>() / 2));
         let mut ends = Csr { width: a.height(), starts, columns: vec![0; count], values: vec![0; count] };
         let mut conductances = Vec::with_capacity(count / 2);
         links().for_each(|(i, (j, value))| {

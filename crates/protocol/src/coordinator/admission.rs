@@ -12,7 +12,8 @@ use super::{
     sites::Sites,
 };
 use crate::{
-    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time, Upload,
+    Dataset, DatasetId, Guess, JobId, JobOptions, JobRecord, JobSpec, Manifest, ModelRecord, Refusal, Rhs, Time,
+    Upload, Workload,
 };
 
 impl Coordinator {
@@ -29,6 +30,7 @@ impl Coordinator {
         let method = spec.options.method.unwrap_or_else(|| Method::ladder(&layout)[0]);
         self.ledger.check_room_in_store()?;
         sites.check_room_for_job(&layout, method, self.copies)?;
+        sites.check_past_kills(&layout, Workload { model: model.id, method })?;
         let mut manifests = self.uploads_of(spec, &layout)?;
         let (guess, of_result) = match &spec.guess {
             Guess::Zero | Guess::Predecessor => (None, None),

@@ -8,11 +8,23 @@ use std::time::Duration;
 use freewheel_iteration::Method;
 use freewheel_model::{BlockId, Layout};
 
-use super::{Coordinator, sites::Sites};
-use crate::{JobId, MAX_BLOB_BYTES, Refusal, Time, footprint::Footprint, name_bytes, room::SiteRoom};
+use super::{Coordinator, run::Run, sites::Sites};
+use crate::{
+    JobId, JobState, MAX_BLOB_BYTES, Refusal, SetupId, Teacher, Time, Workload,
+    footprint::Footprint,
+    name_bytes,
+    notice::SiteState,
+    room::{SiteRoom, Taught},
+};
 
 /// A site that is starting up has its workers back within this time of each other.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// When all of them are here, it need only be long enough for other set-ups to make way.
+const PATIENCE_IN_PEACE: Duration = Duration::from_secs(3);
+/// A job's units are dealt out otherwise each time that it is dropped, and each worker may need a few lessons. But a unit
+/// that fits on no worker must not go on to try thousands.
+const SHEDDINGS_PER_WORKER: u32 = 3;
+const MOST_SHEDDINGS: u32 = 100;
 
 impl Sites {
     /// A model must fit on the disks with one job, and that job in memory.
@@ -33,6 +45,20 @@ impl Sites {
     pub fn check_room_for_job(&self, layout: &Layout, method: Method, copies: usize) -> Result<(), Refusal> {
         let footprint = Footprint::of(layout);
         self.check_room("job", layout, method, copies, |block| footprint.job_on_disk(block))
+    }
+
+    /// Refuses a job if its model and method have lately had all of a site's workers killed, and no longer fit there. It
+    /// runs before it is acknowledged, and might kill too often for that ever to happen.
+    pub fn check_past_kills(&self, layout: &Layout, workload: Workload) -> Result<(), Refusal> {
+        for (site, SiteState { room, .. }) in self.states(layout).filter(|(_, state)| state.room.is_everybody_here) {
+            let Some(&kills) = room.taught.get(&(workload, Teacher::Kills)) else { continue };
+            let blocks = memory_of_blocks(layout, site, workload.method);
+            let needed = blocks.iter().copied().fold(0, u64::saturating_add);
+            if kills.workers == room.memory.values().sum::<u32>() && needed > kills.most_bytes {
+                return Err(Refusal::TooLarge(has_killed(kills, account(site, &blocks, room))));
+            }
+        }
+        Ok(())
     }
 
     fn check_room(
@@ -82,8 +108,7 @@ impl Sites {
 
     /// Whether some site lacks the memory for a method although none of its workers is down.
     pub fn can_never_hold(&self, layout: &Layout, method: Method) -> bool {
-        let mut whole =
-            self.states(layout).filter(|(_, state)| state.room.is_everybody_here && state.room.killed.0 == 0);
+        let mut whole = self.states(layout).filter(|(_, state)| state.room.is_everybody_here);
         whole.any(|(site, state)| !state.room.can_hold(memory_of_blocks(layout, site, method)))
     }
 
@@ -100,37 +125,90 @@ impl Sites {
         self.0.values().flat_map(|site| &site.state).any(|state| state.room.is_cramped && state.storage.horizon > since)
     }
 
+    /// Whether some worker has dropped this set-up for want of memory.
+    pub fn have_shed(&self, setup: SetupId) -> bool {
+        self.0.values().flat_map(|site| &site.state).any(|state| state.room.shed.contains_key(&setup))
+    }
+
     /// If some unit of a running job fits on no worker: at which site, and what that site needs and has.
-    pub fn lack_of_memory<'a>(&'a self, layout: &'a Layout, method: Method) -> Option<(&'a SiteRoom, String)> {
+    pub fn lack_of_memory(&self, layout: &Layout, method: Method) -> Option<String> {
         let (site, state) = self.states(layout).find(|(_, state)| state.room.is_cramped)?;
-        Some((&state.room, account(site, &memory_of_blocks(layout, site, method), &state.room)))
+        let account = account(site, &memory_of_blocks(layout, site, method), &state.room);
+        let is_more = state.room.taught.keys().any(|(workload, _)| workload.method == method);
+        Some(if is_more { format!("{account}, but it has been seen to take more") } else { account })
     }
 }
 
 impl Coordinator {
-    /// Why a running job should end for lack of memory, if it should.
+    /// Sets a job up anew if some worker has dropped its set-up, unless that has happened too often.
+    pub(super) fn follow_shedding(&mut self, now: Time, id: JobId, sites: &Sites) {
+        let Some(run) = self.runs.get_mut(&id).filter(|run| sites.have_shed(run.order.setup)) else { return };
+        let is_too_large =
+            |room: &SiteRoom| room.is_at_full_strength() && room.shed.get(&run.order.setup) == Some(&true);
+        let outgrown = sites.states(&run.layout).find(|(_, state)| is_too_large(&state.room));
+        run.job.sheddings += u32::from(outgrown.is_some());
+        let workers: u32 = sites.states(&run.layout).map(|(_, state)| state.workers).sum();
+        let is_too_often = run.job.sheddings > workers.saturating_mul(SHEDDINGS_PER_WORKER).min(MOST_SHEDDINGS);
+        if let Some((site, state)) = outgrown.filter(|_| is_too_often) {
+            let why = outgrew(run, site, &state.room);
+            // One that has yet to be acknowledged cannot end, and waits for that.
+            if self.ledger.wanted.jobs.contains_key(&id) {
+                self.end(now, id, JobState::NotCertified, Some(why));
+            }
+            return;
+        }
+        run.note(now, "set everything up anew, since a worker had dropped its units to keep within its memory".into());
+        self.steer(now, id, |strategy| strategy.restart(true));
+    }
+
+    /// Why a running job should end for lack of memory, if it should. Only its own lessons are held against it.
     pub(super) fn starvation(&mut self, now: Time, id: JobId, sites: &Sites) -> Option<String> {
         let run = self.runs.get(&id)?;
         let (method, chosen) = (run.order.method, self.job(run.order.job)?.options.method);
-        let why = sites.lack_of_memory(&run.layout, method).and_then(|(room, account)| {
-            let ((killed, bytes), workers) = (room.killed, room.memory.values().sum::<u32>());
-            if killed >= 2 && 2 * killed >= workers {
-                Some(format!(
-                    "the job does not fit in memory: {killed} workers of one site were killed again and again as theirs \
-                     grew, at up to {}. At {account}. Add workers, or give them more memory",
-                    name_bytes(bytes)
-                ))
+        let cramped = sites.states(&run.layout).filter(|(_, state)| state.room.is_cramped);
+        let why = cramped.map(|(site, state)| (site, &state.room)).find_map(|(site, room)| {
+            let taught_by = |teacher| room.taught.get(&(run.order.workload(), teacher)).copied();
+            let account = || account(site, &memory_of_blocks(&run.layout, site, method), room);
+            let kills = taught_by(Teacher::Kills).unwrap_or_default();
+            if kills.workers >= 2 && 2 * kills.workers >= room.memory.values().sum() {
+                Some((has_killed(kills, account()), PATIENCE))
+            } else if taught_by(Teacher::Shedding).is_some() {
+                // While others run, it may be one of those that has no room.
+                let is_hopeless = room.is_at_full_strength() && self.runs.len() == 1;
+                is_hopeless.then(|| (outgrew(run, site, room), PATIENCE_IN_PEACE))
             } else {
                 // It was admitted for its first method only.
                 let has_stepped_down = method != chosen.unwrap_or_else(|| Method::ladder(&run.layout)[0]);
-                (has_stepped_down && room.is_everybody_here)
-                    .then(|| format!("the {method} method, which is the next to try, does not fit in memory. At {account}"))
+                let why = || {
+                    format!("the {method} method, which is the next to try, does not fit in memory. At {}", account())
+                };
+                (has_stepped_down && room.is_everybody_here).then(|| (why(), PATIENCE))
             }
         });
         let since = &mut self.runs.get_mut(&id)?.starving_since;
         *since = why.as_ref().map(|_| since.unwrap_or(now));
-        why.filter(|_| since.is_some_and(|since| now >= since + PATIENCE))
+        why.filter(|&(_, patience)| since.is_some_and(|since| now >= since + patience)).map(|(why, _)| why)
     }
+}
+
+fn has_killed(kills: Taught, account: String) -> String {
+    format!(
+        "the job does not fit in memory: {} workers of one site were killed again and again as theirs grew, at up to {}. At \
+         {account}. Add workers, or give them more memory",
+        kills.workers,
+        name_bytes(kills.at_bytes)
+    )
+}
+
+fn outgrew(run: &Run, site: &str, room: &SiteRoom) -> String {
+    let (method, taught) = (run.order.method, room.taught.get(&(run.order.workload(), Teacher::Shedding)));
+    let Taught { workers, at_bytes: bytes, .. } = taught.copied().unwrap_or_default();
+    let other = if method == Method::Tiers { ", or try `--method plain`, whose levels fill in less" } else { "" };
+    format!(
+        "the job does not fit in memory: the {method} method takes more than was estimated, and {workers} of the workers at \
+         {site} dropped it as theirs reached up to {}. Add workers, give them more memory, use more blocks or less overlap{other}",
+        name_bytes(bytes)
+    )
 }
 
 fn memory_of_blocks(layout: &Layout, site: &str, method: Method) -> Vec<u64> {

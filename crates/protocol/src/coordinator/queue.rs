@@ -253,7 +253,9 @@ impl Coordinator {
         let idle =
             Vec::from_iter(idle.into_iter().filter(|track| is_cramped || !self.is_recorded_as_running(&track.latest)));
         let last_use = self.tracks.iter().filter(|it| !it.latest.is_vacant).map(|track| track.used_at).max();
-        let is_stale = |track: &&&Track| now >= track.used_at + KEEPING && Some(track.used_at) < last_use;
+        let is_stale = |track: &&&Track| {
+            sites.have_shed(track.latest.setup) || now >= track.used_at + KEEPING && Some(track.used_at) < last_use
+        };
         let is_tight = || !self.runs.is_empty() && (is_cramped || !sites.can_hold_all(&self.setups(), HEADROOM));
         if !self.ledger.has_room() {
         } else if let Some(track) = idle.iter().find(is_stale).or(idle.first().filter(|_| is_tight())) {

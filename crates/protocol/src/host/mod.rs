@@ -21,6 +21,7 @@ mod rounds;
 mod schedule;
 mod scrub;
 mod sequel;
+mod shedding;
 mod shelf;
 mod stake;
 mod task;
@@ -39,7 +40,8 @@ pub use task::{Computed, Task};
 use troupe::Troupe;
 
 use crate::{
-    BlobName, Config, Culprit, DatasetId, Input, Lineage, Output, Room, Time, TrackId, Vitals, WorkerId,
+    BlobName, Config, Culprit, DatasetId, Input, Lesson, Lineage, ModelId, Output, Room, Time, TrackId, Vitals,
+    WorkerId,
     defect::Defects,
     notice::{Briefing, Holdings},
     post::{Mailboxes, Post},
@@ -52,6 +54,10 @@ pub(crate) struct Host {
     folder_replaced_at: u64,
     speed: f64,
     room: Room,
+    /// What it has learnt by [`shedding`], the latest first, and when each last had a job to do with it.
+    lessons: Vec<(Lesson, Time)>,
+    /// A model that it had no room to read ahead.
+    kept_cold: Option<ModelId>,
     drain: Drain,
     briefing: Arc<Briefing>,
     troupes: BTreeMap<TrackId, Troupe>,
@@ -103,6 +109,8 @@ impl Host {
             folder_replaced_at: config.folder.replaced_at,
             speed: config.speed,
             room: Room::default(),
+            lessons: Vec::new(),
+            kept_cold: None,
             drain: Drain::No,
             briefing: Arc::default(),
             troupes: BTreeMap::new(),
@@ -138,10 +146,6 @@ impl Host {
 
     fn running(&self) -> impl Iterator<Item = &Troupe> {
         self.troupes.values().filter(|troupe| troupe.work.running)
-    }
-
-    pub fn load_bytes(&self) -> u64 {
-        self.briefing.load_bytes
     }
 
     pub fn is_making(&self) -> bool {
@@ -225,6 +229,7 @@ impl Host {
         let has_changed = std::mem::take(&mut self.changed);
         if has_changed | beat | (lead != self.reported_to) {
             self.troupes.values_mut().for_each(|troupe| troupe.age(now));
+            self.age_lessons(now);
             self.tend_storage(now, out);
             if has_changed {
                 self.take_inventory();
@@ -252,12 +257,13 @@ impl Host {
 
     fn tend_storage(&mut self, now: Time, out: &mut Outputs) {
         let Briefing { live, copies, released, warm, filings, review, .. } = &*self.briefing;
+        let warm = warm.as_ref().filter(|_| self.warm().is_some());
         self.troupes.values_mut().for_each(|troupe| troupe.tend_cuts(now, &mut self.shelf, out));
         self.shelf.offer(now, copies, out);
         filings.iter().for_each(|(dataset, manifest)| self.shelf.file(now, *dataset, manifest, out));
         self.shelf.discard_dead(live, review, out);
         self.scrub.poll(now, self.shelf.on_disk(), out);
-        self.shelf.keep_in_memory(warm.as_ref(), out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
+        self.shelf.keep_in_memory(warm, out, |name| self.troupes.values().any(|troupe| troupe.uses(name)));
         if *released && self.drain == Drain::Asked {
             self.drain = Drain::Done;
             out.push(Output::Drained);

@@ -55,6 +55,13 @@ impl Host {
                     (resident.unit, resident.progress) = (None, Progress::default());
                 }
             }
+            // If it still has its unit, then only the rows that were read ahead have gone. The unit went with the task.
+            Done::Abandoned => {
+                if let Some((track, _)) = track.zip(unit) {
+                    self.troupes.entry(track).and_modify(|troupe| troupe.shed(false, mailboxes.of(track)));
+                    self.changed = true;
+                }
+            }
             done => {
                 let Some((track, unit)) = track.zip(unit) else { return };
                 let troupe = self.troupes.get_mut(&track).expect("a track is never forgotten");
@@ -69,7 +76,9 @@ impl Troupe {
     fn handle_done(&mut self, done: Done, unit: UnitId, took: Duration, mailbox: &mut Mailbox) {
         let Some(resident) = self.residents.get_mut(&unit) else { return };
         match done {
-            Done::Made(..) | Done::Checked(..) | Done::Failed(_) => unreachable!("the host takes these in"),
+            Done::Made(..) | Done::Checked(..) | Done::Failed(_) | Done::Abandoned => {
+                unreachable!("the host takes these in")
+            }
             Done::Begun(begun) => resident.handle_begun(*begun, mailbox),
             Done::Stepped(unit, step, updates) => {
                 resident.unit = Some(unit);
@@ -104,7 +113,7 @@ impl Troupe {
                 self.effort.detection_s += seconds;
                 self.effort.snapshot_s += seconds;
             }
-            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Failed(_) => {}
+            Done::Begun(_) | Done::Checked(..) | Done::Gauged(..) | Done::Failed(_) | Done::Abandoned => {}
         }
         self.credit_s = self.credit_s.clamp(-MOST_CREDIT_S, MOST_CREDIT_S);
     }

@@ -29,7 +29,7 @@ impl Host {
         out: &mut Outputs,
     ) -> Option<Choice> {
         self.troupes.values_mut().for_each(|troupe| troupe.share.forgive_if_starved(now));
-        let sound = self.running().filter(|troupe| self.defects.verdict(troupe.work.run.job).is_none());
+        let sound = self.running().filter(|it| !it.is_shed() && self.defects.verdict(it.work.run.job).is_none());
         let mut queue = Vec::from_iter(sound.map(|it| (it.share.clock(self.level), it.work.run.track)));
         queue.sort_by(|one, other| one.0.total_cmp(&other.0));
         let Some(&(earliest, _)) = queue.first() else {
@@ -163,7 +163,7 @@ impl Host {
 
     /// Checks that stored rows are well formed as soon as they are loaded, and not when a job is waiting.
     fn check(&self, library: &Library) -> Option<Work> {
-        let warm = self.briefing.warm.as_ref().filter(|warm| self.defects.verdict(warm.datasets.rows).is_none())?;
+        let warm = self.warm().filter(|warm| self.defects.verdict(warm.datasets.rows).is_none())?;
         let (name, rows) = self.shelf.unchecked(warm.datasets.rows)?;
         Some(Work::Check(name, rows, library.layouts.get(&warm.model)?.clone()))
     }

@@ -156,13 +156,17 @@ impl Shelf {
     /// Keeps the blobs that are in use, and reads ahead those that should be `warm`.
     pub fn keep_in_memory(&mut self, warm: Option<&Warm>, out: &mut Outputs, in_use: impl Fn(&BlobName) -> bool) {
         let is_warm = |name: &BlobName| warm.is_some_and(|warm| warm.includes(name));
-        self.in_memory.retain(|name, _| is_warm(name) || in_use(name));
-        self.patches.retain(|name, _| self.in_memory.contains_key(name));
+        self.keep_only(|name| is_warm(name) || in_use(name));
         let datasets = warm.iter().flat_map(|warm| [warm.datasets.rows.0, warm.datasets.rhs.0]);
         let blobs = datasets.flat_map(|number| self.numbered(number..number.saturating_add(1)));
         for name in Vec::from_iter(blobs.filter(is_warm)) {
             self.fetch(name, out);
         }
+    }
+
+    pub fn keep_only(&mut self, is_wanted: impl Fn(&BlobName) -> bool) {
+        self.in_memory.retain(|name, _| is_wanted(name));
+        self.patches.retain(|name, _| self.in_memory.contains_key(name));
     }
 
     /// A blob of these rows that is in memory and has not been checked.

@@ -45,6 +45,7 @@ pub(super) enum Done {
     Tallied(Box<Result<(Tally, Islands), BadBorder>>, SnapshotNumber),
     /// It panicked, or its blobs are unsound. Those are named by their hashes, so it would fail on any other worker too.
     Failed(String),
+    Abandoned,
 }
 
 pub(super) struct Beginning {
@@ -132,6 +133,11 @@ impl Computed {
     pub fn panicked(why: String) -> Self {
         Self(Box::new(Done::Failed(why)))
     }
+
+    /// Stands for a unit's task that was given up for want of memory, after [`Input::Outgrown`](crate::Input::Outgrown).
+    pub fn abandoned() -> Self {
+        Self(Box::new(Done::Abandoned))
+    }
 }
 
 impl Done {
@@ -148,6 +154,7 @@ impl Done {
             Self::Froze(.., snapshot) | Self::Held(_, snapshot) => format!("froze {snapshot}"),
             Self::Tallied(_, snapshot) => format!("tallied {snapshot}"),
             Self::Failed(_) => "failed".into(),
+            Self::Abandoned => "abandoned".into(),
         }
     }
 }

@@ -6,7 +6,7 @@ use freewheel_iteration::UnitId;
 
 use super::{fair_share::Share, idling::Idling, resident::Resident, sequel::Ahead, shelf::Shelf};
 use crate::{
-    BlobName, SnapshotNumber, Time,
+    BlobName, SetupId, SnapshotNumber, Time,
     notice::{Assignment, Duty, Progress, Subject, Work},
     post::Mailbox,
     worker::Outputs,
@@ -20,6 +20,8 @@ pub(super) struct Troupe {
     pub work: Work,
     pub ahead: Option<Ahead>,
     pub residents: BTreeMap<UnitId, Resident>,
+    /// The latest set-up that it [dropped](super::shedding), and whether that was too large by itself.
+    pub shed: Option<(SetupId, bool)>,
     pub share: Share,
     /// Time spent on blocks less time spent on what goes ahead of them. It keeps either from starving the other.
     pub credit_s: f64,
@@ -42,6 +44,7 @@ impl Troupe {
             work,
             ahead: None,
             residents: BTreeMap::new(),
+            shed: None,
             share: Share::default(),
             credit_s: 0.0,
             snapshot_heard: None,
@@ -119,7 +122,8 @@ impl Troupe {
 
     /// Whether this blob should stay in memory for its sake.
     pub fn uses(&self, name: &BlobName) -> bool {
-        let (Work { run, snapshot, .. }, Some(resident)) = (&self.work, self.residents.get(&name.block.into())) else {
+        let resident = self.residents.get(&name.block.into()).filter(|_| !self.is_shed());
+        let (Work { run, snapshot, .. }, Some(resident)) = (&self.work, resident) else {
             return false;
         };
         let is_measured = snapshot.is_some_and(|order| order.subject == Subject::Guess);

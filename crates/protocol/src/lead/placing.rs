@@ -47,7 +47,7 @@ impl Lead {
 
             let (candidates, holders) = (candidates(&self.members, post.me()), holders(&self.census, order.rows));
             let first = works.first().map(|work| work.run.track);
-            let rooms = self.memory_left_for(first);
+            let rooms = self.memory_left_for(orders, first);
             let placement = self.placements.get_mut(&model).expect("it has just been placed");
             placement.settle(&candidates, holders);
             let is_wanted =
@@ -66,7 +66,7 @@ impl Lead {
                     own.follow(&self.placements[&model]);
                     own.settle(&candidates, holders);
                     if own.respect_memory(
-                        self.memory_left_for(Some(track)),
+                        self.memory_left_for(orders, Some(track)),
                         &candidates,
                         |unit| cast.host_of(unit),
                         holders,
@@ -97,8 +97,9 @@ impl Lead {
     }
 
     /// A model with no track has only its data placed, and is taken to have the workers to itself.
-    fn memory_left_for(&self, track: Option<TrackId>) -> FreeMemory {
-        self.free_memory(|other| track.is_some_and(|track| track != other))
+    fn memory_left_for(&self, orders: &Orders, track: Option<TrackId>) -> FreeMemory {
+        let mix = orders.workloads().filter(|_| track.is_some()).collect();
+        self.free_memory(&mix, |other| track.is_some_and(|track| track != other))
     }
 }
 

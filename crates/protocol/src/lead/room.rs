@@ -1,17 +1,21 @@
 //! Adding up the memory and disk that a site's workers say they have.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Lead, cast::Cast};
 use crate::{
-    Pool, TrackId, WorkerId,
+    Pool, TrackId, WorkerId, Workload,
     room::{FreeMemory, SiteRoom, shares},
 };
 
 impl Lead {
-    /// The memory that is left beside the set-ups of the tracks that `count`.
-    pub(super) fn free_memory(&self, count: impl Fn(TrackId) -> bool) -> FreeMemory {
+    /// The memory that is left beside the set-ups of the tracks that `count`, while the site has this `mix` of work.
+    pub(super) fn free_memory(&self, mix: &BTreeSet<Workload>, count: impl Fn(TrackId) -> bool) -> FreeMemory {
         let mut free = FreeMemory::new(self.memory_pools());
+        for (&id, member) in &self.members.alive {
+            let lessons = member.profile.room.lessons.iter().filter(|lesson| lesson.most.mix.is_subset(mix));
+            lessons.for_each(|lesson| free.heed(id, lesson));
+        }
         let casts = self.casts.iter().filter(|(track, _)| count(**track));
         casts.flat_map(|(_, cast)| cast.memory()).for_each(|(host, bytes)| free.charge(host, bytes));
         free
@@ -30,9 +34,15 @@ impl Lead {
         for (id, profile) in &usable {
             *room.memory.entry(memories[id]).or_default() += 1;
             *disk_by_machine.entry(&profile.machine).or_default() += u128::from(disks[id]);
-            if let Some(bytes) = profile.room.killed_at_bytes {
-                room.killed = (room.killed.0 + 1, room.killed.1.max(bytes));
+            for (culprit, lesson) in profile.room.lessons.iter().filter_map(|it| Some((it.culprit()?, it))) {
+                let taught = room.taught.entry((culprit, lesson.teacher)).or_default();
+                taught.workers += 1;
+                taught.at_bytes = taught.at_bytes.max(lesson.at_bytes);
+                taught.most_bytes = taught.most_bytes.saturating_add(lesson.most.bytes);
             }
+        }
+        for (&setup, &is_too_large) in self.members.alive.values().flat_map(|member| &member.profile.shed) {
+            *room.shed.entry(setup).or_default() |= is_too_large;
         }
         // However large one machine's disk is, the other copies must go elsewhere.
         let (all, largest) = (disk_by_machine.values().sum::<u128>(), disk_by_machine.values().max().unwrap_or(&0));
@@ -45,6 +55,7 @@ impl Lead {
             disk: disk.try_into().unwrap_or(u64::MAX),
             is_cramped: self.casts.values().any(|cast| cast.work.running && leaves_some_out(cast)),
             is_everybody_here: self.attendance.is_full(&self.members),
+            is_anybody_aside: self.members.fit().count() < usable.len(),
             ..room
         }
     }

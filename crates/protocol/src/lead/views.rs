@@ -2,7 +2,8 @@
 
 use super::Lead;
 use crate::{
-    Dataset, DatasetId, LinkView, Location, Time, WorkerView, name_bytes, notice::Orders, post::Post, worker::Directory,
+    Dataset, DatasetId, Lesson, LinkView, Location, Teacher, Time, WorkerView, name_bytes, notice::Orders, post::Post,
+    worker::Directory,
 };
 
 const UNREADABLE: &str =
@@ -29,7 +30,7 @@ impl Lead {
                 blobs: heard.holdings.as_ref().map_or(0, |holdings| holdings.blobs.len() as u32),
                 trouble: (self.obstacle_to_leaving(id).or_else(|| self.trouble_of(now, id, profile)))
                     .or_else(|| profile.has_unreadable_blobs.then(|| UNREADABLE.into()))
-                    .or_else(|| profile.room.killed_at_bytes.map(killed_at)),
+                    .or_else(|| profile.room.lessons.iter().find(|it| it.teacher == Teacher::Kills).map(killed)),
                 aside: self.members.aside.get(&id).map(ToString::to_string),
                 detours: profile.detours.iter().copied().filter(|_| alive).collect(),
                 progress: pulse.iter().flat_map(|pulse| pulse.blocks.clone()).collect(),
@@ -94,9 +95,9 @@ impl Lead {
     }
 }
 
-fn killed_at(bytes: u64) -> String {
+fn killed(lesson: &Lesson) -> String {
     format!(
-        "it was killed several times in a row as its memory reached {}, and now keeps under that",
-        name_bytes(bytes)
+        "it was killed several times in a row as its memory reached {}, and now takes less of that work",
+        name_bytes(lesson.at_bytes)
     )
 }

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RunOrder, Scope, Tenure};
 use crate::{
-    BlobName, BlockView, DatasetId, JobId, Room, RunId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
+    BlobName, BlockView, DatasetId, JobId, Room, RunId, SetupId, SnapshotNumber, Term, Time, TrackId, Vitals, WorkerId,
     defect::Defects, mutuality::Mutuality, room::SiteRoom,
 };
 
@@ -27,6 +27,8 @@ pub(crate) struct Profile {
     pub api: String,
     pub speed: f64,
     pub room: Room,
+    /// The set-ups that it has dropped for want of memory, and whether each was too large by itself.
+    pub shed: BTreeMap<SetupId, bool>,
     pub draining: bool,
     /// See [`FolderRecord`](crate::FolderRecord).
     pub folder_replaced_at: u64,

@@ -40,6 +40,10 @@ impl Mailboxes {
         self.0.entry(track).or_default()
     }
 
+    pub fn has_letters(&self, track: TrackId) -> bool {
+        self.0.get(&track).is_some_and(|mailbox| !mailbox.letters.is_empty())
+    }
+
     pub fn each(&mut self) -> impl Iterator<Item = &mut Mailbox> {
         self.0.values_mut()
     }
@@ -97,6 +101,7 @@ impl Mailbox {
             self.setup = setup;
             self.letters.values_mut().for_each(|letters| letters.retain(|_, kept| kept.letter.stamp.setup >= setup));
             self.letters.retain(|_, letters| !letters.is_empty());
+            self.unread.retain(|to, _| self.letters.contains_key(to));
         }
     }
 

@@ -116,10 +116,21 @@ impl Worker {
         running.coordinator.as_ref().map_or_else(Vec::new, Coordinator::running_series)
     }
 
-    /// How much memory its lead expects its present work to take.
+    /// Its present work, and how much memory its lead expects that to take.
+    pub fn load(&self) -> crate::Load {
+        let Stage::Running(running) = &self.0 else { return crate::Load::default() };
+        running.host.load()
+    }
+
+    /// Just the second of those.
     pub fn load_bytes(&self) -> u64 {
         let Stage::Running(running) = &self.0 else { return 0 };
         running.host.load_bytes()
+    }
+
+    /// Whether [`Input::Outgrown`] could make it give back any memory.
+    pub fn has_something_to_shed(&self) -> bool {
+        matches!(&self.0, Stage::Running(running) if running.host.has_something_to_shed(&running.mailboxes))
     }
 
     /// The unit that the outstanding [`Output::Compute`] is for.
@@ -185,6 +196,9 @@ impl Running {
             Input::Handed(bundle) => return bundle.into_letters().for_each(|it| self.mailboxes.receive(it)),
             Input::Computed(computed) => return self.host.handle_computed(now, computed, &mut self.mailboxes),
             Input::Vitals(vitals) => return self.host.handle_vitals(now, vitals),
+            Input::Outgrown { at_bytes, is_for_a_request } => {
+                self.host.handle_outgrown(now, at_bytes, is_for_a_request, &mut self.mailboxes);
+            }
             Input::Disconnected(peer) => self.post.handle_disconnection(peer),
             Input::Transacted(id, outcome) => self.handle_outcome(now, id, outcome),
             Input::Request { id, request, patience } => drop(self.asked.insert(id, Asked::new(now, request, patience))),

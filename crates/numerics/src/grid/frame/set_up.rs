@@ -9,11 +9,14 @@ use super::{
     points::Points,
     ring::{Follower, Ring},
 };
-use crate::grid::{
-    Plan,
-    coarsening::lines::{self, Between},
-    cycle::{Finest, Smoother},
-    network::{Network, ReadColumn, Survey},
+use crate::{
+    grid::{
+        Plan,
+        coarsening::lines::{self, Between},
+        cycle::{Finest, Smoother},
+        network::{Network, ReadColumn, Survey},
+    },
+    headroom,
 };
 
 impl Frame {
@@ -50,6 +53,10 @@ impl Frame {
 fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: ReadColumn) -> Option<Frame> {
     let find = plan.finder(&shape);
     let mut survey = Network::<N>::read(plan, &find, read)?;
+    // Each stage takes a few numbers for every slot.
+    let slots = N * survey.a.len();
+    let expect_floats = |each: usize| headroom::expect(each * size_of::<f32>() * slots);
+    expect_floats(4);
     let (on_lines, betweens) = lines::choose(&survey, &find, &shape);
     let mut choices = Choices { present: std::mem::take(&mut survey.present), on_lines, stays: Vec::new() };
     let Descent { p, mut coarser, on_border, origins } = choices.descend(&survey.a, &shape);
@@ -58,12 +65,14 @@ fn build<const N: usize>(shape: Shape, plan: Plan, neighbours: &[Shape], read: R
 
     let a = survey.a;
     let interpolations = Vec::from_iter([&p].into_iter().chain(coarser.stages.iter().map(|stage| &stage.p)));
-    let (border, slots) = (Border::new(&shape, &a, &interpolations), N * a.len());
+    expect_floats(2);
+    let border = Border::new(&shape, &a, &interpolations);
     let inlets =
         a.plan.ring().flat_map(|outside| a.edges_of(outside).map(move |(inside, edge)| [outside, inside, edge]));
     let inlets = inlets.filter(|&[_, inside, _]| !shape.is_on_ring(a.plan.places[inside])).collect();
     let is_own = a.plan.places.iter().map(|&place| shape.owns(place)).collect();
     let (finest, own_residual) = (Finest { smoother: Smoother::new(a), p, is_own }, coarser.first().b.clone());
+    expect_floats(3);
     Some(Frame {
         x: vec![0.0; slots],
         r: vec![0.0; slots],

@@ -43,6 +43,8 @@ pub(super) struct JobSoFar {
     /// They wait for the next write of the record, so that they do not stand in the last one's way.
     events: Vec<Event>,
     pub stuck_after: Duration,
+    /// How often a worker has dropped its set-up as too large, while its site lacked nobody.
+    pub sheddings: u32,
     /// The run in which one of its snapshots was given a sequel.
     pub sequel_of: Option<RunId>,
 }
@@ -148,6 +150,7 @@ impl Coordinator {
         if self.tracks[run.order.track].latest != run.order || run.has_lost_its_origin(sites) {
             self.steer(now, id, |strategy| strategy.restart(true));
         }
+        self.follow_shedding(now, id, sites);
         let has_lost_its_centre =
             self.runs.get(&id).is_some_and(|run| !sites.missing(&run.layout, run.order.centre().as_slice()).is_empty());
         self.steer(
@@ -192,7 +195,7 @@ impl Coordinator {
         let hold_up = match trouble {
             _ if !missing.is_empty() => Some(HoldUp::Missing(missing)),
             Some(trouble) => Some(HoldUp::Waiting(format!("waiting, because {trouble}"))),
-            None => sites.lack_of_memory(&run.layout, run.order.method).map(|(_, account)| {
+            None => sites.lack_of_memory(&run.layout, run.order.method).map(|account| {
                 HoldUp::Waiting(format!(
                     "waiting for memory: at {account}. Start the workers that are down, or add some"
                 ))

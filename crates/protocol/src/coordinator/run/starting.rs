@@ -31,8 +31,14 @@ impl Coordinator {
         let (tolerance, chosen) = (job.options.tolerance, job.options.method);
         let strategy = Strategy::new(layout.clone(), model.rows.hash, tolerance, chosen, job.findings(model), stage);
         let strategy = strategy.without(|method| sites.can_never_hold(&layout, method));
-        let so_far =
-            JobSoFar { strategy, clock: (now, job.elapsed_s), events: Vec::new(), stuck_after: STUCK, sequel_of: None };
+        let so_far = JobSoFar {
+            strategy,
+            clock: (now, job.elapsed_s),
+            events: Vec::new(),
+            stuck_after: STUCK,
+            sheddings: 0,
+            sequel_of: None,
+        };
         let order = inherited.unwrap_or_else(|| self.new_order(id, track, &so_far.strategy, false, so_far.clock.1));
         let me = self.me;
         let run = self.begin(now, order, layout, so_far);

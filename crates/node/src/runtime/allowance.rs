@@ -1,0 +1,151 @@
+//! Keeping a worker within the limits on its memory, whatever its work was estimated to take.
+//!
+//! Its size is held against them as a unit's task [grows](freewheel_numerics::headroom), between tasks, and before a
+//! request takes a large array. Near a limit it first gives back what it has freed. If that is too little, it sheds its work.
+//!
+//! When memory that it shares runs short, it does so only if it has far more than was planned for it. So the work that was
+//! underestimated gives way, and none is dropped for what its neighbours took.
+//!
+//! The allocator calls on this, so once it has been set, nothing here allocates.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use freewheel_protocol::{Input, Worker};
+use rustix::process::{Resource, getrlimit};
+
+use super::{commons::Commons, limits, memory};
+use crate::containment;
+
+const SMALL_LIMIT_BYTES: u64 = 1 << 30;
+/// It is within its plan up to so many times the estimate of its work, and this much for the program.
+const LEEWAY: f64 = 1.25;
+const UNPLANNED_BYTES: u64 = 64 << 20;
+const LOOK_INTERVAL: Duration = Duration::from_millis(1);
+/// Several idle beats, since only those wake an idle worker.
+const LONGEST_WAIT: Duration = Duration::from_secs(5);
+
+/// Memory belongs to a process, so this is the first worker's, should it have several.
+static ALLOWANCE: OnceLock<Allowance> = OnceLock::new();
+static PLANNED_BYTES: AtomicU64 = AtomicU64::new(UNPLANNED_BYTES);
+/// What requests are waiting for.
+static WANTED_BYTES: AtomicU64 = AtomicU64::new(0);
+/// The size at which there last was no room. A task that is given up has freed its part before anybody is told.
+static FULL_AT_BYTES: AtomicU64 = AtomicU64::new(0);
+static HAS_SOMETHING_TO_SHED: AtomicBool = AtomicBool::new(false);
+
+struct Allowance {
+    statm: File,
+    most: Sizes,
+    commons: Vec<Commons>,
+}
+
+/// Private memory that has been touched, writable memory, and all that is mapped. Each has a limit of its own.
+type Sizes = [u64; 3];
+
+/// `given` is a limit from the operator. Call it before the worker's threads are started.
+pub fn keep_within(given: Option<u64>) {
+    let [data, mapped] = [Resource::Data, Resource::As].map(|it| getrlimit(it).current.unwrap_or(u64::MAX));
+    let most = [limits::hard_limit(given), data, mapped].map(|limit| limit - reserve(limit));
+    if most[0] < SMALL_LIMIT_BYTES {
+        memory::share_one_heap();
+    }
+    if let Ok(statm) = File::open("/proc/self/statm") {
+        _ = ALLOWANCE.set(Allowance { statm, most, commons: limits::commons() });
+    }
+}
+
+/// `load_bytes` is what its lead expects its work to take.
+pub fn plan_for(load_bytes: u64) {
+    PLANNED_BYTES.store(((LEEWAY * load_bytes as f64) as u64).saturating_add(UNPLANNED_BYTES), Relaxed);
+}
+
+/// For what is taken between two looks, which comes to a few megabytes even with small blocks.
+fn reserve(limit: u64) -> u64 {
+    (limit / 20).max((limit / 10).min(32 << 20)).max((limit / 4).min(8 << 20))
+}
+
+impl Allowance {
+    fn sizes(&self) -> Option<Sizes> {
+        let mut text = [0; 128];
+        let length = self.statm.read_at(&mut text, 0).ok()?;
+        let mut words = str::from_utf8(&text[..length]).ok()?.split(' ');
+        let [mapped, resident, shared, _, _, data] = std::array::from_fn(|_| words.next()?.parse::<u64>().ok());
+        Some([resident?.saturating_sub(shared?), data?, mapped?].map(|pages| pages * rustix::param::page_size() as u64))
+    }
+
+    /// The greatest share of any limit that it would have with so much more.
+    fn fullness(&self, more_bytes: u64) -> f64 {
+        let sizes = self.sizes().unwrap_or_default().map(|size| size.saturating_add(more_bytes));
+        let is_short = |it: &Commons| {
+            it.left_bytes().is_some_and(|left| left.saturating_sub(more_bytes) < reserve(it.limit_bytes))
+        };
+        if sizes[0] > PLANNED_BYTES.load(Relaxed) && self.commons.iter().any(is_short) {
+            return f64::INFINITY;
+        }
+        sizes.into_iter().zip(self.most).map(|(size, most)| size as f64 / most as f64).fold(0.0, f64::max)
+    }
+}
+
+/// Whether the process may take so much more.
+pub fn has_room(bytes: u64) -> bool {
+    let Some(allowance) = ALLOWANCE.get() else { return true };
+    let fullness = allowance.fullness(bytes);
+    if fullness > 0.5 {
+        memory::be_thrifty();
+    }
+    fullness <= 1.0 || {
+        memory::give_back();
+        allowance.sizes().into_iter().for_each(|[resident, ..]| FULL_AT_BYTES.store(resident, Relaxed));
+        allowance.fullness(bytes) <= 1.0
+    }
+}
+
+/// To be called by the allocator before anything large. A request cannot be given up halfway, so the jobs make way for it.
+pub fn make_room_for(bytes: usize) {
+    let bytes = bytes as u64;
+    if has_room(bytes) || !containment::is_huge_for_a_request(bytes) {
+        return;
+    }
+    let deadline = Instant::now() + LONGEST_WAIT;
+    WANTED_BYTES.fetch_add(bytes, Relaxed);
+    while HAS_SOMETHING_TO_SHED.load(Relaxed) && Instant::now() < deadline && !has_room(bytes) {
+        thread::sleep(5 * LOOK_INTERVAL);
+    }
+    WANTED_BYTES.fetch_sub(bytes, Relaxed);
+}
+
+/// What to tell a worker that has no room.
+pub fn outgrown() -> Input {
+    let at_bytes = FULL_AT_BYTES.load(Relaxed);
+    Input::Outgrown { at_bytes, is_for_a_request: WANTED_BYTES.load(Relaxed) > 0 || containment::has_pledges() }
+}
+
+/// Watches what grows outside the tasks, such as letters and blobs, and what the tasks leave behind them.
+pub struct Lookout {
+    looked_at: Instant,
+}
+
+impl Lookout {
+    pub fn new() -> Self {
+        Self { looked_at: Instant::now() }
+    }
+
+    pub fn poll(&mut self, worker: &Worker) -> Option<Input> {
+        if self.looked_at.elapsed() < LOOK_INTERVAL {
+            return None;
+        }
+        self.looked_at = Instant::now();
+        let can_help = worker.has_something_to_shed();
+        HAS_SOMETHING_TO_SHED.store(can_help, Relaxed);
+        (can_help && !has_room(WANTED_BYTES.load(Relaxed))).then(outgrown)
+    }
+}

@@ -1,0 +1,116 @@
+//! Letting go of work when the worker is about to pass its limit on memory.
+//!
+//! The rows that were only read ahead go first. After that every set-up goes, since nobody knows which of them has the
+//! memory. The host says so, with its [lesson](crate::lesson), and the coordinator sets those jobs up anew.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{Host, resident::Resident, troupe::Troupe};
+use crate::{
+    Lesson, Load, Room, SetupId, Teacher, Time, Workload,
+    notice::Warm,
+    post::{Mailbox, Mailboxes},
+};
+
+/// After the last job that it was about.
+const LESSON_LASTS: Duration = Duration::from_secs(300);
+const MOST_LESSONS: usize = 16;
+
+impl Host {
+    pub fn handle_outgrown(&mut self, now: Time, at_bytes: u64, is_for_a_request: bool, mailboxes: &mut Mailboxes) {
+        // A task whose unit has been taken away gives its memory back as it ends, and that is nobody's fault.
+        if self.computing.as_ref().is_some_and(|it| it.track.is_some() && it.unit.is_none()) {
+            return;
+        }
+        if let Some(warm) = self.warm() {
+            self.kept_cold = Some(warm.model);
+            return self.forget_unused_blobs();
+        }
+        let is_to_blame = self.is_busy() && !is_for_a_request;
+        let mut holding = Vec::from_iter(self.troupes.values_mut().filter(|troupe| troupe.holds_any(mailboxes)));
+        let mix = BTreeSet::from_iter(holding.iter().map(|troupe| troupe.work.run.workload()));
+        let is_too_large = is_to_blame && holding.len() == 1;
+        for troupe in &mut holding {
+            tracing::warn!(job = %troupe.work.run.job, at_bytes, "dropped a set-up, to keep within the limit on memory");
+            troupe.shed(is_too_large, mailboxes.of(troupe.work.run.track));
+        }
+        if mix.is_empty() {
+            return;
+        }
+        self.computing.iter_mut().for_each(|computing| computing.unit = None);
+        if is_to_blame {
+            self.lessons.retain(|(lesson, _)| lesson.most.mix != mix);
+            self.lessons.truncate(MOST_LESSONS - 1);
+            let too_much = Load { mix, bytes: self.briefing.load_bytes };
+            self.lessons.insert(0, (Lesson::new(too_much, Teacher::Shedding, at_bytes), now));
+        }
+        self.forget_unused_blobs();
+    }
+
+    fn forget_unused_blobs(&mut self) {
+        self.shelf.keep_only(|name| self.troupes.values().any(|troupe| troupe.uses(name)));
+        self.changed = true;
+    }
+
+    /// Whether [`Self::handle_outgrown`] would free anything, at once or when the present task ends.
+    pub fn has_something_to_shed(&self, mailboxes: &Mailboxes) -> bool {
+        self.computing.is_some() || self.warm().is_some() || self.troupes.values().any(|it| it.holds_any(mailboxes))
+    }
+
+    /// What it should read ahead, unless there was no room for that.
+    pub(super) fn warm(&self) -> Option<&Warm> {
+        self.briefing.warm.as_ref().filter(|warm| self.kept_cold != Some(warm.model))
+    }
+
+    pub fn load(&self) -> Load {
+        let hosted = self.troupes.values().filter(|it| !it.residents.is_empty()).map(|it| it.work.run.workload());
+        let warm = self.warm().map(|warm| Workload { model: warm.model, method: warm.method });
+        Load { mix: hosted.chain(warm).collect(), bytes: self.briefing.load_bytes }
+    }
+
+    pub fn load_bytes(&self) -> u64 {
+        self.briefing.load_bytes
+    }
+
+    pub(super) fn age_lessons(&mut self, now: Time) {
+        let running = || self.troupes.values().filter(|troupe| troupe.work.running);
+        self.lessons.retain_mut(|(lesson, at)| {
+            if running().any(|troupe| lesson.most.mix.contains(&troupe.work.run.workload())) {
+                *at = now;
+            }
+            now < *at + LESSON_LASTS
+        });
+    }
+
+    pub(super) fn room(&self) -> Room {
+        let own = self.lessons.iter().map(|(lesson, _)| lesson);
+        Room { lessons: self.room.lessons.iter().chain(own).cloned().collect(), ..self.room.clone() }
+    }
+
+    pub(super) fn shed_setups(&self) -> BTreeMap<SetupId, bool> {
+        self.troupes.values().filter(|troupe| troupe.is_shed()).filter_map(|troupe| troupe.shed).collect()
+    }
+}
+
+impl Troupe {
+    /// It does nothing more until it is given another set-up.
+    pub fn is_shed(&self) -> bool {
+        self.shed.is_some_and(|(setup, _)| setup == self.work.run.setup)
+    }
+
+    /// A relay may hold many letters, and no unit.
+    fn holds_any(&self, mailboxes: &Mailboxes) -> bool {
+        let run = self.work.run;
+        !self.is_shed() && !run.is_vacant && (!self.residents.is_empty() || mailboxes.has_letters(run.track))
+    }
+
+    pub fn shed(&mut self, is_too_large: bool, mailbox: &mut Mailbox) {
+        let run = self.work.run;
+        self.residents.values_mut().for_each(|resident| *resident = Resident::new(resident.id, resident.duty, run));
+        mailbox.advance_to(SetupId(run.setup.0 + 1));
+        self.shed = Some((run.setup, is_too_large));
+    }
+}
