@@ -138,9 +138,9 @@ class Trial:
         if (table := self.folder / "table.csv").exists():
             for name, _, certified, _, message, *values in list(csv.reader(table.read_text().splitlines()))[1:]:
                 found[name, certified, message] = list(map(float, values))
-        return found | {
-            "files": [len([it for it in self.folder.rglob("*") if it.is_file() and ".zarr" not in str(it)])]
-        }
+        # No system call puts a file without a name over another, so SIGKILL can always leave one under its passing name.
+        files = [it for it in self.folder.rglob("*") if store not in it.parents and it.suffix != ".partial"]
+        return found | {"files": [len(files)]}
 
 
 @pytest.mark.parametrize("seed", SEEDS)
